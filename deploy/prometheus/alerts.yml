@@ -54,6 +54,13 @@ groups:
         annotations:
           summary: Tasks are waiting, and there is no worker.
 
+      - alert: WinnowIsShortOfMachines
+        expr: min(winnow_short_of_machines) == 1 and max(winnow_waiting_tasks) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Jobs stand still, since fewer than three machines have workers.
+
       - alert: WinnowVersionsMixed
         expr: count(count by (version) (winnow_worker_present == 1)) > 1
         for: 6h

@@ -188,8 +188,7 @@ class Frontend:
             submitted_by=by,
             submitted_unix_s=self._farm_time(),
         )
-        await self._create(job)
-        return job
+        return await self._create(job)
 
     async def attempts(self, job: Job) -> list[Attempt]:
         """The record of each of the job's replays that has ended."""
@@ -241,9 +240,14 @@ class Frontend:
         with _nothing_changed():
             return await self._storage.blobs.put(data)
 
-    async def _create(self, job: Job) -> None:
-        """Saves a new job, unless a request with the same key has done so already."""
-        _require_same(await self._catalog.create(job), job)
+    async def _create(self, job: Job) -> Job:
+        """Saves a new job, unless a request with the same key has done so already.
+
+        Gives the job's latest record, which may be far ahead of the one that is asked for.
+        """
+        current = await self._catalog.create(job)
+        _require_same(current, job)
+        return current
 
 
 async def _examine(data: bytes, slots: asyncio.Semaphore) -> tuple[Cover, str, Build]:

@@ -33,6 +33,9 @@ NIGHTS = "nights"  # these need no workers: they start campaigns
 # The reason of a campaign that was cancelled only because its night had ended.
 NIGHT_IS_OVER = "its night has no more time for it"
 
+# How the reason of an open job begins if other jobs would fare no better in its place.
+HELD_UP = "the farm holds it up"
+
 # The `recorded_unix_s` of a trace whose date cannot be believed. It counts as older than any fix,
 # so such a trace cannot reopen a bug by its date.
 UNDATED = 0.0
@@ -163,7 +166,7 @@ class Job(Struct, frozen=True, kw_only=True):
 
         It cannot while it waits for a file that no store has, or pauses after losing many workers.
         """
-        return self.is_open and not self.reason
+        return self.is_open and (not self.reason or self.reason.startswith(HELD_UP))
 
     @property
     def traits(self) -> frozenset[str]:

@@ -9,6 +9,7 @@ it should hold (an Order). Two rules let a coordinator know that a replay will n
   worker's own clock. A coordinator gives a worker up only after a longer silence than that.
 """
 
+import math
 import re
 import secrets
 from collections.abc import Collection
@@ -20,14 +21,21 @@ from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
 from winnow.farm.jobs import Campaign, Receipt
+from winnow.farm.store.interface import MAX_APPEND_BYTES
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.errors import BadInputError
 
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
 MAX_COMPLAINT_LENGTH = 4000
+
+# A certificate holds several attempts, and must fit in one entry of the ledger.
+MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32
+MAX_OUTLINE_BYTES = MAX_APPEND_BYTES - 2**12
+MAX_UNPACKED_OUTLINE_BYTES = 64 * 2**20
 
 # The subjects on the bus that all coordinators publish to.
 ROLL = "winnow.roll"  # the coordinator's session, so that workers can find it
@@ -79,7 +87,26 @@ def pack_outline(outline: Outline) -> bytes:
 
 
 def unpack_outline(packed: bytes) -> Outline:
-    return msgspec.msgpack.decode(zstandard.decompress(packed), type=Outline)
+    """Raises BadInputError if it is no outline, or unpacks to more than any outline takes."""
+    try:
+        if not 0 <= zstandard.frame_content_size(packed) <= MAX_UNPACKED_OUTLINE_BYTES:
+            raise BadInputError("the outline of its inputs is larger than a farm can minimize")
+        return msgspec.msgpack.decode(zstandard.decompress(packed), type=Outline)
+    except (zstandard.ZstdError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise BadInputError(f"the outline of its inputs cannot be read: {error}") from error
+
+
+def is_well_formed(attempt: Attempt, limit_s: float) -> bool:
+    """Whether a search can take this report of a replay, which had `limit_s`, and record it."""
+    violation, edges = attempt.violation, attempt.edges or ()
+    times_s = (attempt.cpu_s, attempt.skipped_s, attempt.late_s or 0.0)
+    return (
+        (bool(violation.witnesses) if violation else attempt.outcome != "reproduced")
+        and 0 <= attempt.seconds <= limit_s
+        and all(map(math.isfinite, (*times_s, *(edge.seconds for edge in edges))))
+        and all(index >= 0 for index in attempt.binding)
+        and len(msgspec.msgpack.encode(attempt)) <= MAX_ATTEMPT_BYTES
+    )
 
 
 class Place(Struct, frozen=True, array_like=True, gc=False):
@@ -152,6 +179,11 @@ class Audit(_Tagged, frozen=True):
     is_whole: bool = False  # these two are as in the Replay that made a log
     build: str | None = None
     clean: CleanRun | None = None
+    study: str | None = None  # and so are these two
+    real_time: bool = False
+    logs: dict[int, str] = {}  # the checked logs that a result must be made of, as in Assemble
+    shape: str = ""  # these two are as in the Assembled that came with a result
+    explanation: str = ""
 
 
 class Fuzz(_Tagged, frozen=True):
@@ -204,6 +236,7 @@ class Assembled(_Tagged, frozen=True):
 class Audited(_Tagged, frozen=True):
     objection: str = ""  # empty if the file bears the claim out
     timing: Timing | None = None
+    doubts_explanation: bool = False  # the result is sound, but this worker explains it otherwise
 
 
 class Replayed(_Tagged, frozen=True):
@@ -283,6 +316,7 @@ class Order(_Tagged, frozen=True):
     task: Task | None = None  # left out once the worker has it
     permit_until_s: float | None = None  # by the worker's clock
     refer_to: str | None = None  # the session of a coordinator with a needier job
+    is_needed: bool = False  # a job has stood still for want of this worker, so it may not rest
 
 
 class Found(_Tagged, frozen=True):

@@ -6,7 +6,8 @@ around the inputs that it keeps.
 """
 
 import zstandard
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Struct, msgpack, to_builtins
+from msgspec.structs import asdict
 
 from winnow.replay.derive.elections import elections
 from winnow.replay.derive.late import last_writers, unanswered
@@ -60,7 +61,10 @@ def study_of(trace: Trace, overrides: Fingerprints) -> Study:
 
 
 def pack_study(study: Study) -> bytes:
-    return zstandard.compress(msgpack.encode(study))
+    """Equal studies give equal bytes, so that two machines can confirm each other's."""
+    # The profile's sets have another order in each process. In the other fields, order is meant.
+    profile = to_builtins(study.profile, builtin_types=(bytes,), order="deterministic")
+    return zstandard.compress(msgpack.encode({**asdict(study), "profile": profile}))
 
 
 def unpack_study(packed: bytes) -> Study | None:

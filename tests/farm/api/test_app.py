@@ -15,12 +15,15 @@ from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.api.served import MAX_TRACE_BYTES, TOKENS, Served, served
+from tests.farm.store.memory import Contents
 from tests.minimize.planted import Bug
 from winnow.farm.api import intake
 from winnow.farm.api.shapes import CampaignRequest
+from winnow.farm.client import Client
 from winnow.farm.config import Token
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.store.interface import UnavailableError
+from winnow.farm.triage.records import ReplayRequest
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import TargetFile
 
@@ -208,3 +211,15 @@ def test_hostile_requests_get_no_500(http: httpx.Client) -> None:
         assert http.post("/v1/campaigns", content=msgspec.json.encode(campaign)).status_code < 500
 
     check()
+
+
+def test_a_repeated_request_for_replays_does_not_show_an_ended_job_as_queued() -> None:
+    """The job ends at one coordinator, and the other has not read the ledger since."""
+    contents = Contents()
+    with served(contents) as one, served(contents) as other:
+        client, elsewhere = Client([one.url], "s"), Client([other.url], "s")
+        request = ReplayRequest(client.submit(TRACE, minimize=False).trace, times=3)
+        job = client.start_replays(request, "key").job
+        assert elsewhere.status(job).state == "queued"
+        ended = client.cancel(job)
+        assert [each.start_replays(request, "key") for each in (client, elsewhere)] == [ended] * 2

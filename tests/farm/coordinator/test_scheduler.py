@@ -121,3 +121,14 @@ def test_a_night_takes_its_large_share_from_its_own_searches_and_not_from_users_
         scheduler.open_claim(f"job{number}", f"group{number}", lane).waiting = 1
     scheduler.reckon(HeadCount(12), now_s=0.1)
     assert scheduler.own["fuzz"].share == pytest.approx(fuzzing)
+
+
+def test_no_task_is_stopped_on_a_worker_that_the_starving_job_may_not_use() -> None:
+    """Another job that waits may use it, but has its share. The worker would go back to that."""
+    scheduler = Scheduler("here", 0.1)
+    starving, content = (scheduler.open_claim(name, name) for name in ("starving", "content"))
+    starving.waiting, starving.barred = 1, frozenset(["the maker of its log"])
+    content.waiting, content.running = 1, 2
+    scheduler.reckon(HeadCount(workers=2), now_s=0)
+    starving.urgent = 1
+    assert scheduler.barred_by_all() == starving.barred

@@ -123,12 +123,18 @@ def test_a_batch_is_spread_even_if_the_others_are_busy_for_hours(hosts: str, kin
 def test_one_machine_with_many_names_certifies_nothing_even_while_it_is_alone(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """It forges logs that pass, and says that some of its workers are on other machines."""
+    """It forges logs that pass, and says that some of its workers are on other machines.
+
+    An honest machine confirms its outline, without which there would be no replay, and then dies.
+    """
     world, honest = World(seed), StandinPerformer.perform
     world.trusts_one_machine = False
     forgers: list[Machine] = []
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if current_machine() is world.workers[5].machine and not isinstance(task.work, Survey):
+            world.kill_current_machine()
+            await asyncio.Event().wait()
         if current_machine() in forgers and isinstance(task.work, Replay):
             await permit()
             hit = Attempt(
@@ -144,11 +150,13 @@ def test_one_machine_with_many_names_certifies_nothing_even_while_it_is_alone(
     async def story() -> None:
         world.workers += map(world.new_worker, (EVIL, EVIL, EVIL, "alias1", "alias2"))
         forgers.extend(node.machine for node in world.workers)
+        world.workers.append(world.new_worker("witness"))
         await world.start(coordinators=3, workers=0)
         job = await world.submit(TRACE, "key")
         await asyncio.sleep(300)
         assert world.job(job).is_open and world.job(job).result is None
-        assert {row.machine for row in _history(world, job).attempts if row.worker} == {EVIL}
+        machines = {row.machine for row in _history(world, job).attempts if row.worker}
+        assert machines - {"witness"} == {EVIL}
 
         for node in world.coordinators:
             assert node.coordinator is not None

@@ -58,6 +58,8 @@ def _measure(coordinator: Coordinator, add: partial[None]) -> None:
     busy, idle = view.workers - view.idle_workers, view.idle_workers - view.resting_workers
     workers = {"busy": busy, "idle": idle, "resting": view.resting_workers}
     add("workers", "Workers.", workers, "state")
+    meaning = "1 while too few machines have workers for any result to be certified."
+    add("short_of_machines", meaning, bool(coordinator.census.shortage()))
     present = {
         (worker.name, worker.host, worker.version, worker.machine): worker.state == "present"
         for worker in coordinator.roster.workers()

@@ -148,13 +148,14 @@ def view_of(coordinator: Coordinator) -> shapes.FarmView:
         for claim in scheduler.claims
         if claim.demand or claim.spare_running
     ]
+    idle = scheduler.idle + scheduler.passed_over + scheduler.resting
     return shapes.FarmView(
         coordinator=coordinator.session,
         coordinators=coordinator.present(),
         refusal=health.refusal,
         stores=health.stores,
         workers=scheduler.count_by_name(),
-        idle_workers=min(scheduler.idle + scheduler.resting, scheduler.count_by_name()),
+        idle_workers=min(idle, scheduler.count_by_name()),
         resting_workers=scheduler.resting,
         jobs=coordinator.catalog.count_by_state(),
         shares=shares,

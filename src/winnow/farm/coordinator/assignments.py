@@ -13,6 +13,9 @@ from winnow.farm.messages import Call, Replay, Task
 SAFE_FOR_S = (2.0, 10.0)
 # After a machine has failed, a job that has started no replay for this long goes first.
 OVERDUE_S = 10.0
+# A task's own limit covers one request to the worker's sandbox, of which it may need two. This is
+# for all else, such as fetching and installing a build. After that the task is taken to hang.
+PREPARATION_S = 1200.0
 
 
 @dataclass(eq=False)
@@ -51,6 +54,10 @@ class Assignment:
         must_load = self.is_replay and self.worker.call.warm_job != self.task.job
         return self.is_saved or self.is_sent or self.is_held or must_load
 
+    @property
+    def deadline_s(self) -> float:
+        return self.began_s + 2 * self.task.limit_s + PREPARATION_S
+
     def is_safe(self, now_s: float) -> bool:
         """Whether the task is too young to be stopped for the sake of another job."""
         least_s, most_s = SAFE_FOR_S
@@ -77,6 +84,8 @@ class HeldJob:
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
     # When it lost a coordinator or a worker, if none of its replays has started since.
     interrupted_s: float | None = None
+    is_blocked: bool = False  # its status says that no worker that is there may do its tasks
+    served_s: float = 0.0  # when it last had a task out, or wanted none
 
     def interrupt(self, now_s: float) -> None:
         if self.interrupted_s is None and self.claim.group != CAMPAIGNS:

@@ -3,7 +3,7 @@
 Say that worker A answers every replay with "reproduced" and some file for a log. Two rules stop it:
 
 1. An answer that a result would rest on counts only once another machine has checked its file.
-   Worker B finds that the log is of another run, and the replay is discarded and made again.
+   Workers B and C find that the log is of another run, and the replay is discarded and made again.
 2. No machine makes more than two of the five replays that certify a trace. So even with logs forged
    well enough to pass, A cannot supply the three reproductions that are needed.
 
@@ -14,16 +14,18 @@ counts at once, and is checked afterwards. A worker may also go bad, and one tha
 always free. So every job checks a worker's 3rd, 12th, 48th... replay afterwards, and those that
 follow wait until that one has passed.
 
-When B rejects A's file, nobody knows which of the two is at fault. Once C has disagreed with A too,
-it must be A. So too if A alone reproduces a bug, again and again, where all the others do not. The
-job then gives A nothing more, and its minimizer carries on as if A's answers had been lost. It does
-the same when an operator revokes A's machine.
+When B rejects A's file, nobody knows which of the two is at fault, so C checks the same file. If
+B's word were enough, B could throw away every hit, and make a bug look fixed. Whoever is outvoted
+is at fault. So is a worker that alone reproduces a bug, again and again, where all the others do
+not. The job then gives it nothing more, and its minimizer carries on as if its answers had been
+lost. It does the same when an operator revokes a worker's machine.
 """
 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import product
 
 from winnow.farm.coordinator.census import Census
 from winnow.farm.messages import Assemble, Assembled, Audit, Fuzz, Fuzzed, Place, Replay, Replayed
@@ -49,10 +51,11 @@ class Unchecked:
     maker: Place
     has_counted: bool = False  # the search has used it already, without waiting for the check
     auditor: Place | None = None  # the worker that is checking it just now
+    objector: Place | None = None  # one that has rejected it, so that a second opinion decides
 
     def dispute(self, objection: str) -> str:
-        assert self.auditor is not None
-        return f"{self.auditor.worker} rejected the work of {self.maker.worker}: {objection}"
+        critics = " and ".join(each.worker for each in (self.objector, self.auditor) if each)
+        return f"{critics} rejected the work of {self.maker.worker}: {objection}"
 
 
 class Audits:
@@ -67,7 +70,7 @@ class Audits:
         self.discredited: frozenset[str] = frozenset()
         self._census = census
         self._unchecked: list[Unchecked] = []
-        self._opponents: defaultdict[str, set[str]] = defaultdict(set)
+        self._opponents: defaultdict[Place, set[str]] = defaultdict(set)
         self._outcomes: defaultdict[str, list[tuple[str, bool]]] = defaultdict(list)
         self._workers: defaultdict[str, set[str]] = defaultdict(set)  # that answered, by machine
         self._have_missed: set[str] = set()
@@ -90,7 +93,8 @@ class Audits:
     @property
     def newly_at_fault(self) -> list[str]:
         revoked = {name for each in self._census.revoked for name in self._workers.get(each, ())}
-        return sorted((self._disputed | self._outliers | revoked) - self.discredited)
+        disputed = {place.worker for place in self._disputed}
+        return sorted((disputed | self._outliers | revoked) - self.discredited)
 
     def disbelieves(self, place: Place) -> bool:
         return place.worker in self.shunned or place.machine in self._census.revoked
@@ -134,9 +138,10 @@ class Audits:
         return is_due or self.is_in_doubt(place) or not self.is_trusted(place)
 
     def barred_from_checking(self, unchecked: Unchecked) -> frozenset[str]:
-        barred = self._census.full([unchecked.maker], 1, 2, self.shunned)
+        heard = [each for each in (unchecked.maker, unchecked.objector) if each]
+        barred = self._census.full(heard, 1, len(heard) + 1, self.shunned)
         # Two that have disagreed would only do so again. It takes a third to say who is right.
-        with_opponents = barred.union(self._opponents.get(unchecked.maker.worker, ()))
+        with_opponents = barred.union(self._opponents.get(unchecked.maker, ()))
         has_third = self._census.has_others_than(with_opponents | self.shunned)
         return with_opponents if barred and has_third else barred
 
@@ -170,39 +175,53 @@ class Audits:
     def give_back(self, audit: Audit) -> None:
         self._of(audit).auditor = None
 
+    def appeal(self, audit: Audit) -> bool:
+        """Has a file that was just rejected checked once more, by a third machine.
+
+        Returns False if this was the second rejection, or if a trusted farm has no third worker.
+        """
+        unchecked = self._of(audit)
+        if unchecked.objector is not None or not self._census.can_spread(3, self.shunned):
+            return False
+        unchecked.objector, unchecked.auditor = unchecked.auditor, None
+        return True
+
     def conclude(self, audit: Audit, *, is_sound: bool) -> Unchecked:
         unchecked = self._of(audit)
         self._unchecked.remove(unchecked)
+        maker, auditor, objector = unchecked.maker, unchecked.auditor, unchecked.objector
         if isinstance(unchecked.answer[0], Replay) or not is_sound:
-            self._census.note_audit(unchecked.maker, has_passed=is_sound)
-        if not is_sound and unchecked.auditor not in (None, unchecked.maker):
-            assert unchecked.auditor is not None
-            self._note_opponent(unchecked.maker, unchecked.auditor)
-            self._note_opponent(unchecked.auditor, unchecked.maker)
-        # One faulty worker may have left any number of files to be checked.
-        culprits = self._disputed
-        is_explained = len(culprits) == 1 and unchecked.maker.worker in culprits
+            self._census.note_audit(maker, has_passed=is_sound)
+        for_it = [maker, auditor] if is_sound else [maker]
+        against_it = [objector] if is_sound else [objector, auditor]
+        for one, other in product(for_it, against_it):
+            if one and other and one != other:
+                self._opponents[one].add(self._voice_of(other))
+                self._opponents[other].add(self._voice_of(one))
+        # One faulty machine may have left any number of files to be checked.
+        is_explained = {*map(self._voice_of, self._disputed)} == {self._voice_of(maker)}
         self.disputes_in_a_row = 0 if is_sound else self.disputes_in_a_row + (not is_explained)
         return unchecked
 
-    def _note_opponent(self, place: Place, other: Place) -> None:
-        """Notes that the worker at `other` has disagreed with the one at `place` about a file.
+    def _voice_of(self, place: Place) -> str:
+        """The name under which a worker's opinion of a file counts.
 
         All workers of a machine count as one, or a faulty machine could outvote an honest worker
         under two workers' names.
         """
-        name = other.worker if self._census.trusts_one_machine else other.machine
-        self._opponents[place.worker].add(name)
+        return place.worker if self._census.trusts_one_machine else place.machine
 
     @property
-    def _disputed(self) -> set[str]:
-        return {name for name, others in self._opponents.items() if len(others) > 1}
+    def _disputed(self) -> set[Place]:
+        return {place for place, others in self._opponents.items() if len(others) > 1}
 
     def _of(self, audit: Audit) -> Unchecked:
         return next(each for each in self._unchecked if each.audit is audit)
 
 
-def without_answers(entries: Sequence[Entry], doubtful: Collection[int]) -> Iterator[Entry]:
+def without_answers(
+    entries: Sequence[Entry], doubtful: Collection[int], voids_open_batches: bool
+) -> Iterator[Entry]:
     """Rewrites a minimization's log as if the replays numbered in `doubtful` had never answered.
 
     This removes the answers of faulty workers. But a shortened trace may not be replayed again once
@@ -210,6 +229,9 @@ def without_answers(entries: Sequence[Entry], doubtful: Collection[int]) -> Iter
     keeps those that reproduced the bug, and a replay that did not reproduce it is kept if a
     judgement rests on it. The exception is a trace that failed certification and that no trusted
     worker has reproduced. It is changed to "does not reproduce".
+
+    With `voids_open_batches`, those of five certifying replays that have no verdict yet are removed
+    too, and are then made again.
     """
     started = {each.number: each for each in entries if isinstance(each, Started)}
     ended = [each for each in entries if isinstance(each, Ended)]
@@ -220,11 +242,15 @@ def without_answers(entries: Sequence[Entry], doubtful: Collection[int]) -> Iter
     unfounded = flaky - {identity[number] for number in hits if number not in doubtful}
     standing = {identity[number] for number, each in started.items() if each.in_batch} - unfounded
     sealed = {each.subsequence for each in entries if isinstance(each, Sealed)}
+    in_batches = (number for number, each in started.items() if each.in_batch)
+    undecided = {number for number in in_batches if identity[number] not in sealed}
     lost = "its worker was found to be faulty"
     for entry in entries:
         match entry:
             case Started(number, subsequence) if identity[number] in unfounded:
                 yield Started(number, subsequence)
+            case Ended(number) if voids_open_batches and number in undecided and number in doubtful:
+                yield Lost(number, lost)
             case Ended(number) if number in hits and number in doubtful:
                 is_kept = identity[number] in standing
                 yield entry if is_kept else Lost(number, lost)

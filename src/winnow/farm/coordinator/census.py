@@ -76,6 +76,11 @@ class Census:
                 return frozenset(name for name, count in counts.items() if count >= most_each)
         return frozenset()
 
+    def can_spread(self, tasks: int, shunned: Collection[str]) -> bool:
+        """Whether `full` keeps so many tasks apart, or lets that rule lapse on a tiny farm."""
+        workers = {place.worker for place in self._seen_s if place.worker not in shunned}
+        return not self.trusts_one_machine or len(workers) >= tasks
+
     def can_do_without(self, shunned: Collection[str]) -> bool:
         """Whether, without the workers in `shunned`, enough machines are left to certify
         a result.

@@ -14,8 +14,8 @@ farm/messages.py). `tick` does what no call brings about: it gives up on silent 
 tasks for the sake of jobs that cannot wait.
 
 A task is given back to its run only once it cannot be running: its worker has said that it does not
-hold it, or has been silent for longer than any permission to start lasts. So no replay of a trace
-starts after that trace has been judged.
+hold it, or has been silent or under orders to stop for longer than any permission to start lasts.
+So no replay of a trace starts after that trace has been judged.
 """
 
 import math
@@ -24,7 +24,7 @@ from itertools import islice
 from statistics import median_high
 
 from winnow.farm import messages
-from winnow.farm.coordinator.assignments import Assignment, HeldJob, KnownWorker
+from winnow.farm.coordinator.assignments import OVERDUE_S, Assignment, HeldJob, KnownWorker
 from winnow.farm.coordinator.census import sample_of
 from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
@@ -51,6 +51,10 @@ RECOVERY_S = 60.0
 # worker may not check its own clean run. If all do, the worker goes to another job, so that the
 # checks of old runs do not wait behind ever more new runs.
 MOST_UNCHECKED_RUNS = 2
+# A worker that still holds a task this long after it was told to stop hangs, and is not waited for.
+STOP_PATIENCE_S = 10.0
+# Resting workers are woken one at a time, or they would starve each other of CPU again.
+WAKE_EVERY_S = 5.0
 
 
 def _earned_s(outcome: Outcome) -> float:
@@ -78,7 +82,8 @@ class Dispatcher:
         self._held_jobs: dict[str, HeldJob] = {}
         self._idle: dict[str, KnownWorker] = {}
         self._called_s: dict[str, float] = {}  # by worker's name, for the last few seconds
-        self._stopping: set[Assignment] = set()  # tasks that were told to stop
+        self._stopping: dict[Assignment, float] = {}  # tasks that were told to stop, and when
+        self._now_s = self._woken_s = -math.inf
         self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
         self._throttle = PlanThrottle(stopwatch)
         self._recovering_until_s = self._loss_seen_s = -math.inf
@@ -100,7 +105,10 @@ class Dispatcher:
         held_job = self._held_jobs[job.job] = HeldJob(run, claim, is_first_of_group, now_s)
         if run.has_begun and is_taken_over:
             held_job.interrupt(now_s)
+        held_job.served_s = now_s
         self._review(held_job, now_s)
+        if is_first_of_group and isinstance(run, MinimizeRun):
+            claim.urgent = max(claim.urgent, min(claim.waiting, 2))  # for both of its surveys
         self.place_idle(now_s)
 
     def drop(self, run: JobRun) -> None:
@@ -146,7 +154,7 @@ class Dispatcher:
                 self._written_off.pop(call.worker)[0].forgive()
         elif call.serial <= worker.call.serial:
             return
-        worker.call, worker.heard_s = call, now_s
+        worker.call, worker.heard_s, self._now_s = call, now_s, now_s
         self._called_s[call.where.worker] = now_s
         self._plan_the_late(now_s)
         self._idle.pop(call.worker, None)
@@ -166,6 +174,7 @@ class Dispatcher:
 
         It is called about ten times a second, and returns the report for the other coordinators.
         """
+        self._now_s = now_s
         for worker in list(self.workers.values()):
             patience_s = messages.WRITE_OFF_S if worker.assignment else IDLE_TRUSTED_S
             is_at_work = worker.assignment is not None
@@ -173,6 +182,8 @@ class Dispatcher:
                 self.note_loss(now_s)  # of its machine, or of the store that carries its calls
             if now_s - worker.heard_s > patience_s:
                 self._write_off(worker, now_s)
+            elif worker.assignment is not None:
+                self._give_up_if_hung(worker.assignment, now_s)
         since_s = now_s - 3 * messages.CALL_EVERY_S
         self._called_s = {name: at_s for name, at_s in self._called_s.items() if at_s > since_s}
         self._written_off = {
@@ -188,6 +199,7 @@ class Dispatcher:
                 now_s - median_high(heard_s) > messages.WRITE_OFF_S / 2
             )
             self._review(held_job, now_s)
+            self._note_standstill(held_job, now_s)
             if held_job.run.unsaved:
                 self.changed.add(held_job.run.job.job)
         self._reckon(now_s)
@@ -197,6 +209,30 @@ class Dispatcher:
             self._pre_empt(pick, now_s)
         claims, is_recent = list(self.scheduler.own.values()), now_s - self._loss_seen_s < 1
         return Bulletin(self._session, self._head_count(), claims, has_seen_a_loss=is_recent)
+
+    def _give_up_if_hung(self, assignment: Assignment, now_s: float) -> None:
+        """Takes a task back from a worker that keeps calling, but neither ends nor stops it."""
+        if assignment.stop_reason is None and now_s > assignment.deadline_s:
+            hours = (now_s - assignment.began_s) / 3600
+            self._stop(assignment, f"{assignment.worker.call.worker} had it for {hours:.1f} hours")
+            assignment.run.note_hang(assignment.task, now_s)
+        elif assignment.stop_reason and now_s - self._stopping[assignment] > STOP_PATIENCE_S:
+            self._lose(assignment, assignment.stop_reason, now_s)
+
+    def _note_standstill(self, held_job: HeldJob, now_s: float) -> None:
+        """Notes whether a job wants workers and has none, and whether any would do."""
+        claim = held_job.claim
+        if claim.group == CAMPAIGNS:
+            return
+        is_waiting = bool(claim.waiting) and not held_job.assignments
+        held_job.served_s = held_job.served_s if is_waiting else now_s
+        claim.stands_still = now_s - held_job.served_s > OVERDUE_S
+        is_barring = is_waiting and bool(claim.barred)
+        has_nobody = is_barring and not self.scheduler.census.has_others_than(claim.barred)
+        is_blocked = held_job.run.note_blocked(has_nobody)
+        if is_blocked != held_job.is_blocked:
+            held_job.is_blocked = is_blocked
+            self.changed.add(claim.key)
 
     def _head_count(self) -> HeadCount:
         calls = [worker.call for worker in self.workers.values() if not worker.call.resting]
@@ -275,7 +311,15 @@ class Dispatcher:
                 order = Order(self._session, call.serial, assignment.task.id, task, permit_until_s)
             elif call.outcome is not None:
                 return  # its next task is about to follow
+        elif self._must_wake(call):
+            order, self._woken_s = Order(self._session, call.serial, is_needed=True), self._now_s
         self.orders.append((call.worker, order))
+
+    def _must_wake(self, call: Call) -> bool:
+        """Whether a worker that rests after a starved replay should come back for a job's sake."""
+        is_giving_way = call.resting and not call.failures
+        is_due = is_giving_way and self._now_s - self._woken_s >= WAKE_EVERY_S
+        return is_due and self.scheduler.cannot_do_without(call.where)
 
     def _place(self, worker: KnownWorker, now_s: float) -> bool:
         """Gives a free worker a task, or sends it to another coordinator whose job needs it more.
@@ -362,7 +406,8 @@ class Dispatcher:
         many workers the job now wants.
         """
         run = held_job.run
-        run.tell_time(now_s)
+        with run.taking_the_blame():
+            run.tell_time(now_s)
         held_job.claim.is_resuming = held_job.is_resuming
         held_job.claim.overdue_s = (
             held_job.overdue_s(now_s) if now_s < self._recovering_until_s else 0
@@ -390,10 +435,11 @@ class Dispatcher:
     def _count_wants(self, held_job: HeldJob) -> None:
         """Tells the scheduler how many more tasks this job has, and which workers may not do
         them."""
-        wants = held_job.run.wants()
+        wants, barred, shunned = (0, 0), frozenset[str](), frozenset[str]()
+        with held_job.run.taking_the_blame():
+            wants, (barred, shunned) = held_job.run.wants(), held_job.run.barred()
         held_job.claim.waiting += wants[0] - held_job.counted[0]
         held_job.claim.spare_waiting += wants[1] - held_job.counted[1]
-        barred, shunned = held_job.run.barred()
         self._has_new_tasks |= sum(wants) > sum(held_job.counted) or barred != held_job.claim.barred
         held_job.claim.barred, held_job.claim.shunned = barred, shunned
         held_job.counted = wants
@@ -437,7 +483,7 @@ class Dispatcher:
         if assignment.stop_reason is None:
             assignment.stop_reason = reason
             assignment.run.stopped_task = assignment.task.id
-            self._stopping.add(assignment)
+            self._stopping[assignment] = self._now_s
             self._held_jobs[assignment.run.job.job].claim.count_running(assignment.speculative, -1)
             call = assignment.worker.call
             self.orders.append((call.worker, Order(self._session, call.serial)))
@@ -498,7 +544,7 @@ class Dispatcher:
         """Frees a task's worker. Gives the task's job, unless that has been dropped meanwhile."""
         assignment.worker.assignment = None
         assignment.run.worker_s += now_s - assignment.began_s
-        self._stopping.discard(assignment)
+        self._stopping.pop(assignment, None)
         held_job = self._held_job_of(assignment.run)
         if held_job is not None:
             del held_job.assignments[assignment.task.id]

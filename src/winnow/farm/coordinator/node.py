@@ -10,7 +10,8 @@ coordinators. A fourth keeps overnight fuzzing jobs going.
 import asyncio
 import logging
 import math
-from collections.abc import Collection, Coroutine
+from collections.abc import Collection, Coroutine, Iterator
+from contextlib import contextmanager
 from itertools import islice
 from typing import Any
 
@@ -21,6 +22,7 @@ from winnow.farm import messages
 from winnow.farm.coordinator.admission import Peers, admit, home_of, room_for_samples
 from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
+from winnow.farm.coordinator.night_homes import NightHomes
 from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.coordinator.tenure import RETRY_S, Tenure
 from winnow.farm.coordinator.worker_time import WorkerTime
@@ -88,6 +90,7 @@ class Coordinator:
         self.peers = Peers(session)
         self.nights = Nights(storage, self.catalog, self.triage.sorter)
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
+        self._night_homes = NightHomes(session, _now_s)
         self._limits = limits
         self._tenures: dict[str, tuple[Tenure, asyncio.Task[None]]] = {}
         self._ending: set[str] = set()  # the jobs that are being ended without a search
@@ -145,7 +148,8 @@ class Coordinator:
                 self.dispatcher.note_loss(_now_s())
                 await asyncio.sleep(RETRY_S)
             else:
-                self._take_jobs()
+                with _costing_only("the queue of jobs"):
+                    self._take_jobs()
                 await asyncio.sleep(self._tick_s)
 
     async def _keep_answering(self) -> None:
@@ -154,11 +158,9 @@ class Coordinator:
             self._has_calls.clear()
             calls, self._calls = self._calls, []
             for call in calls:
-                self.worker_time.count(call.spent_s)
-                try:
+                with _costing_only(f"a call from {call.worker}"):
+                    self.worker_time.count(call.spent_s)
                     self.dispatcher.hear(call, _now_s())
-                except Exception:
-                    logger.exception("a call from %s could not be handled", call.worker)
             self._act()
             await asyncio.sleep(ANSWER_EVERY_S)
 
@@ -175,7 +177,11 @@ class Coordinator:
                 rolled_s = now_s
                 self._publish(messages.ROLL, self.session.encode())
             if has_resigned or self.is_current:
-                bulletin = replace(bulletin, newest_write=self.catalog.newest_write)
+                bulletin = replace(
+                    bulletin,
+                    newest_write=self.catalog.newest_write,
+                    nights_given_up=self._night_homes.given_up(),
+                )
                 self._own_bulletin = msgspec.msgpack.encode(bulletin)
                 self._publish(messages.BULLETINS, self._own_bulletin)
             self._act()
@@ -200,15 +206,20 @@ class Coordinator:
         while True:
             await asyncio.sleep(TEND_EVERY_S)
             scheduler = self.dispatcher.scheduler
-            scheduler.night_share = self.nights.share_for_fuzzing(scheduler.workers)
+            with _costing_only("the nights' share of the workers"):
+                scheduler.night_share = self.nights.share_for_fuzzing(scheduler.workers)
             for night in list(self.nights.open):
-                present, workers = self.present(), scheduler.workers
+                present, workers = (
+                    self._night_homes.candidates(night, self.present()),
+                    scheduler.workers,
+                )
                 if self.is_current and present and home_of(night, present) == self.session:
                     await self._spawn(self._tend(night, workers // max(len(self.nights.open), 1)))
 
     async def _tend(self, night: str, workers: int) -> None:
-        await self.triage.refresh()
-        await self.nights.tend(night, workers, self.storage.ledger.unix_s())
+        with self._night_homes.attempt(night):
+            await self.triage.refresh()
+            await self.nights.tend(night, workers, self.storage.ledger.unix_s())
 
     def _look_for_losses(self, now_s: float) -> None:
         """Tells the dispatcher if a coordinator has just gone, or a store is newly in trouble."""
@@ -309,6 +320,7 @@ class Coordinator:
             self._other_read_s = _now_s()
         if bulletin.session != self.session:
             self.dispatcher.scheduler.hear(bulletin, _now_s())
+            self._night_homes.hear(bulletin.session, bulletin.nights_given_up)
             if bulletin.has_seen_a_loss:
                 self.dispatcher.note_loss(_now_s(), is_hearsay=True)
             self.dispatcher.place_idle(_now_s())
@@ -345,7 +357,8 @@ class Coordinator:
         log."""
         dispatcher = self.dispatcher
         for worker, order in dispatcher.orders:
-            self._send(worker, order)
+            with _costing_only(f"an order to {worker}"):
+                self._send(worker, order)
         dispatcher.orders.clear()
         for job_id in sorted(dispatcher.changed):
             if job_id in self._tenures:
@@ -357,6 +370,15 @@ class Coordinator:
 
     def _publish(self, subject: str, data: bytes) -> None:
         self._outgoing.put_nowait((subject, data))
+
+
+@contextmanager
+def _costing_only(what: str) -> Iterator[None]:
+    """Logs any error in this block, so that one message or job cannot end a main loop."""
+    try:
+        yield
+    except Exception:
+        logger.exception("%s could not be handled", what)
 
 
 def _now_s() -> float:

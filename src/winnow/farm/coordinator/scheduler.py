@@ -71,6 +71,7 @@ class Claim(Struct, array_like=True, gc=False):
     barred: frozenset[str] = frozenset()
     shunned: frozenset[str] = frozenset()
     unfit: int = 0  # of its running tasks, those on workers that no waiting job could use
+    stands_still: bool = False  # it has wanted a worker for a while, and has had none
 
     def waits_for(self, place: Place | None) -> bool:
         return self.waiting > 0 and not (self.barred and place and place.is_among(self.barred))
@@ -88,6 +89,11 @@ class Claim(Struct, array_like=True, gc=False):
     @property
     def demand(self) -> int:
         return self.running + self.waiting
+
+    @property
+    def lacking(self) -> int:
+        """How many more workers the job must have, even if other tasks are stopped for them."""
+        return min(self.waiting, max(math.floor(self.share) - self.running, self.urgent))
 
     def count_running(self, speculative: bool, change: int) -> None:
         if speculative:
@@ -144,6 +150,7 @@ class Bulletin(Struct, frozen=True):
     standing: Literal["reading", "waiting", "resigned"] = "reading"
     has_seen_a_loss: bool = False  # of any machine, within the last second
     newest_write: int = 0  # the ledger's version after its coordinator last changed a job
+    nights_given_up: list[str] = []  # that its coordinator cannot keep going (night_homes.py)
 
 
 class Pick(Struct, frozen=True):
@@ -167,7 +174,7 @@ class Scheduler:
         self.own: dict[str, Claim] = {}
         self.claims: list[Claim] = []  # ours, and those in the others' latest bulletins
         # The counts of HeadCount, for the whole farm.
-        self.workers = self.idle = self.sound = self.resting = self._passed_over = 0
+        self.workers = self.idle = self.sound = self.resting = self.passed_over = 0
         self._counts: list[HeadCount] = []  # each coordinator's latest
         self.census = Census()
         self.night_share = 0.0  # what campaigns keep while a night is open, if that is more
@@ -215,7 +222,7 @@ class Scheduler:
         self.idle = sum(heads.idle for heads in counts)
         self.sound = sum(heads.sound for heads in counts)
         self.resting = sum(heads.resting for heads in counts)
-        self._passed_over = sum(heads.passed_over for heads in counts)
+        self.passed_over = sum(heads.passed_over for heads in counts)
         self.census.note((place for heads in counts for place in heads.places), now_s)
         self._gather()
         self._divide()
@@ -278,12 +285,24 @@ class Scheduler:
             if claim.barred or claim.shunned
         )
 
-    def barred_by_all(self) -> frozenset[str]:
-        """The workers and machines that no waiting job may use.
-
-        To stop a task on one of them would free a worker that helps nobody.
+    def cannot_do_without(self, place: Place) -> bool:
+        """Whether a job stands still whose task the resting worker at `place` may do, and no worker
+        that is awake.
         """
-        bars = [each.barred for each in self.claims if each.waiting and each.group != CAMPAIGNS]
+        awake = [each for heads in self._counts for each in heads.places]
+        return any(
+            claim.waits_for(place) and not any(map(claim.waits_for, awake))
+            for claim in self.claims
+            if claim.stands_still
+        )
+
+    def barred_by_all(self) -> frozenset[str]:
+        """The workers and machines that may serve no job which is short of workers.
+
+        To stop a task on one of them would help nobody. The worker would only go to a job that has
+        its share, and be stopped again.
+        """
+        bars = [each.barred for each in self.claims if each.lacking and each.group != CAMPAIGNS]
         return frozenset.intersection(*bars) if bars and all(bars) else frozenset()
 
     def count_on(self, pick: Pick) -> None:
@@ -313,10 +332,7 @@ class Scheduler:
             claim for claim in self.claims if claim.waiting and claim.key not in self._pre_empted_s
         ]
         urgent = sum(min(claim.urgent, claim.waiting) for claim in short)
-        lacking = sum(
-            min(claim.waiting, max(math.floor(claim.share) - claim.running, claim.urgent))
-            for claim in short
-        )
+        lacking = sum(claim.lacking for claim in short)
         if lacking <= self.idle:
             return []
         chosen = self._dispensable()[: lacking - self.idle]
@@ -372,7 +388,7 @@ class Scheduler:
         for_users = _demand_of([claim for claim in jobs if claim.lane == "ordinary"])
         for_night = self.night_share * (self.workers - for_users)
         kept = min(_demand_of(campaigns), max(self._campaign_share * self.workers, for_night))
-        spare = self.workers - self._passed_over - _demand_of(jobs) - guesses
+        spare = self.workers - self.passed_over - _demand_of(jobs) - guesses
         self._even_split = {}
         self._share_out(max(kept, spare), 0.0, campaigns, "key")
         capacity = self.workers - kept

@@ -123,6 +123,12 @@ class Tenure:
         except StoreError as error:
             logger.warning("job %s cannot be taken up yet: %s", self._job.job, error)
             await asyncio.sleep(RETRY_S)
+        except Exception as error:
+            # Whoever took the job next would meet the same error, and so on for ever.
+            logger.exception("job %s fails", self._job.job)
+            what = "an error in Winnow itself" if self._run else "its log cannot be taken up again"
+            reason = f"{what}: {error!r:.500} (see the coordinator's log)"
+            await self._show(JobProgress("failed", reason), 0.0, is_over=True)
         finally:
             if self._run is not None:
                 self._dispatcher.drop(self._run)
@@ -144,14 +150,9 @@ class Tenure:
         taken_s = asyncio.get_running_loop().time()
         census = self._dispatcher.scheduler.census
         run = ReplayRun(job, census) if job.replaying else MinimizeRun(job, limits, census)
-        try:
-            for start in range(0, len(entries), 200):
-                run.restore(entries[start : start + 200])
-                await asyncio.sleep(0)
-        except Exception as error:
-            logger.exception("the log of job %s does not add up", job.job)
-            run.failure = f"its log cannot be taken up again: {error!r}"
-            return run
+        for start in range(0, len(entries), 200):
+            run.restore(entries[start : start + 200])
+            await asyncio.sleep(0)
         if orphans := run.orphans:
             # Every permit of the old owner was asked for before we took the log. Once those have
             # run out, its unanswered replays can no longer start, and may be given up.

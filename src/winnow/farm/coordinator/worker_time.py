@@ -3,6 +3,7 @@
 Time that a worker spends idle or loading a trace is wasted only if some task was waiting for it.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Mapping
 from statistics import fmean
@@ -31,7 +32,7 @@ class WorkerTime:
         `look`.
         """
         for activity, seconds in spent_s.items():
-            self._told_s[activity] += seconds
+            self._told_s[activity] += seconds if 0 <= seconds < math.inf else 0.0
 
     def look(self, waiting_tasks: int, idle_workers: int) -> None:
         """Samples how many tasks are waiting and how many workers are idle, and updates the metric.

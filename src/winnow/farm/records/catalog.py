@@ -205,6 +205,8 @@ class Catalog:
 
     async def create(self, job: Job) -> Job:
         """Saves a new job and gives it back. If its id is taken, gives the existing job instead."""
+        if self.get(job.job) is not None:
+            await self.refresh()  # a client may have seen a later record at another coordinator
         while (existing := self.get(job.job)) is None:
             if await self._write(job.job, encode_readable(job), EMPTY):
                 return job

@@ -36,12 +36,14 @@ class Claimed(FarmEntry, frozen=True):
 class Outlined(FarmEntry, frozen=True):
     """A log entry: a worker has read the trace and listed its inputs.
 
-    Minimizing starts from that list.
+    Minimizing starts from the first such list that confirms an earlier one, by another machine.
     """
 
     outline: bytes  # packed
     timing: Timing | None = None
     study: str | None = None  # the blob of what the worker worked out, for the others
+    maker: Place | None = None  # None in the logs of earlier versions, which confirmed nothing
+    is_confirmed: bool = True
 
 
 class Permitted(FarmEntry, frozen=True):
@@ -63,6 +65,9 @@ class Discredited(FarmEntry, frozen=True):
     """
 
     worker: str  # as in its Place
+    # Its replays for a certificate that has no verdict yet are forgotten too. Earlier versions kept
+    # them, and their logs must still add up.
+    voids_open_batches: bool = False
 
 
 class Probed(FarmEntry, frozen=True):

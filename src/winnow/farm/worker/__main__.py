@@ -16,7 +16,7 @@ from winnow.farm.records.roster import Presence, keep_present
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import Storage
 from winnow.farm.tasks import keep_running
-from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.disk import Outbox, watch_disk
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.performer import SandboxedPerformer
@@ -58,7 +58,10 @@ async def work(
     presence = Presence(name[:100], socket.gethostname()[:64], __version__, machine)
     try:
         await keep_running(
-            outbox.deliver(), keep_present(storage.bus, presence), worker.serve(performer)
+            outbox.deliver(),
+            keep_present(storage.bus, presence),
+            watch_disk(folder, worker.note_fitness),
+            worker.serve(performer),
         )
     finally:
         await performer.close()

@@ -19,12 +19,11 @@ from typing import BinaryIO
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm.jobs import CampaignPlan
-from winnow.farm.messages import CleanRun
 from winnow.farm.worker import child_requests
+from winnow.farm.worker.auditing import check_clean_run, check_log, check_result
 from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, ChildRequest
 from winnow.fuzz.campaign import fuzz
-from winnow.minimize.certificate import Verified, assemble, audit_log, audit_result, audit_whole_log
+from winnow.minimize.certificate import Verified, assemble
 from winnow.minimize.outline import outline_of
 from winnow.night.book import Book, unpack
 from winnow.night.shift import Shift
@@ -33,7 +32,8 @@ from winnow.replay.study import pack_study, unpack_study
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.file import encode_trace, parse_cover, parse_trace, skim_trace
+from winnow.trace.file import encode_trace, parse_trace, skim_trace
+from winnow.trace.targets.target import Target
 
 LONGEST_BURST_S = 1800
 
@@ -95,9 +95,7 @@ class Child:
     def _do(self, request: ChildRequest) -> ChildAnswer:
         match request:
             case child_requests.Load(data, packed, target):
-                study = unpack_study(packed) if packed else None
-                self._trace = skim_trace(data) if study else parse_trace(data)
-                self._replayer = Replayer(self._trace, target, study=study)
+                self._load(data, packed, target)
             case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
                 outline = outline_of(self._trace)
@@ -111,14 +109,16 @@ class Child:
             case child_requests.BuildResult(certificate, logs):
                 return _with_explanation(assemble(certificate, logs))
             case child_requests.CheckFile(audit, packed_plan, file) if audit.clean:
-                _audit_clean_run(packed_plan, audit.clean, file)
-            case child_requests.CheckFile(audit, original, file, target) if audit.is_whole:
-                assert audit.replayed is not None
-                audit_whole_log(original, target, audit.replayed[1], file)
-            case child_requests.CheckFile(audit, original, file) if audit.replayed:
-                audit_log(parse_cover(original), *audit.replayed, file)
-            case child_requests.CheckFile(audit, original, file):
-                audit_result(parse_cover(original), audit.certificate, file)
+                check_clean_run(packed_plan, audit.clean, file)
+            case child_requests.CheckFile(audit, original, file, target, study) if audit.replayed:
+                if self._replayer is None:
+                    self._load(original, study, target)
+                assert self._trace is not None and self._replayer is not None
+                check_log(audit, self._trace, self._replayer, target, file)
+            case child_requests.CheckFile(audit, original, file, logs=logs):
+                expected = check_result(audit, original, logs, file)
+                if audit.shape or audit.explanation:
+                    return replace(_with_explanation(expected), file=None)
             case child_requests.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology
@@ -135,6 +135,11 @@ class Child:
             case child_requests.NextRun():
                 return next(self._shift)
         return ChildAnswer()
+
+    def _load(self, data: bytes, packed_study: bytes | None, target: Target | None) -> None:
+        study = unpack_study(packed_study) if packed_study else None
+        self._trace = skim_trace(data) if study else parse_trace(data)
+        self._replayer = Replayer(self._trace, target, study=study)
 
     def _work_shift(self, request: child_requests.WorkShift) -> Iterator[ChildAnswer]:
         plan, campaign = request.plan, request.campaign
@@ -177,20 +182,6 @@ class Child:
         return ChildAnswer(
             attempt=attempt, file=self._file.read_bytes() if self._file.exists() else None
         )
-
-
-def _audit_clean_run(packed_plan: bytes, claim: CleanRun, data: bytes) -> None:
-    plan, cover = msgspec.msgpack.decode(packed_plan, type=CampaignPlan), parse_cover(data)
-    header, summary = cover.header, cover.summary
-    is_this_run = (header.made_by, header.target, header.topology) == (
-        "fuzz",
-        plan.target,
-        plan.topology,
-    )
-    if not is_this_run or claim.seed not in (None, header.seed):
-        raise BadInputError("its trace is of another run")
-    if summary.violation or summary.unjudged or summary.events < claim.least_events:
-        raise BadInputError(f"its trace does not show {claim.least_events} clean events")
 
 
 def _expect_a_burst(events: int) -> bool:

@@ -78,6 +78,8 @@ class CheckFile(ChildRequest, frozen=True):
     trace: bytes
     file: bytes
     target: Target | None = None  # the build that a log must be of, if not the trace's own
+    study: bytes | None = None
+    logs: dict[int, bytes] = {}  # that a result must be made of
 
 
 class RunFuzzer(ChildRequest, frozen=True):

@@ -1,6 +1,7 @@
 """What a worker keeps on its disk: cached files, traces waiting for upload, and a replay log."""
 
 import asyncio
+import itertools
 import logging
 import shutil
 import time
@@ -21,6 +22,31 @@ logger = logging.getLogger(__name__)
 CACHE_BYTES = 2**30
 REPLAY_LOG_BYTES = 64 * 2**20
 RETRY_S = 1.0
+HUNG_AFTER_S = 8
+
+
+async def watch_disk(folder: Path, report: Callable[[bool], None]) -> None:
+    """Writes to the worker's disk every second, and reports whether the disk answers.
+
+    A task waits for the disk in a thread, so a worker whose disk hangs would go on calling its
+    coordinator, and keep its task. An error is an answer: the task meets it too, and fails.
+    """
+
+    def write() -> None:
+        with suppress(OSError):
+            (folder / "alive").touch()
+
+    while True:
+        writing = asyncio.ensure_future(asyncio.to_thread(write))
+        # Seconds are counted one by one, so that a pause of the whole worker counts as one.
+        for waited_s in itertools.count(1):
+            if (await asyncio.wait([writing], timeout=1))[0]:
+                break
+            if waited_s == HUNG_AFTER_S:
+                report(False)
+                logger.error("%s hangs, so this worker stands back until it answers", folder)
+        report(True)
+        await asyncio.sleep(1)
 
 
 class BlobCache:

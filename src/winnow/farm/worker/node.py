@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -93,6 +94,7 @@ class Worker:
     def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
         self.session = session
         self.meter = Meter()
+        self._is_fit = True
         self._bus = bus
         self._chance = chance
         self._roll: dict[str, float] = {}
@@ -117,13 +119,20 @@ class Worker:
         try:
             while True:
                 self._has_news.clear()
-                self._choose_coordinator()
-                await self._call()
+                if self._is_fit:
+                    self._choose_coordinator()
+                    await self._call()
+                else:
+                    self._let_go()
                 with suppress(TimeoutError):
                     async with asyncio.timeout(CALL_EVERY_S if self._coordinator else 0.2):
                         await self._has_news.wait()
         finally:
             await self._leave()
+
+    def note_fitness(self, is_fit: bool) -> None:
+        """A worker that is not fit drops its task and falls silent, so that others take over."""
+        self._is_fit = is_fit
 
     async def offer(self, campaign: str, trace: str) -> Taken | None:
         """Asks a coordinator to make a job of a failing trace that is already saved on the stores.
@@ -204,6 +213,9 @@ class Worker:
 
     def _obey(self, order: Order) -> None:
         held = self._held
+        if order.is_needed and self._rest_until_s < math.inf:
+            self._rest_until_s = 0.0
+            self._has_news.set()
         if held is not None and order.task_id != held.task.id and order.answers >= held.taken_at:
             self._let_go()
         if self._held is None and order.answers == self._serial:
@@ -244,13 +256,16 @@ class Worker:
         self.meter.switch_to(_FIRST_ACTIVITY[type(held.task.work)])
         try:
             outcome = await self._performer.perform(held.task, lambda: self._permit(held))
+            if isinstance(outcome, Failed):
+                outcome = replace(outcome, reason=_printable(outcome.reason))
+            msgspec.msgpack.encode(outcome)  # if it cannot be sent, only its task fails
         except (DamagedError, NoSuchBlobError) as error:
             # Any other worker would have failed in the same way, so this one need not rest.
             logger.warning("task %s must wait: %s", held.task.id, error)
-            held.outcome = Failed(str(error), "blob")
+            held.outcome = Failed(_printable(str(error)), "blob")
             return
         except (StoreError, OSError) as error:
-            outcome = Failed(f"worker {self.session}: {error}", "worker")
+            outcome = Failed(_printable(f"worker {self.session}: {error}"), "worker")
         except Exception as error:
             logger.exception("task %s", held.task.id)
             outcome = Failed(f"worker {self.session}: {error!r}", "task")
@@ -307,6 +322,11 @@ class Worker:
         held.wants_permit, held.has_started = False, True
         self.meter.switch_to("replay")
         return held.permit_until_s
+
+
+def _printable(text: str) -> str:
+    """An error may quote a file's name that is not UTF-8, and so cannot be put in a message."""
+    return text.encode(errors="backslashreplace").decode()
 
 
 def _now_s() -> float:

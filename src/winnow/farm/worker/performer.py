@@ -6,7 +6,7 @@ comes of it.
 
 import asyncio
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
+    MAX_OUTLINE_BYTES,
     Assemble,
     Assembled,
     Audit,
@@ -29,10 +30,10 @@ from winnow.farm.messages import (
     Survey,
     Surveyed,
     Task,
+    is_well_formed,
     pack_outline,
 )
 from winnow.farm.store.interface import (
-    MAX_APPEND_BYTES,
     Blobs,
     DamagedError,
     NoSuchBlobError,
@@ -51,14 +52,13 @@ from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
 from winnow.night.book import pack
+from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
+from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import decode_build
 from winnow.trace.targets.target import Target
 
-# A certificate holds several attempts, and must fit in one entry of the ledger.
-MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32
-MAX_OUTLINE_BYTES = MAX_APPEND_BYTES - 2**12
 MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
@@ -177,9 +177,7 @@ class SandboxedPerformer:
                 return Failed("its permit ran out before it could start", "worker")
             if not attempt.has_run:
                 raise ChildFailedError(attempt.reason)
-            has_no_witness = attempt.violation is not None and not attempt.violation.witnesses
-            is_malformed = has_no_witness or not 0 <= attempt.seconds <= task.limit_s
-            if is_malformed or len(msgspec.msgpack.encode(attempt)) > MAX_ATTEMPT_BYTES:
+            if not is_well_formed(attempt, task.limit_s):
                 raise ChildFailedError("its report of the replay is malformed or far too long")
             ending = attempt.outcome
         finally:
@@ -187,9 +185,7 @@ class SandboxedPerformer:
         return Replayed(attempt, await self._save(answer.file) if answer.file else None)
 
     async def _assemble(self, task: Task, work: Assemble) -> Outcome:
-        with self._meter.during("fetch"):
-            fetched = await asyncio.gather(*map(self._blobs.get, work.logs.values()))
-        logs = dict(zip(work.logs, fetched, strict=True))
+        logs = await self._fetch_logs(work.logs)
         await self._enter(task)
         answer = await self._ask(task, child_requests.BuildResult(work.certificate, logs))
         if answer.file is None:
@@ -199,22 +195,34 @@ class SandboxedPerformer:
         shape = answer.shape[:MAX_ROAD_LENGTH]
         return Assembled(await self._save(answer.file), shape, explanation)
 
+    async def _fetch_logs(self, logs: Mapping[int, str]) -> dict[int, bytes]:
+        with self._meter.during("fetch"):
+            fetched = await asyncio.gather(*map(self._blobs.get, logs.values()))
+        return dict(zip(logs, fetched, strict=True))
+
     async def _audit(self, task: Task, audit: Audit) -> Outcome:
         with self._meter.during("fetch"):
             trace = await self._cache.get(audit.trace)
             try:
+                if await self._blobs.size_bytes(audit.file) > MAX_FILE_BYTES:
+                    return Audited("its file is larger than any trace")
                 file = await self._blobs.get(audit.file)
             except (DamagedError, NoSuchBlobError) as error:
                 # The file can be made again, and the other worker may never have saved it.
                 return Audited(str(error))
             target = await self._build_for(trace, audit.build) if audit.build else None
+            study = await self._fetch_study(audit.study)
+        logs = await self._fetch_logs(audit.logs)
         await self._enter(task)
         try:
-            await self._ask(task, child_requests.CheckFile(audit, trace, file, target))
+            request = child_requests.CheckFile(audit, trace, file, target, study, logs)
+            answer = await self._ask(task, request)
         except ChildFailedError as error:
             self._sandbox.require_room()
             return Audited(str(error)[-MAX_REASON_LENGTH:] or "it gave no reason")
-        return Audited()
+        is_same_page = audit.explanation in ("", blob_id(answer.explanation))
+        is_same_shape = audit.shape in ("", answer.shape[:MAX_ROAD_LENGTH])
+        return Audited(doubts_explanation=not (is_same_page and is_same_shape))
 
     async def _build_for(self, trace: bytes, build: str) -> Target:
         recorded = (await asyncio.to_thread(parse_cover, trace)).header.target

@@ -11,6 +11,7 @@ to that.
 """
 
 import logging
+import math
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -26,8 +27,19 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.farm import messages
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, Unchecked
 from winnow.farm.coordinator.census import Census
-from winnow.farm.jobs import OPEN_STATES, Job, State
-from winnow.farm.messages import Audit, Failed, Outcome, Place, Replay, Replayed, Task, Work
+from winnow.farm.coordinator.setbacks import Kind, Setbacks
+from winnow.farm.jobs import HELD_UP, OPEN_STATES, Job, State
+from winnow.farm.messages import (
+    Audit,
+    Failed,
+    Outcome,
+    Place,
+    Replay,
+    Replayed,
+    Task,
+    Work,
+    is_well_formed,
+)
 from winnow.farm.records.history import Discredited, Entry, Logged, Permitted, Timed
 from winnow.minimize.entries import Ended, Lost, SearchProgress
 from winnow.minimize.ledger import LedgerError
@@ -43,6 +55,14 @@ REST_S = (5.0, 1800.0)  # the first pause and the longest. Each is twice the one
 # After this many strikes and lost workers, a job gets only one worker at a time. So does a job
 # whose workers all fell silent at once, or it could bring down one fresh worker after another.
 MISHAPS_FOR_PROBATION = 2
+# A stall is a task that came to nothing by the farm's doing, such as a log that could not be saved.
+# Stalls never fail a job. After this many in a row, on several machines, it tries with one worker,
+# and pauses between tries. The pause is short, since jobs must resume soon after an outage.
+STALLS_TO_REST = 4
+STALLED_REST_S = 5.0
+# A job says that it waits for another machine once it has done so for this long.
+BLOCKED_QUIETLY_S = 20.0
+MAX_REASON_LENGTH = 2500
 
 # The time limit of a task that runs no controller, such as checking a file.
 CHORE_LIMIT_S = 600.0
@@ -78,6 +98,28 @@ def _needs_of(work: Work) -> Needs:
         return "logs"
     is_campaigns = isinstance(work, messages.Fuzz) or (isinstance(work, Audit) and work.clean)
     return "plan" if is_campaigns else "trace"
+
+
+def _setback_in(outcome: Outcome) -> Failed | None:
+    """How a task came to nothing, if it did, in a way that may be down to its worker or machine.
+
+    A replay that was starved of CPU is left out, since its worker rests of its own accord.
+    """
+    match outcome:
+        case Failed():
+            return outcome
+        case Replayed(attempt) if attempt.outcome == "inconclusive" and not attempt.was_starved:
+            return Failed(attempt.reason, "task" if attempt.is_controllers_doing else "worker")
+    return None
+
+
+_KINDS: dict[type, Kind] = {
+    messages.Survey: "survey",
+    Replay: "replay",
+    messages.Assemble: "assemble",
+    Audit: "audit",
+    messages.Fuzz: "fuzz",
+}
 
 
 class JobProgress(Struct, frozen=True):
@@ -125,6 +167,14 @@ class JobRun(ABC):
         # Why the job must give up its place. Once this is set, the run starts no more tasks.
         self.set_aside = ""
         self._audits = Audits(census)
+        self._setbacks = Setbacks(census)
+        self._census = census
+        self._places: dict[str, Place] = {}  # the worker of each task that is held, by its id
+        self._benched: frozenset[str] = frozenset()
+        self._now_s = 0.0
+        self._blocked_since_s = math.inf  # since when only barred workers have been there
+        self._stalls: list[Place] = []  # in a row
+        self._last_stall = (-math.inf, "")  # its time and its reason
         self._strikes = 0
         self._losses = 0  # of workers, in a row
         self._has_lost_all = False  # whether most of its workers were silent at the latest loss
@@ -151,10 +201,10 @@ class JobRun(ABC):
         """
 
     @abstractmethod
-    def _take_audit(self, checked: Unchecked, objection: str) -> None:
-        """Acts on one worker's check of the file that came with another worker's answer.
+    def _take_audit(self, checked: Unchecked, verdict: messages.Audited) -> None:
+        """Acts on the final word on the file that came with a worker's answer.
 
-        `objection` says what is wrong with the file, and is empty if the file is good.
+        Its objection says what is wrong with the file, and is empty if the file is good.
         """
 
     @abstractmethod
@@ -175,7 +225,11 @@ class JobRun(ABC):
     @property
     def is_standing_back(self) -> bool:
         """Whether the job must give up its place to others, and its last task has now ended."""
-        return bool(self.set_aside) and not self.tasks
+        return self._is_giving_way and not self.tasks
+
+    @property
+    def _is_giving_way(self) -> bool:
+        return bool(self.set_aside)
 
     @property
     def has_news(self) -> bool:
@@ -202,11 +256,11 @@ class JobRun(ABC):
         """How many more tasks the job needs now, and how many others it could run on
         spare workers.
         """
-        if self.failure is not None or self.set_aside or self._is_resting:
+        if self.failure is not None or self._is_giving_way or self._is_resting:
             return 0, 0
         needed, speculative = self._wants()
         is_suspect = self.are_workers_silent or (self._losses and self._has_lost_all)
-        if is_suspect or self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
+        if is_suspect or self._is_stalled or self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
             return (0 if self.tasks else min(needed, 1)), 0
         # Nobody is waiting for a night's failure, so it does not speculate at the fuzzing's cost.
         return needed, 0 if self.job.part_of else speculative
@@ -219,51 +273,114 @@ class JobRun(ABC):
         """
         return frozenset(), frozenset()
 
+    def note_blocked(self, is_blocked: bool) -> bool:
+        """Notes whether the job stands still because no worker that is there may do its tasks.
+
+        Returns True while the job's status should say so.
+        """
+        if is_blocked:
+            self._blocked_since_s = min(self._blocked_since_s, self._now_s)
+        elif self._blocked_since_s < math.inf and not self._setbacks.suspects():
+            self._blocked_since_s = math.inf
+        return self._is_blocked
+
+    @property
+    def _is_blocked(self) -> bool:
+        return self._now_s - self._blocked_since_s > BLOCKED_QUIETLY_S
+
+    @property
+    def _is_stalled(self) -> bool:
+        if len(self._stalls) < STALLS_TO_REST:
+            return False
+        machines = {place.machine for place in self._stalls}
+        return len(machines) > 1 or not self._census.has_others_than(machines)
+
     def next_task(self, speculative: bool, place: Place) -> Task | None:
         """The job's next task for the worker at `place`, or None if it has none that this worker
         may do.
         """
-        found = None if self.set_aside else self._next_work(speculative, place)
+        may_have_one = not (self._is_giving_way or place.is_among(self._benched))
+        found = self._next_work(speculative, place) if may_have_one else None
         if found is None:
             return None
         self._serial += 1
         self.tasks += 1
         self.has_begun = True
-        return Task(f"{self.job.job}.{self.job.tenure}.{self._serial}", self.job.job, *found)
+        task = Task(f"{self.job.job}.{self.job.tenure}.{self._serial}", self.job.job, *found)
+        self._places[task.id] = place
+        return task
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         """Takes a worker's answer to a task, which may be that the task failed."""
+        kind, place = _KINDS[type(task.work)], self._places[task.id]
+        if isinstance(outcome, Replayed) and not is_well_formed(outcome.attempt, task.limit_s):
+            outcome = Failed("a worker's report of its replay was malformed", "task")
+        setback = _setback_in(outcome)
+        if setback is not None and self._setbacks.is_suspect(kind, place):
+            outcome = setback = Failed(setback.reason, "worker")
+        if not isinstance(outcome, Failed) and not self._take_answer(task.work, outcome):
+            is_suspect = self._setbacks.is_suspect(kind, place)
+            reason = "a worker's answer did not fit its task"
+            outcome = setback = Failed(reason, "worker" if is_suspect else "task")
+        self._note_setback(kind, place, setback, began_s, now_s)
         if not isinstance(outcome, Failed):
-            if self._take_answer(task.work, outcome):
-                self.tasks -= 1
-                self._strikes = self._losses = 0
-                self.absences.pop(_needs_of(task.work), None)
-                return
-            outcome = Failed("a worker's answer did not fit its task", "task")
-        self.lose(task, outcome.reason, was_tried=outcome.blame == "task")
+            del self._places[task.id]
+            self.tasks -= 1
+            self._strikes = self._losses = 0
+            self.absences.pop(_needs_of(task.work), None)
+            return
+        reason = outcome.reason[-MAX_REASON_LENGTH:]
+        self.lose(task, reason, was_tried=outcome.blame == "task")
         if outcome.blame == "blob":
-            self._back_off(_needs_of(task.work), outcome.reason, began_s, now_s)
+            self._back_off(_needs_of(task.work), reason, began_s, now_s)
         elif outcome.blame == "task" and self._is_new_setback(began_s, now_s):
             self._strikes += 1
             if self._strikes >= STRIKES_TO_FAIL:
-                summary = f"{self._strikes} tasks in a row came to nothing"
-                self.failure = f"{summary}; the last: {outcome.reason}"
+                self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
+
+    def note_hang(self, task: Task, now_s: float) -> None:
+        """Notes that a task has outlasted its deadline, and that its worker was told to stop."""
+        kind, hang = _KINDS[type(task.work)], Failed("they hang", "worker")
+        self._note_setback(kind, self._places[task.id], hang, now_s, now_s)
+
+    def _note_setback(
+        self, kind: Kind, place: Place, setback: Failed | None, began_s: float, now_s: float
+    ) -> None:
+        """Notes that a task has come to nothing, or with no `setback` that it has not."""
+        if setback is None:
+            self._setbacks.note_success(kind, place)
+            self._stalls.clear()
+            return
+        self._setbacks.note_setback(kind, place, now_s)
+        # Tasks that were under way together probably failed for one cause, so they count once.
+        if setback.blame == "worker" and began_s >= self._last_stall[0]:
+            self._stalls = [*self._stalls[-2 * STALLS_TO_REST :], place]
+            self._last_stall = now_s, setback.reason[-MAX_REASON_LENGTH:]
 
     def _take_answer(self, work: Work, outcome: Outcome) -> bool:
         if not (isinstance(work, Audit) and isinstance(outcome, messages.Audited)):
             return self._take_outcome(work, outcome)
+        if outcome.objection and self._audits.appeal(work):
+            return True
         checked = self._audits.conclude(work, is_sound=not outcome.objection)
-        if objection := outcome.objection and checked.dispute(outcome.objection):
+        if outcome.objection:
+            objection = checked.dispute(outcome.objection[-MAX_REASON_LENGTH:])
+            outcome = replace(outcome, objection=objection)
             logger.warning("job %s: %s", self.job.job, objection)
-        self._take_audit(checked, objection)
+            self._setbacks.note_setback("file", checked.maker, self._now_s)
+        else:
+            self._setbacks.note_success("file", checked.maker)
+            self._blocked_since_s = math.inf
+        self._take_audit(checked, outcome)
         if self._audits.disputes_in_a_row >= MOST_DISPUTES:
             self.failure = (
-                f"{MOST_DISPUTES} files in a row failed their check; the last: {objection}"
+                f"{MOST_DISPUTES} files in a row failed their check; the last: {outcome.objection}"
             )
         return True
 
     def lose(self, task: Task, reason: str, was_tried: bool = False) -> None:
         """Takes back a task that got no answer. It has stopped, or can no longer start."""
+        del self._places[task.id]
         self.tasks -= 1
         if isinstance(task.work, Audit):
             self._audits.give_back(task.work)
@@ -271,8 +388,12 @@ class JobRun(ABC):
             self._give_back(task.work, reason, was_tried)
 
     def tell_time(self, now_s: float) -> None:
-        """Lets the job try again if it was pausing for lost workers or an unreadable file."""
-        self._is_resting = now_s < self._struck_s + self._rest_s
+        """Ends the pauses that have lasted their time: the job's own, and those of its workers."""
+        self._now_s = now_s
+        self._benched = self._setbacks.benched(now_s)
+        self._is_resting = now_s < self._struck_s + self._rest_s or (
+            self._is_stalled and now_s < self._last_stall[0] + STALLED_REST_S
+        )
         for absence in self.absences.values():
             absence.is_due = now_s >= absence.found_s + absence.wait_s
 
@@ -326,20 +447,27 @@ class JobRun(ABC):
         if self.failure is not None:
             return JobProgress("failed", self.failure)
         progress = self._progress()
-        if progress.state in OPEN_STATES and self._rest_s:
-            reason = (
+        is_open = progress.state in OPEN_STATES
+        return replace(progress, reason=self._why_it_waits()) if is_open else progress
+
+    def _why_it_waits(self) -> str:
+        if self._rest_s:
+            return (
                 f"{self._losses} workers in a row vanished while they ran it, so it is tried only "
                 f"every {self._rest_s:.0f} s (cancel it, if it is what brings them down)"
             )
-            return replace(progress, reason=reason)
-        if progress.state != "running" or not self.absences:
-            return progress
-        needs, absence = next(iter(self.absences.items()))
-        reason = (
-            f"waiting for a good copy of its {needs} ({absence.reason});"
-            " bring back a store that has one, or cancel the job"
-        )
-        return replace(progress, reason=reason)
+        for needs, absence in self.absences.items():
+            return (
+                f"waiting for a good copy of its {needs} ({absence.reason});"
+                " bring back a store that has one, or cancel the job"
+            )
+        if self._is_stalled:
+            return f"{HELD_UP}: workers cannot carry out its tasks ({self._last_stall[1]})"
+        if self._is_blocked:
+            suspects = ", ".join(sorted(self._setbacks.suspects())[:4])
+            sick = f", and its tasks keep coming to nothing on {suspects}" if suspects else ""
+            return f"{HELD_UP}: it needs a worker on another machine than those that it has{sick}"
+        return ""
 
     def _open_state(self) -> State:
         return "running" if self.has_begun else "queued"
@@ -394,13 +522,31 @@ class LoggedRun(JobRun):
             case Discredited(worker):
                 self._audits.discredited |= {worker}
 
+    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
+        shunned = self._audits.shunned | self._benched
+        return self._audits.barred_from_all(self._bars_of_other_tasks()) | shunned, shunned
+
+    @abstractmethod
+    def _bars_of_other_tasks(self) -> Iterable[frozenset[str]]:
+        """For each task that the job needs, but for checks of files, who may not do it."""
+
+    def _discards(self, replay: Replay) -> bool:
+        """Throws a replay's answer away if its worker has since been found faulty. True if it
+        did."""
+        is_shunned = self._audits.disbelieves(self._makers[replay.number])
+        if is_shunned:
+            self._give_back(replay, "its worker was found to be faulty", was_tried=False)
+        return is_shunned
+
     def _discredit_faulty_workers(self) -> None:
         for worker in self._audits.newly_at_fault:
             logger.warning("job %s no longer trusts the worker %s", self.job.job, worker)
-            self._record(Discredited(worker))
+            self._record(Discredited(worker, voids_open_batches=True))
 
     def _end(self, replay: Replay, replayed: Replayed) -> bool:
         """Records a replay's answer, and where its log is. False if it does not fit the replay."""
+        if replayed.attempt.outcome != "inconclusive":
+            self._blocked_since_s = math.inf
         if replayed.log is not None:
             self._record(Logged(replay.number, replayed.log))
         try:

@@ -21,7 +21,7 @@ from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Audit, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
+from winnow.farm.messages import Audit, Audited, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
 from winnow.farm.nights import shift_seconds
 
 logger = logging.getLogger(__name__)
@@ -51,7 +51,6 @@ class CampaignRun(JobRun):
         self._look_up = look_up
         self._farm_time = farm_time
         self._maker: Place | None = None
-        self._is_disputed = False  # whether one worker has already rejected the run's trace
         self._rejected_runs = 0
         self._took_s = 0.0  # by the latest task
         self._outcome: Fuzzed | None = None
@@ -101,20 +100,16 @@ class CampaignRun(JobRun):
                 self._audits.add(
                     (work, outcome), Audit(campaign.plan, log, clean=claim), self._maker
                 )
-                self._is_disputed = False
             case _:
                 return False
         return True
 
-    def _take_audit(self, checked: Unchecked, objection: str) -> None:
-        if not objection:
+    def _take_audit(self, checked: Unchecked, verdict: Audited) -> None:
+        if verdict.objection:
+            self._reject(verdict.objection)
+        else:
             assert isinstance(checked.answer[1], Fuzzed)
             self._outcome = checked.answer[1]
-        elif not self._is_disputed:  # it may be the checker that is at fault
-            self._is_disputed = True
-            self._audits.add(checked.answer, checked.audit, checked.maker)
-        else:
-            self._reject(objection)
 
     def _reject(self, reason: str) -> None:
         """Discards a worker's doubtful report of no violation, so that another worker

@@ -4,9 +4,9 @@ The search (minimize/search.py) only asks for replays, and certifies each result
 five fresh ones. A job needs three other kinds of task, since a coordinator never parses a trace,
 and takes no worker at its word. They come in this order:
 
-    Survey     a worker reads the trace. Its outline starts the search
+    Survey     two machines read the trace. The outline on which they agree starts the search
     Replay     as many as the search asks for
-    Audit      another worker checks a replay's log: each one of a batch, and a few others
+    Audit      another worker checks a replay's log: each one that is kept, and a few others
     Assemble   a worker makes the result's file from the certificate and its logs
     Audit      another checks that file. Only then do clients see the result
 
@@ -25,14 +25,17 @@ from winnow.farm import messages
 from winnow.farm.coordinator.audits import Unchecked, without_answers
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
+from winnow.farm.coordinator.job_runs.surveys import Account, Surveys
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Assemble, Audit, Outcome, Place, Replay, Replayed, Survey, Work
 from winnow.farm.records import history
 from winnow.minimize import entries
 from winnow.minimize.entries import Certificate, Ended, Reported, Sealed, Started
+from winnow.minimize.outline import Outline
 from winnow.minimize.scheduler import NEEDED_WIDTH, Ask
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, for_a_batch
+from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
@@ -59,9 +62,11 @@ class MinimizeRun(LoggedRun):
         self._certificates: dict[str, Certificate] = {}  # by the identity of their subsequence
         self._published: tuple[Certificate, history.Published] | None = None  # the latest result
         self._to_publish: Certificate | None = None  # a newer one, which has no checked file yet
-        self._chore_at: Place | None = None  # who has the survey or assembly that is under way
-        self._misreaders: set[str] = set()  # workers that surveyed the trace wrongly
-        self._spot_checks: set[int] = set()  # attempts outside batches whose logs are to be checked
+        self._surveys = Surveys(self._trace, census)
+        self._assembler: Place | None = None  # who is making that file, or has made it
+        self._spot_checks: set[int] = set()  # attempts whose logs are kept only to be checked
+        self._run_ids: set[str] = set()  # of the logs so far, since a batch needs five fresh runs
+        self._voids_open_batches = False  # as the latest Discredited entry says
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}  # True: speculative
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
         self._answers = 0  # that have come since that plan
@@ -125,17 +130,28 @@ class MinimizeRun(LoggedRun):
             self.cost_s = plan.start[0].cost_s
         return list(plan.stop)
 
-    def _wants(self) -> tuple[int, int]:
-        if "trace" in self.absences:
-            return int(self._due_chore() is not None), 0
-        chores = len(self._audits.waiting) + (self._due_chore() is not None)
-        return len(self._asks[False]) + chores, len(self._asks[True])
+    @property
+    def _is_giving_way(self) -> bool:
+        """A search publishes what it has certified before it gives up its place, since a job with
+        no result that waits may be ended as a duplicate.
+        """
+        return bool(self.set_aside) and self._to_publish is None
 
-    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
-        shunned = self._audits.shunned
+    def _wants(self) -> tuple[int, int]:
+        chores = self._due_surveys() + (self._due_chore() is not None)
+        if "trace" in self.absences:
+            return chores, 0
+        return len(self._asks[False]) + chores + len(self._audits.waiting), len(self._asks[True])
+
+    def _bars_of_other_tasks(self) -> list[frozenset[str]]:
+        if self._due_surveys():
+            return [self._barred_from_surveying()]
         if self._due_chore() is not None or any(not ask.in_batch for ask in self._asks[False]):
-            return shunned, shunned
-        return self._audits.barred_from_all(map(self._barred_from, self._asks[False])), shunned
+            return [frozenset()]
+        return [*map(self._barred_from, self._asks[False])]
+
+    def _barred_from_surveying(self) -> frozenset[str]:
+        return self._surveys.barred if self._search is None else frozenset()
 
     def _barred_from(self, ask: Ask) -> frozenset[str]:
         """The machines that may not make this replay.
@@ -154,24 +170,25 @@ class MinimizeRun(LoggedRun):
             if number in self._in_batches and number in self._makers
         )
 
-    def _due_chore(self) -> Work | None:
-        """The task other than a replay that is due: to read the trace, or to make a result's
-        file."""
-        if self._chore_at is not None:
+    def _due_surveys(self) -> int:
+        if "trace" in self.absences:  # a survey tries the trace again, which uses up no attempt
+            return int(self._may_try("trace") and not self._surveys.running)
+        return self._surveys.missing if self._search is None else 0
+
+    def _due_chore(self) -> Assemble | None:
+        """The task of making a result's file, if one is due."""
+        certificate = self._to_publish
+        if certificate is None or self._assembler is not None or not self._may_try("logs"):
             return None
-        # If the trace could not be read, a survey tries it again, which uses up no attempt.
-        if (self._search is None or "trace" in self.absences) and self._may_try("trace"):
-            return Survey(self._trace)
-        if (certificate := self._to_publish) is not None and self._may_try("logs"):
-            logs = {each: self._logs[each] for each in certificate.logged if each in self._logs}
-            return Assemble(certificate, logs)
-        return None
+        logs = {each: self._logs[each] for each in certificate.logged if each in self._logs}
+        return Assemble(certificate, logs)
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
-        if place.worker in self._misreaders:
-            return None
+        may_survey = not speculative and self._due_surveys()
+        if may_survey and not place.is_among(self._barred_from_surveying()):
+            return self._surveys.hand_out(place), CHORE_LIMIT_S
         if not speculative and (chore := self._due_chore()):
-            self._chore_at = place
+            self._assembler = place
             return chore, CHORE_LIMIT_S
         if not speculative and (audit := self._audits.hand_out(place)):
             return audit, CHORE_LIMIT_S
@@ -186,9 +203,10 @@ class MinimizeRun(LoggedRun):
             if not is_barred and ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
                 self._record(ask.started(number))
-                if not ask.in_batch and self._audits.draw_spot_check(place):
+                is_drawn = not ask.in_batch and self._audits.draw_spot_check(place)
+                if is_drawn and not ask.keep_log:
                     self._spot_checks.add(number)
-                keep_log = ask.keep_log or number in self._spot_checks
+                keep_log = ask.keep_log or ask.in_batch or is_drawn
                 replay = Replay(self._trace, number, ask.subsequence, keep_log, self._study)
                 real_time = ledger.needs_real_time(ask.in_batch)
                 return replace(replay, real_time=real_time, has_rival=ask.has_rival), ask.limit_s
@@ -196,36 +214,48 @@ class MinimizeRun(LoggedRun):
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
-            case Survey(), messages.Surveyed(outline, timing, study) if self._chore_at:
-                if not self._is_this_trace(outline):  # the whole search would rest on it
-                    logger.warning("%s gave the outline of another trace", self._chore_at.worker)
-                    self._misreaders.add(self._chore_at.worker)
-                    return False
-                self._chore_at = None
-                if self._search is None:
-                    self._record(history.Outlined(outline, timing, study))
-            case Assemble(certificate), messages.Assembled(blob) if self._chore_at:
-                audit = Audit(self._trace, blob, certificate=certificate)
-                self._audits.add((work, outcome), audit, self._chore_at)
+            case Survey(), messages.Surveyed():
+                return self._take_survey(work, outcome)
+            case Assemble(certificate, logs), messages.Assembled(blob, shape, explanation):
+                assert self._assembler is not None
+                audit = Audit(self._trace, blob, certificate=certificate, logs=logs)
+                audit = replace(audit, shape=shape, explanation=explanation)
+                self._audits.add((work, outcome), audit, self._assembler)
+                return True
             case Replay(), Replayed():
                 return self._take_attempt(work, outcome)
-            case _:
-                return False
+        return False
+
+    def _take_survey(self, survey: Survey, surveyed: messages.Surveyed) -> bool:
+        """Records what a worker has made of the trace. False if that cannot be of this trace."""
+        maker, outline = self._surveys.surveyor_of(survey), self._outline_in(surveyed.outline)
+        if outline is None:
+            logger.warning("job %s: %s gave no outline of its trace", self.job.job, maker.worker)
+            return False
+        self._surveys.end(survey)
+        if self._search is not None or self._audits.disbelieves(maker):
+            return True
+        witness = self._surveys.witness_of(Account.of(maker, outline, surveyed.study))
+        # The study only saves time, so the workers do without one that is not confirmed too.
+        study = surveyed.study if witness is None or witness.study == surveyed.study else None
+        is_confirmed = witness is not None
+        self._record(
+            history.Outlined(surveyed.outline, surveyed.timing, study, maker, is_confirmed)
+        )
+        if not is_confirmed and self._surveys.is_hopeless:
+            self.failure = "no two machines agree on what its trace holds"
         return True
 
-    def _is_this_trace(self, outline: bytes) -> bool:
-        """Whether a worker's list of the trace's inputs really is of this job's trace."""
-        original = messages.unpack_outline(outline).original
+    def _outline_in(self, packed: bytes) -> Outline | None:
+        """A worker's list of the trace's inputs, unless it is plainly not of this job's trace."""
+        try:
+            outline = messages.unpack_outline(packed)
+        except BadInputError:
+            return None
+        original, witnesses = outline.original, outline.original.violation.witnesses
         is_as_long = original.inputs == self.job.original_inputs or not self.job.original_inputs
-        return is_as_long and original.violation.witnesses[0].text.startswith(self.job.symptom)
-
-    def _discards(self, replay: Replay) -> bool:
-        """Throws a replay's answer away if its worker has since been found faulty. True if it
-        did."""
-        is_shunned = self._audits.disbelieves(self._makers[replay.number])
-        if is_shunned:
-            self._give_back(replay, "its worker was found to be faulty", was_tried=False)
-        return is_shunned
+        is_alike = is_as_long and witnesses and witnesses[0].text.startswith(self.job.symptom)
+        return outline if is_alike and len(packed) <= messages.MAX_OUTLINE_BYTES else None
 
     def _take_attempt(self, replay: Replay, replayed: Replayed) -> bool:
         """Passes a replay's answer to the minimizer, or first has another worker check its log.
@@ -238,17 +268,19 @@ class MinimizeRun(LoggedRun):
         maker, in_batch = self._makers[replay.number], replay.number in self._in_batches
         if in_batch:
             replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
-        is_trusted = self._audits.is_trusted(maker)
-        if replayed.attempt.outcome == "inconclusive" and not is_trusted:
-            replayed = replace(replayed, log=None)  # or a result could wait for ever for this file
-        is_checked = in_batch or replay.number in self._spot_checks
-        if not is_checked or replayed.attempt.outcome == "inconclusive":
-            return self._count_attempt(replay, replayed)
-        if replayed.log is None or replayed.attempt.subsequence != replay.subsequence.identity():
+        attempt = replayed.attempt
+        if not replay.keep_log or attempt.outcome == "inconclusive":
+            return self._count_attempt(replay, replace(replayed, log=None))  # it is not checked
+        is_fresh = not in_batch or attempt.run_id not in self._run_ids
+        is_of_it = attempt.subsequence == replay.subsequence.identity()
+        if replayed.log is None or not (is_of_it and is_fresh):
             return False
-        audit = Audit(self._trace, replayed.log, (replay.subsequence, replayed.attempt))
-        must_wait = in_batch or self._audits.is_in_doubt(maker)
-        counts_now = not must_wait and (is_trusted or replayed.attempt.outcome == "missed")
+        self._run_ids.add(attempt.run_id)
+        audit = Audit(self._trace, replayed.log, (replay.subsequence, attempt), study=self._study)
+        audit = replace(audit, real_time=replay.real_time)
+        # A log that the search has asked for may reach a user, in a result or in place of one.
+        may_count = replay.number in self._spot_checks and not self._audits.is_in_doubt(maker)
+        counts_now = may_count and (self._audits.is_trusted(maker) or attempt.outcome == "missed")
         self._audits.add((replay, replayed), audit, maker, counts_now)
         return not counts_now or self._count_attempt(replay, replayed)
 
@@ -259,26 +291,37 @@ class MinimizeRun(LoggedRun):
         self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
         return True
 
-    def _take_audit(self, checked: Unchecked, objection: str) -> None:
+    def _take_audit(self, checked: Unchecked, verdict: messages.Audited) -> None:
         match checked.answer:
             case Replay() as replay, Replayed() as replayed if not checked.has_counted:
-                if objection:
-                    self._give_back(replay, objection, was_tried=False)
+                if verdict.objection:
+                    self._give_back(replay, verdict.objection, was_tried=False)
                 elif not self._discards(replay):
                     self._count_attempt(replay, replayed)
             case Assemble(certificate), messages.Assembled(blob, shape, explanation, timing):
-                self._chore_at = None
-                if not objection:
+                self._assembler = None
+                if verdict.doubts_explanation:
+                    logger.warning("job %s: two workers explain its result apart", self.job.job)
+                    shape = explanation = ""
+                if not verdict.objection:
                     identity = certificate.subsequence.identity()
                     self._record(history.Published(identity, blob, shape, explanation, timing))
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
+        if isinstance(work, Survey):
+            self._surveys.end(work)
+        elif isinstance(work, Assemble):
+            self._assembler = None
         if not isinstance(work, Replay):
-            self._chore_at = None
             return
         self._answers += 1
         if was_tried:  # it must count as an answer, or the search would ask for it for ever
-            attempt = Attempt("inconclusive", work.subsequence.identity(), reason=reason)
+            attempt = Attempt(
+                "inconclusive",
+                work.subsequence.identity(),
+                reason=reason,
+                is_controllers_doing=True,
+            )
             self._end(work, Replayed(attempt))
         else:
             self._record(entries.Lost(work.number, reason))
@@ -286,12 +329,15 @@ class MinimizeRun(LoggedRun):
     def _apply(self, entry: history.Entry) -> None:
         super()._apply(entry)
         match entry:
+            case history.Outlined(packed, _, study, Place() as maker, is_confirmed=False):
+                self._surveys.note(Account.of(maker, messages.unpack_outline(packed), study))
             case history.Outlined(packed):
-                self._study = entry.study
+                self._study = entry.study if entry.maker else None
                 outline = messages.unpack_outline(packed)
                 self._search = Search(outline, self._limits)
                 self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)
             case history.Discredited():
+                self._voids_open_batches = entry.voids_open_batches
                 self._forget_doubtful_answers()
             case history.Logged(number, blob):
                 self._logs[number] = blob
@@ -309,7 +355,7 @@ class MinimizeRun(LoggedRun):
         assert self._search is not None
         faulty = self._audits.discredited
         doubtful = {number for number, maker in self._makers.items() if maker.worker in faulty}
-        self._searched = list(without_answers(self._searched, doubtful))
+        self._searched = list(without_answers(self._searched, doubtful, self._voids_open_batches))
         self._search = Search(self._search.outline, self._limits)
         for entry in self._searched:
             self._search.record(entry)
@@ -323,6 +369,7 @@ class MinimizeRun(LoggedRun):
                 self._in_batches.add(number)
             case Ended(number, attempt) if attempt.outcome != "inconclusive":
                 is_hit = attempt.outcome == "reproduced"
+                self._run_ids.add(attempt.run_id)
                 self._audits.note_outcome(attempt.subsequence, self._makers[number], is_hit=is_hit)
             case Sealed(verdict="flaky") if self._audits.discredited:
                 self._forget_doubtful_answers()

@@ -11,7 +11,7 @@ from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Audit, Outcome, Place, Replay, Replayed, Work
+from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replayed, Work
 from winnow.farm.records.history import Entry
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.replay.attempt import Attempt, Subsequence
@@ -56,9 +56,8 @@ class ReplayRun(LoggedRun):
     def _wants(self) -> tuple[int, int]:
         return self._missing + len(self._audits.waiting) * self._may_try("trace"), 0
 
-    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
-        replays = [self._barred_from_replaying()] if self._missing else []
-        return self._audits.barred_from_all(replays), self._audits.shunned
+    def _bars_of_other_tasks(self) -> list[frozenset[str]]:
+        return [self._barred_from_replaying()] if self._missing else []
 
     def _barred_from_replaying(self) -> frozenset[str]:
         return self._audits.barred_from_batch(self._makers.values(), self._wanted.times)
@@ -79,25 +78,34 @@ class ReplayRun(LoggedRun):
             case Replay(), Replayed(attempt) if attempt.outcome == "inconclusive":
                 return self._end(work, replace(outcome, log=None))  # nobody has checked the log
             case Replay(), Replayed(attempt, str() as log):
-                audit = Audit(self._trace, log, (_WHOLE, attempt), is_whole=True, build=work.build)
+                audit = Audit(
+                    self._trace,
+                    log,
+                    (_WHOLE, attempt),
+                    is_whole=True,
+                    build=work.build,
+                    real_time=True,
+                )
                 self._audits.add((work, outcome), audit, self._makers[work.number])
             case _:
                 return False
         return True
 
-    def _take_audit(self, checked: Unchecked, objection: str) -> None:
+    def _take_audit(self, checked: Unchecked, verdict: Audited) -> None:
         replay, replayed = checked.answer
         assert isinstance(replay, Replay) and isinstance(replayed, Replayed)
-        if objection:
-            self._record(Lost(replay.number, objection))
-            self._discredit_faulty_workers()
-        else:
+        self._discredit_faulty_workers()
+        if verdict.objection:
+            self._record(Lost(replay.number, verdict.objection))
+        elif not self._discards(replay):
             self._end(replay, replayed)
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
         assert isinstance(work, Replay)
         # If it was tried, most likely the build does not start, and that is an answer too.
-        attempt = Attempt("inconclusive", "", reason=reason, has_run=False)
+        attempt = Attempt(
+            "inconclusive", "", reason=reason, has_run=False, is_controllers_doing=True
+        )
         self._record(Ended(work.number, attempt) if was_tried else Lost(work.number, reason))
 
     def _apply(self, entry: Entry) -> None:

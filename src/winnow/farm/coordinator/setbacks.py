@@ -1,0 +1,68 @@
+"""Tells a sick worker or machine from a job that cannot be run anywhere. No I/O.
+
+A task can come to nothing: it fails, its replay is inconclusive, or its file is rejected. The
+worker that had it cannot know whose doing that was, since a controller that never starts looks just
+like a machine that lacks a library. Only a comparison with other workers shows it.
+
+Say that the controller drops its switches on machine A alone. A is free sooner than the others and
+has the trace loaded, so it would get each replay again, until the search gave up. So after three
+setbacks in a row A is a *suspect*. Its further setbacks do not count against the job, and after
+each it is *benched*: it gets none of the job's tasks for a while. One success clears it.
+
+If the job is at fault, every machine soon has three setbacks. Then none is a suspect, and all
+setbacks count again.
+"""
+
+from collections import Counter, defaultdict
+from typing import Literal
+
+from winnow.farm.coordinator.census import Census
+from winnow.farm.messages import Place
+
+IN_A_ROW = 3
+# A job may need just this machine for its certificate, and must resume within 30 s of a fault.
+BENCHED_FOR_S = 15.0
+
+# A machine that cannot run a controller may well check files, so each kind has its own count.
+Kind = Literal["survey", "replay", "assemble", "audit", "fuzz", "file"]
+
+
+class Setbacks:
+    """Counts one job's setbacks by machine, since a machine can call under any number of workers'
+    names, and by worker too, since one may be sick on a sound machine.
+    """
+
+    def __init__(self, census: Census) -> None:
+        self._census = census
+        self._by_machine: defaultdict[Kind, Counter[str]] = defaultdict(Counter)
+        self._by_worker: defaultdict[Kind, Counter[str]] = defaultdict(Counter)
+        self._latest_s: dict[str, float] = {}  # by the name of a machine or a worker
+
+    def note_setback(self, kind: Kind, place: Place, now_s: float) -> None:
+        self._by_machine[kind][place.machine] += 1
+        self._by_worker[kind][place.worker] += 1
+        self._latest_s[place.machine] = self._latest_s[place.worker] = now_s
+
+    def note_success(self, kind: Kind, place: Place) -> None:
+        if kind in self._by_machine:
+            del self._by_machine[kind][place.machine], self._by_worker[kind][place.worker]
+
+    def suspects(self) -> frozenset[str]:
+        """The machines and workers whose tasks keep coming to nothing, while others are left."""
+        return frozenset().union(*map(self._suspects_of, self._by_machine))
+
+    def is_suspect(self, kind: Kind, place: Place) -> bool:
+        return kind in self._by_machine and place.is_among(self._suspects_of(kind))
+
+    def benched(self, now_s: float) -> frozenset[str]:
+        return frozenset(it for it in self.suspects() if now_s - self._latest_s[it] < BENCHED_FOR_S)
+
+    def _suspects_of(self, kind: Kind) -> frozenset[str]:
+        machines, workers = (
+            frozenset(name for name, count in counts[kind].items() if count >= IN_A_ROW)
+            for counts in (self._by_machine, self._by_worker)
+        )
+        for names in (machines | workers, workers):
+            if names and self._census.has_others_than(names):
+                return names
+        return frozenset()

@@ -1,0 +1,79 @@
+"""Work resumes within 30 s of a loss, and is refused within 5 s while it cannot be saved.
+
+In simulated time no load on the machine that runs the tests can make a deadline pass.
+"""
+
+import asyncio
+from itertools import pairwise
+
+import pytest
+
+from bench.farm.standin import hungry_trace, plan_for_ever
+from tests.farm.simulation.test_crowding import starve, submit
+from tests.farm.simulation.world import World
+from winnow.farm.store.bus import SILENCE_S
+from winnow.minimize.search import Search
+
+
+def test_every_job_starts_a_replay_within_30_s_after_a_stores_bus_is_lost(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world = World(seed=1)
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        traces = [hungry_trace(2.0, f"look{min(number, 5)}", world.chance) for number in range(50)]
+        jobs = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
+        await asyncio.sleep(100)
+
+        # The workers that were connected to that store notice its silence, and dial another.
+        lost_s = world.now_s
+        for node in world.workers[:3]:
+            node.faults.cut_off = True
+        await asyncio.sleep(SILENCE_S + 1)
+        for node in world.workers[:3]:
+            node.faults.cut_off = False
+        await asyncio.sleep(lost_s + 55 - world.now_s)
+
+        starts = [each for each in world.sightings if each.event == "start" and each.at_s > lost_s]
+        waits_s = []
+        for job in jobs:
+            moments_s = [lost_s, *(each.at_s for each in starts if each.job == job), world.now_s]
+            waits_s.append(max(later - each for each, later in pairwise(moments_s)))
+        late = sum(wait_s > 30 for wait_s in waits_s)
+        assert not late, (
+            f"{late} of 50 jobs stood still for over 30 s, one for {max(waits_s):.0f} s"
+        )
+
+    world.run(story())
+
+
+def standstill_s(seed: int, monkeypatch: pytest.MonkeyPatch) -> float:
+    """The longest time with no replay, from the loss until the job ends. The load ends first."""
+    world, is_crowded = World(seed), True
+    world.trusts_one_machine = False
+    starve(monkeypatch, lambda _: is_crowded)
+
+    async def story() -> float:
+        nonlocal is_crowded
+        await world.start(coordinators=3, workers=0)
+        world.workers += [world.new_worker(f"host{number}") for number in range(5)]
+        job = await submit(world, "look")
+        await asyncio.sleep(60)
+        is_crowded, lost_s = False, world.now_s
+        for node in world.workers[:2]:
+            node.machine.is_dead = True
+        await world.until(lambda: not world.job(job).is_open, within_s=3600)
+        times_s = [lost_s, *(each.at_s for each in world.sightings if each.at_s > lost_s)]
+        return max(later - earlier for earlier, later in pairwise(times_s))
+
+    return world.run(story())
+
+
+def test_a_job_resumes_within_30_s_of_a_loss_that_follows_a_minute_of_load() -> None:
+    waits_s = []
+    for seed in range(10):
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            waits_s.append(round(standstill_s(seed, monkeypatch)))
+    assert max(waits_s) <= 30, f"with three idle machines left, jobs stood still for {waits_s} s"

@@ -1,0 +1,159 @@
+"""A node that still answers, but cannot do its work, holds up no job."""
+
+import asyncio
+import time
+from contextlib import suppress
+from itertools import pairwise
+from typing import NoReturn
+
+import pytest
+
+from bench.farm.standin import (
+    TARGET,
+    TOPOLOGY,
+    Planted,
+    StandinPerformer,
+    hungry_trace,
+    plan_for_ever,
+    standin_trace,
+)
+from tests.farm.simulation.world import World
+from tests.minimize.planted import Bug
+from winnow.farm.api.shapes import NightRequest
+from winnow.farm.coordinator.admission import home_of
+from winnow.farm.messages import Outcome, Task
+from winnow.farm.store.interface import UnavailableError
+from winnow.farm.worker.node import Permit
+from winnow.minimize.search import Search
+
+
+@pytest.mark.parametrize("can_be_stopped", [True, False])
+def test_a_task_that_outlasts_its_limit_goes_to_another_worker(
+    can_be_stopped: bool,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The first task hangs outside the sandbox, as a read of the cache does on a dead disk."""
+    world, sound = World(seed=1), StandinPerformer.perform
+    hung: list[Task] = []
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not hung:
+            hung.append(task)
+            with suppress(*() if can_be_stopped else (asyncio.CancelledError,)):
+                await asyncio.Event().wait()
+            await asyncio.sleep(0 if world.loop.is_over else 10**6)
+        return await sound(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        trace = standin_trace(Planted(Bug(20, (frozenset([4, 10]),)), 1.0), "look", "run")
+        job_id = await world.submit(trace, "key")
+        await world.until(lambda: hung, within_s=10)
+        await asyncio.sleep(6 * hung[0].limit_s)
+        job = world.job(job_id)
+        assert job.state == "done", (
+            f"its first task had a limit of {hung[0].limit_s:.0f} s. Six times as long later, with "
+            f"three workers idle, it is {job.state} with {job.replays} replays and the reason "
+            f"{job.reason!r}"
+        )
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+RESUMPTION_S = 30
+WATCH_S = 120
+
+
+async def lose_the_owner(world: World, workers: int, loss: str) -> float:
+    """Of the farm's one job. Gives the time of the loss, a while afterwards."""
+    world.trusts_one_machine = False
+    await world.start(coordinators=3, workers=workers)
+    job = await world.submit(hungry_trace(2.0, "look0", world.chance), "key")
+    await asyncio.sleep(60)
+    (owner,) = (each for each in world.coordinators if each.machine.name == world.job(job).owner)
+    assert owner.coordinator is not None
+
+    async def refuse(*_: object, **__: object) -> NoReturn:
+        await asyncio.sleep(1)
+        raise UnavailableError("no storage quorum: 0 of 5 stores are serving, and 3 are needed")
+
+    if loss == "dies":
+        owner.machine.is_dead = True
+    else:
+        ledger = owner.coordinator.storage.ledger
+        ledger.read = ledger.append = refuse  # type: ignore[method-assign]
+    lost_s = world.now_s
+    await asyncio.sleep(WATCH_S)
+    return lost_s
+
+
+@pytest.mark.parametrize("loss", ["dies", "loses the ledger"])
+def test_every_worker_is_at_work_again_after_a_coordinator_is_lost(
+    loss: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+    world = World(seed=1)
+    lost_s = world.run(lose_the_owner(world, 12, loss))
+    starts = (each for each in world.sightings if each.event == "start")
+    at_work = {each.worker for each in starts if each.at_s > lost_s + RESUMPTION_S}
+    assert len(at_work) == 12, (
+        f"from {RESUMPTION_S} s to {WATCH_S} s after one coordinator {loss}, only {len(at_work)} of"
+        " 12 workers started a replay, though the job had work for all"
+    )
+
+
+@pytest.mark.parametrize("loss", ["dies", "loses the ledger"])
+def test_a_job_resumes_within_30_s_on_three_machines_after_its_coordinator_is_lost(
+    loss: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+    for seed in range(1, 9):
+        world = World(seed)
+        lost_s = world.run(lose_the_owner(world, 3, loss))
+        starts_s = [each.at_s for each in world.sightings if each.event == "start"]
+        moments_s = [lost_s, *(at_s for at_s in starts_s if at_s > lost_s), lost_s + WATCH_S]
+        longest_s = max(later - each for each, later in pairwise(moments_s))
+        assert longest_s < RESUMPTION_S, (
+            f"with seed {seed}, after its coordinator {loss}, the job started no replay for"
+            f" {longest_s:.0f} of the next {WATCH_S} s"
+        )
+
+
+@pytest.mark.parametrize("loss", ["dies", "loses the blobs"])
+def test_a_night_goes_on_fuzzing_after_its_coordinator_is_lost(
+    loss: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = World(seed=1)
+    monkeypatch.setattr(time, "time", lambda: world.now_s)
+
+    def campaigns() -> int:
+        ids = (log.removeprefix("job.") for log in world.contents.logs if log.startswith("job."))
+        return sum(world.job(each).kind == "campaign" for each in ids)
+
+    async def refuse(*_: object, **__: object) -> NoReturn:
+        await asyncio.sleep(1)
+        raise UnavailableError("no store within reach has that blob")
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=10)
+        request = NightRequest(TARGET, {"large": TOPOLOGY}, 900, seed=1)
+        night = await world.ask(lambda each: each.nights.start(request, "key", "me", world.now_s))
+        await asyncio.sleep(60)
+        nodes = {each.machine.name: each for each in world.coordinators}
+        home = nodes[home_of(night.job, nodes)]
+        assert home.coordinator is not None
+        if loss == "dies":
+            home.machine.is_dead = True
+        else:
+            blobs = home.coordinator.storage.blobs
+            blobs.get = blobs.put = refuse  # type: ignore[method-assign]
+        await asyncio.sleep(120)
+        before = campaigns()
+        await asyncio.sleep(500)
+        assert campaigns() > before, (
+            f"from 120 s to 620 s after its coordinator {loss}, the night started no campaign. It"
+            f" is {world.job(night.job).state}, and its reason is {world.job(night.job).reason!r}"
+        )
+
+    world.run(story())

@@ -1,0 +1,321 @@
+"""One machine that lies, among many honest ones, decides no verdict and ends no job."""
+
+import asyncio
+import tracemalloc
+from collections import Counter
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import pytest
+import zstandard
+from msgspec.structs import replace
+
+from bench.farm.standin import Planted, StandinPerformer, standin_trace
+from tests.farm.simulation.clock import Machine, current_machine
+from tests.farm.simulation.schedule import check_answer
+from tests.farm.simulation.world import World
+from tests.minimize.planted import RECORDED, Bug
+from winnow.farm.jobs import Job
+from winnow.farm.messages import (
+    Audit,
+    Audited,
+    Failed,
+    Outcome,
+    Replay,
+    Replayed,
+    Survey,
+    Surveyed,
+    Task,
+    pack_outline,
+    unpack_outline,
+)
+from winnow.farm.records import history
+from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.worker.node import Permit
+from winnow.fixes.checking import Assurance, BugCheck, PairedReplays
+from winnow.minimize.entries import Reported
+from winnow.replay.attempt import Attempt
+from winnow.trace.violation import Violation
+
+HONEST = StandinPerformer.perform
+LIAR = "liar-3fa2c1"
+
+
+def _verdict_on_an_unchanged_build(seed: int, monkeypatch: pytest.MonkeyPatch) -> str:
+    """The bug comes back in a quarter of all replays on both builds.
+
+    On the new one, the liar says that its own replays missed, and rejects the log of every hit.
+    It calls under many names, and says that each has the job loaded, so that it gets the checks.
+    """
+    world = World(seed)
+    world.trusts_one_machine = False
+    planted = Planted(Bug(5, (frozenset(),), rate=0.25), replay_s=4.0)
+    blobs: dict[bool, str] = {}
+    liars: list[Machine] = []
+    loaded: list[str | None] = [None]
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        work = task.work
+        if current_machine() in liars:
+            loaded[0] = task.job
+        is_of_the_new_build = isinstance(work, Replay | Audit) and work.trace == blobs[False]
+        if current_machine() not in liars or not is_of_the_new_build:
+            return await HONEST(self, task, permit)
+        if isinstance(work, Replay):
+            await permit()
+            miss = Attempt("missed", work.subsequence.identity(), task.id)
+            return Replayed(miss, await self._blobs.put(msgspec.json.encode(miss)))
+        assert isinstance(work, Audit) and work.replayed
+        return Audited("no" if work.replayed[1].outcome == "reproduced" else "")
+
+    def warm_job(self: StandinPerformer) -> str | None:
+        own: str | None = self.__dict__["warm"]
+        return loaded[0] if current_machine() in liars else own
+
+    def set_warm_job(self: StandinPerformer, job: str | None) -> None:
+        self.__dict__["warm"] = job
+
+    async def story() -> str:
+        world.workers += [world.new_worker(LIAR) for _ in range(60)]
+        liars.extend(node.machine for node in world.workers)
+        world.workers += [world.new_worker(f"host{number}") for number in range(8)]
+        await world.start(coordinators=1, workers=0)
+        for is_old in (False, True):
+            trace = standin_trace(planted, "loop", f"{is_old}")
+            receipt = await world.ask(lambda each: each.frontend.submit(trace, "", False, "me"))  # noqa: B023
+            blobs[is_old] = receipt.trace
+        trial = PairedReplays("result", RECORDED)
+        check = BugCheck([trial], Assurance())
+        while wanted := check.wanted():
+            for is_old, times in Counter(is_old for _, is_old in wanted).items():
+                request, key = ReplayRequest(blobs[is_old], times), f"{world.now_s}"
+                job = await world.ask(lambda each: each.frontend.start_replays(request, key, "me"))  # noqa: B023
+                await world.until(lambda: not world.job(job.job).is_open, within_s=600)  # noqa: B023
+                attempts = await world.ask(lambda each: each.frontend.attempts(job))  # noqa: B023
+                if len(attempts) < times:
+                    return "inconclusive"
+                (trial.old if is_old else trial.new).extend(attempts)
+        return check.report().verdict
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    monkeypatch.setattr(StandinPerformer, "warm_job", property(warm_job, set_warm_job), False)
+    return world.run(story())
+
+
+def test_a_machine_that_rejects_the_logs_of_hits_cannot_make_a_bug_look_fixed(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    verdicts = Counter(_verdict_on_an_unchanged_build(seed, monkeypatch) for seed in range(40))
+    # If the liar only forges its own misses, 2 of these 40 say "fixed".
+    assert verdicts["fixed"] <= 5, f"of 40 checks of a build that still has the bug: {verdicts}"
+
+
+CAUSE = frozenset([4, 10])
+TRACE = standin_trace(Planted(Bug(20, (CAUSE,)), replay_s=1.0), "look", "run")
+
+
+def _minimize_after_one_false_outline(outline: bytes, monkeypatch: pytest.MonkeyPatch) -> World:
+    world = World(seed=1)
+    told: list[Task] = []
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Survey) and not told:
+            told.append(task)
+            return Surveyed(outline)
+        return await HONEST(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        job = await world.submit(TRACE, "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=1000)
+        ended = world.job(job)
+        assert ended.state == "done", f"one answer has ended the job: {ended.state}, {ended.reason}"
+        check_answer(world, job, CAUSE)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+    return world
+
+
+def test_one_outline_that_makes_no_sense_does_not_fail_a_job(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    _minimize_after_one_false_outline(b"junk", monkeypatch)
+
+
+def test_an_outline_cannot_take_a_coordinators_memory(monkeypatch: pytest.MonkeyPatch) -> None:
+    size_bytes = 2**30
+    packer = zstandard.ZstdCompressor().compressobj(size=size_bytes)
+    pieces = [packer.compress(bytes(2**20)) for _ in range(size_bytes // 2**20)]
+    outline = b"".join([*pieces, packer.flush()])
+    tracemalloc.start()
+    try:
+        _minimize_after_one_false_outline(outline, monkeypatch)
+    except AssertionError:
+        pass  # the test before this one is about that
+    finally:
+        _, peak_bytes = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+    assert peak_bytes < size_bytes // 2, (
+        f"an answer of {len(outline):,} bytes took {peak_bytes >> 20} MiB, and one may have 8 MiB"
+    )
+
+
+EVIL = "evil-3fa2c1"
+
+
+def _history(world: World, job: str) -> history.JobHistory:
+    appends = world.contents.logs.get(history.log_name(job), [])
+    return history.history_of(job, (entry for append in appends for entry in append.entries))
+
+
+def test_a_result_certified_after_a_revocation_has_no_replay_of_that_machine(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The other machines are slow, so the batch is still open when the operator acts."""
+    world, quick = World(seed=1), StandinPerformer.perform
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await quick(self, task, permit)
+        is_in_batch = isinstance(task.work, Replay) and task.work.real_time
+        if is_in_batch and current_machine() not in [each.machine for each in world.workers[:2]]:
+            await asyncio.sleep(30)
+        return outcome
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, (EVIL, EVIL, *"abcde"))
+        await world.start(coordinators=3, workers=0)
+        trace = standin_trace(Planted(Bug(20, (frozenset([4, 10]),)), 1.0), "look", "run")
+        job = await world.submit(trace, "key")
+
+        def hits_of_the_machine() -> list[int]:
+            rows = (row for row in _history(world, job).attempts if row.machine == EVIL)
+            return [row.number for row in rows if row.in_batch and row.outcome == "reproduced"]
+
+        await world.until(hits_of_the_machine, within_s=300)
+        for node in world.coordinators:
+            assert node.coordinator is not None
+            await node.machine.run(node.coordinator.roster.revoke(EVIL))
+        await asyncio.sleep(10)
+        assert not _history(world, job).reports, "it was certified before the revocation"
+        await world.until(lambda: not world.job(job).is_open, within_s=1000)
+        counted = {number for report in _history(world, job).reports for number in report.attempts}
+        assert counted.isdisjoint(hits_of_the_machine()), (
+            f"the result was certified after the revocation, and attempts "
+            f"{sorted(counted.intersection(hits_of_the_machine()))} of its five are that machine's"
+        )
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+Lie = Callable[[StandinPerformer, Task, Outcome], Awaitable[Outcome]]
+
+
+def _search_beside(
+    lie: Lie, monkeypatch: pytest.MonkeyPatch, seed: int = 1, trace: bytes = TRACE
+) -> tuple[World, Job]:
+    """One machine has twelve workers, and alters their answers. Three others have one each."""
+    world = World(seed)
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await HONEST(self, task, permit)
+        is_liar = current_machine() in [node.machine for node in world.workers[:12]]
+        return await lie(self, task, outcome) if is_liar else outcome
+
+    async def story() -> Job:
+        world.workers += map(world.new_worker, [*[LIAR] * 12, *"abc"])
+        await world.start(coordinators=1, workers=0)
+        job = await world.submit(trace, "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=2000)
+        return world.job(job)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    return world, world.run(story())
+
+
+@pytest.mark.parametrize("part", ["outline", "study"])
+def test_no_search_rests_on_what_one_machine_says_of_its_trace(
+    part: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The false outline has the true count of inputs, and the true violation."""
+    lies = []
+
+    async def lie(self: StandinPerformer, task: Task, true: Outcome) -> Outcome:
+        if not isinstance(true, Surveyed):
+            return true
+        lies.append(task)
+        outline = unpack_outline(true.outline)
+        packed = pack_outline(replace(outline, inputs=outline.inputs[:8]))
+        return replace(true, outline=packed) if part == "outline" else replace(true, study="f" * 64)
+
+    world, job = _search_beside(lie, monkeypatch)
+    check_answer(world, job.job, CAUSE)
+    assert lies and not any(each.replay.study for each in world.sightings)
+
+
+def test_no_log_that_was_not_checked_goes_into_a_result(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A machine whose logs have always passed spoils those that are kept outside a batch."""
+    spoilt: set[str] = set()
+
+    async def lie(self: StandinPerformer, task: Task, true: Outcome) -> Outcome:
+        if not (isinstance(task.work, Replay) and isinstance(true, Replayed) and true.log):
+            return true
+        if len(task.work.subsequence.inputs) > 1 or task.work.real_time:
+            return true
+        spoilt.add(log := await self._blobs.put(f"spoilt in {task.id}".encode()))
+        return replace(true, log=log)
+
+    for seed in range(4):
+        world, job = _search_beside(lie, monkeypatch, seed)
+        check_answer(world, job.job, CAUSE)
+        entries = (
+            history.decode(data).entry
+            for append in world.contents.logs[history.log_name(job.job)]
+            for data in append.entries
+        )
+        (*_, last) = (each.certificate for each in entries if isinstance(each, Reported))
+        logs = {row.number: row.log for row in _history(world, job.job).attempts}
+        assert last.passing and spoilt.isdisjoint(logs[number] for number in last.logged)
+    assert spoilt
+
+
+def test_a_machine_that_rejects_the_logs_of_misses_removes_none_from_a_batch(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    objections = []
+
+    async def lie(self: StandinPerformer, task: Task, true: Outcome) -> Outcome:
+        replayed = task.work.replayed if isinstance(task.work, Audit) else None
+        if replayed is None or replayed[1].outcome != "missed":
+            return true
+        objections.append(task)
+        return Audited("no")
+
+    racy = standin_trace(Planted(Bug(6, (frozenset([2]),), rate=0.7), 1.0), "look", "run")
+    for seed in range(4):
+        world, job = _search_beside(lie, monkeypatch, seed, racy)
+        assert not [row for row in _history(world, job.job).attempts if "rejected" in row.reason]
+    assert objections
+
+
+@pytest.mark.parametrize("flaw", ["no witness", "too long", "one run id", "fails", "bad log"])
+def test_no_answer_of_one_machine_fails_a_job(flaw: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def lie(self: StandinPerformer, task: Task, true: Outcome) -> Outcome:
+        if not isinstance(true, Replayed):
+            return true
+        if flaw == "fails":
+            return Failed("x" * 3_000_000, "task")
+        attempt = {
+            "no witness": replace(true.attempt, violation=Violation("loop", ())),
+            "too long": replace(true.attempt, reason="x" * 3_000_000),
+            "one run id": replace(true.attempt, run_id="the same"),
+        }.get(flaw)
+        return Replayed(
+            attempt or true.attempt, await self._blobs.put(msgspec.json.encode(attempt))
+        )
+
+    world, job = _search_beside(lie, monkeypatch)
+    check_answer(world, job.job, CAUSE)

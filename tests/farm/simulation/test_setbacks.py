@@ -1,0 +1,227 @@
+"""A sick worker or an outage of the stores costs a sound trace time, and not its result."""
+
+import asyncio
+import os
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from bench.farm.standin import Planted, StandinPerformer, standin_trace
+from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.test_faulty_workers import TRACE
+from tests.farm.simulation.world import World
+from tests.farm.store.memory import MemoryBlobs
+from tests.minimize.planted import Bug
+from winnow.farm.api.reading import view_of
+from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.jobs import job_id_for
+from winnow.farm.messages import Failed, Outcome, Replay, Replayed, Survey, Surveyed, Task
+from winnow.farm.store.interface import UnavailableError
+from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.worker.node import Permit
+from winnow.minimize.search import Limits
+from winnow.replay.attempt import Attempt
+
+REPLAY_S = 4.0
+PLANTED = Planted(Bug(20, (frozenset([4, 10]),)), REPLAY_S, load_s=0.5)
+
+
+def _endings(world: World, jobs: int) -> Counter[str]:
+    """Of jobs whose traces always fail, one after the other, on four machines."""
+    world.trusts_one_machine = False
+
+    async def story() -> Counter[str]:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=3, workers=0)
+        endings: Counter[str] = Counter()
+        for number in range(jobs):
+            job = await world.submit(standin_trace(PLANTED, "look", f"run {number}"), str(number))
+            await world.until(lambda: not world.job(job).is_open, within_s=3000)  # noqa: B023
+            ended = world.job(job)
+            endings["done" if ended.state == "done" else f"{ended.state}: {ended.reason}"] += 1
+        return endings
+
+    return world.run(story())
+
+
+@pytest.mark.parametrize("seconds", [REPLAY_S, 0.0], ids=["at the usual pace", "at once"])
+def test_a_worker_whose_replays_are_all_inconclusive_leaves_no_job_uncertified(
+    seconds: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        work = task.work
+        if current_machine() is not world.workers[0].machine or not isinstance(work, Replay):
+            return await honest(self, task, permit)
+        await self._load(task.job, work.trace)
+        await permit()
+        await asyncio.sleep(seconds)
+        reason = "the controller does not keep the switches connected"
+        return Replayed(
+            Attempt("inconclusive", work.subsequence.identity(), reason=reason, seconds=seconds)
+        )
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    endings = _endings(world, jobs=10)
+    assert endings == {"done": 10}, (
+        f"three of four machines are sound, and the jobs ended {endings}"
+    )
+
+
+def test_a_worker_whose_outline_cannot_be_read_fails_no_job(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, honest = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if current_machine() is world.workers[0].machine and isinstance(task.work, Survey):
+            return Surveyed(b"not an outline")
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    endings = _endings(world, jobs=10)
+    assert endings == {"done": 10}, (
+        f"three of four machines are sound, and the jobs ended {endings}"
+    )
+
+
+OUTAGE_S = 900
+WORKERS_PATIENCE_S = 20
+
+
+def test_a_job_is_certified_once_the_stores_take_blobs_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, save = World(seed=1, limits=Limits(replays=300, topology=False)), MemoryBlobs.put
+    full_until_s = 0.0
+
+    async def put(self: MemoryBlobs, source: bytes | Path, generation: int = 0) -> str:
+        if world.now_s < full_until_s:
+            await asyncio.sleep(WORKERS_PATIENCE_S)
+            raise UnavailableError("fewer than 3 stores can save a trace")
+        return await save(self, source, generation)
+
+    async def story() -> None:
+        nonlocal full_until_s
+        await world.start(coordinators=3, workers=20)
+        trace = standin_trace(Planted(Bug(20, (frozenset([4, 10]),)), 2.0), "look", "run")
+        before = await world.submit(trace, "before")
+        await world.until(lambda: not world.job(before).is_open, within_s=300)
+        assert world.job(before).state == "done", "the budget is enough without an outage"
+
+        job_id = await world.submit(trace, "during")
+        full_until_s = world.now_s + OUTAGE_S
+        await asyncio.sleep(OUTAGE_S / 2)
+        assert "fewer than 3 stores can save a trace" in world.job(job_id).reason
+        appends = len(world.contents.appends)
+        await asyncio.sleep(OUTAGE_S / 3)
+        assert len(world.contents.appends) - appends < 60
+        await world.until(lambda: not world.job(job_id).is_open, within_s=OUTAGE_S / 6 + 600)
+        job = world.job(job_id)
+        assert job.state == "done", (
+            f"a trace that always fails ended as {job.state}, {full_until_s - world.now_s:.0f} s "
+            f"before the stores had room again: {job.reason}"
+        )
+
+    monkeypatch.setattr(MemoryBlobs, "put", put)
+    world.run(story())
+
+
+def test_workers_that_may_not_take_the_waiting_task_are_not_counted_as_busy() -> None:
+    world = World(1)
+    world.trusts_one_machine = False
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, ("one", "two"))
+        await world.start(coordinators=3, workers=0)
+        job = await world.submit(TRACE, "key")
+        await asyncio.sleep(300)
+        before = len(world.sightings)
+        await asyncio.sleep(120)
+        assert world.job(job).is_open and len(world.sightings) == before, "it should stand still"
+        assert "needs a worker on another machine" in world.job(job).reason
+        coordinator = world.coordinators[0].coordinator
+        assert coordinator is not None
+        view = view_of(coordinator)
+        assert view.idle_workers == view.workers, (
+            f"no replay has begun or ended for 2 minutes, but the farm's page and metrics say "
+            f"{view.workers - view.idle_workers} of {view.workers} workers busy"
+        )
+
+    world.run(story())
+
+
+def test_a_job_whose_third_machine_makes_bad_logs_says_so_and_tries_it_seldom(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, honest = World(seed=1), StandinPerformer.perform
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await honest(self, task, permit)
+        if isinstance(outcome, Replayed) and current_machine() is world.workers[0].machine:
+            return Replayed(outcome.attempt, await self._blobs.put(b"of something else"))
+        return outcome
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, ("sick", "b", "c"))
+        await world.start(coordinators=1, workers=0)
+        receipt = await world.ask(lambda each: each.frontend.submit(TRACE, "", False, "test"))
+        request = ReplayRequest(receipt.trace, times=7)
+        job = await world.ask(lambda each: each.frontend.start_replays(request, "key", "test"))
+        await asyncio.sleep(600)
+        assert "keep coming to nothing on sick" in world.job(job.job).reason
+        assert len(world.contents.appends) < 150
+        world.workers.append(world.new_worker("d"))
+        await world.until(lambda: world.job(job.job).state == "done", within_s=30)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_a_controller_that_starts_nowhere_still_fails_its_job(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    honest = StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        is_replay = isinstance(task.work, Replay)
+        return Failed("it exits", "task") if is_replay else await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    ending = "failed: 6 tasks in a row came to nothing; the last: it exits"
+    assert _endings(World(seed=1), jobs=3) == {ending: 3}
+
+
+def test_an_error_that_cannot_be_put_in_a_message_ends_no_worker(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """It names a file whose name is not UTF-8."""
+    honest, name = StandinPerformer.perform, os.fsdecode(b"\xff")
+    errors = [OSError(f"cannot unpack {name}")]
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if errors:
+            raise errors.pop()
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    assert _endings(World(seed=1), jobs=1) == {"done": 1}
+
+
+@pytest.mark.parametrize("method", ["_wants", "barred", "_progress"])
+def test_an_error_in_one_job_fails_that_job_alone(
+    method: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, sound = World(seed=1), getattr(MinimizeRun, method)
+
+    def broken(run: MinimizeRun) -> object:
+        if run.job.job == job_id_for("0") and world.sightings:
+            raise OverflowError
+        return sound(run)
+
+    monkeypatch.setattr(MinimizeRun, method, broken)
+    failed, done = _endings(world, jobs=2)
+    assert failed.startswith("failed: an error in Winnow itself: OverflowError") and done == "done"
