@@ -8,13 +8,14 @@ import itertools
 import os
 import sys
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from chaos.edits import EARLY_RESULTS, SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
 from chaos.load import FLOOD, FULL, LIGHT
-from chaos.nemesis import random_rounds
+from chaos.nemesis import random_rounds, share_of_the_rounds
 from chaos.plots import PLOTS
 from chaos.run import run
 from chaos.verdict import judge
@@ -25,6 +26,13 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=20, help="of random rounds")
     parser.add_argument("--rounds", nargs="+", help="play these instead; see chaos/nemesis.py")
+    parser.add_argument(
+        "--share",
+        nargs=2,
+        type=int,
+        metavar=("K", "N"),
+        help="play the Kth of N parts of all rounds",
+    )
     parser.add_argument("--no-plots", action="store_true", help="twice as many faults a minute")
     load = parser.add_mutually_exclusive_group()
     load.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
@@ -42,6 +50,7 @@ def _arguments() -> argparse.Namespace:
     )
     parser.add_argument("--stores", type=int, default=5, help="those past five hold only blobs")
     parser.add_argument("--bucket", action="store_true", help="keep the blobs in an S3 server")
+    parser.add_argument("--tls", action="store_true", help="on every connection")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check an earlier run")
     return parser.parse_args()
@@ -55,18 +64,13 @@ def main() -> int:
     default = Path("out/chaos", f"{arguments.seed}-{time.strftime('%H%M%S')}")
     folder = (arguments.folder or default).resolve()
     print(f"seed {arguments.seed}, in {folder}", flush=True)
-    ends_s = time.monotonic() + 60 * arguments.minutes
-    endless = random_rounds(arguments.seed, arguments.bucket)
-    if arguments.no_plots:
-        endless = (name for name in endless if name not in PLOTS)
-    drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
     mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
-    lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket)
+    lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket, arguments.tls)
     if edits := SHORT_TURNS * arguments.short_turns + EARLY_RESULTS * arguments.early_results:
         edited_copy(edits, folder / "src")
         os.environ["PYTHONPATH"] = str(folder / "src")
     last = ["back-up-among-faults"] if arguments.restore else []
-    rounds = itertools.chain(arguments.rounds or drawn, last)
+    rounds = itertools.chain(_rounds(arguments, lab), last)
     run(lab, mix, arguments.seed, rounds, arguments.restore)
     if not _judge(folder, arguments.light):
         print(f"\nThe machines' disks are kept, in {folder / 'disks'}")
@@ -74,6 +78,18 @@ def main() -> int:
     for machine in lab.machines:
         machine.disk.discard()
     return 0
+
+
+def _rounds(arguments: argparse.Namespace, lab: Lab) -> Iterable[str]:
+    if arguments.rounds:
+        return list(arguments.rounds)
+    if arguments.share:
+        return share_of_the_rounds(arguments.seed, lab, *arguments.share)
+    ends_s = time.monotonic() + 60 * arguments.minutes
+    endless = random_rounds(arguments.seed, lab)
+    if arguments.no_plots:
+        endless = (name for name in endless if name not in PLOTS)
+    return itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
 
 
 def _judge(folder: Path, is_light: bool) -> bool:

@@ -30,6 +30,7 @@ from chaos.history import (
     Fetched,
     Followed,
     Inspected,
+    KeyReused,
     Launched,
     Listed,
     Outcome,
@@ -51,6 +52,7 @@ WINNOW = (sys.executable, "-c", "from winnow.cli.main import main; main()")
 # Longer than any pause, so that a request which a frozen coordinator had taken gets its answer.
 _TIMEOUT = httpx.Timeout(25, connect=2)
 _LONGEST_LIST = 10_000
+_SHORT_LIST = 200
 _OUTCOMES: dict[int, Outcome] = {404: "not-found", 429: "refused", 503: "refused", 504: "unknown"}
 
 Recorded = TypeVar("Recorded", bound=Event)
@@ -126,6 +128,22 @@ class Client:
         jobs = (json.loads(body)["job"],) if call.is_ok else ()
         return self._noted(Launched(call, key, label, 1, jobs))
 
+    def repeat(self, what: str, request: bytes, key: str, job: str) -> Polled:
+        """Asks again for a night or a job of replays. The answer is a status like any other."""
+        call, body = self._send("POST", f"/v1/{what}?key={key}", request)
+        return self._noted(Polled(call, job, _status(json.loads(body)) if call.is_ok else None))
+
+    def reuse_key(self, what: str, other_request: bytes, key: str) -> KeyReused:
+        call, _ = self._send("POST", f"/v1/{what}?key={key}", other_request)
+        return self._noted(KeyReused(call, key))
+
+    def send_hostile(self, method: str, path: str, content: bytes) -> Call:
+        """Sends what the farm may well call bad input. Any other answer goes into the history."""
+        call, _ = self._send(method, path, content)
+        if call.outcome != "rejected":
+            self._noted(Listed(call))
+        return call
+
     def show_night(self, job: str) -> Polled:
         call, body = self._send("GET", f"/v1/nights/{job}")
         status = _status(json.loads(body)["job"]) if call.is_ok else None
@@ -158,7 +176,13 @@ class Client:
         return self._noted(Listed(call, statuses, is_complete=page["next"] is None))
 
     def list_running_jobs(self) -> Listed:
-        call, body = self._send("GET", f"/v1/jobs?state=running&limit={_LONGEST_LIST}")
+        return self._list_some(f"state=running&limit={_LONGEST_LIST}")
+
+    def list_newest(self, kind: str) -> Listed:
+        return self._list_some(f"kind={kind}&limit={_SHORT_LIST}")
+
+    def _list_some(self, query: str) -> Listed:
+        call, body = self._send("GET", f"/v1/jobs?{query}")
         jobs = json.loads(body)["jobs"] if call.is_ok else []
         return self._noted(Listed(call, tuple(_status(fields) for fields in jobs)))
 

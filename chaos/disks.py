@@ -3,8 +3,10 @@
 import contextlib
 import ctypes
 import fcntl
+import glob
 import os
 import random
+import re
 import shutil
 import struct
 import subprocess
@@ -13,6 +15,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 _IMAGE_BYTES = 6 * 2**30
+_BLOCK_BYTES = 4096
+_ACCESS_TIME_AT = 8  # within an inode
 _FREEZE, _THAW, _SHUT_DOWN = 0xC0045877, 0xC0045878, 0x8004587D
 _WITHOUT_FLUSHING = struct.pack("I", 2)
 _WRITE_AND_WAIT = 7  # flags of sync_file_range
@@ -90,8 +94,11 @@ class Disk:
         return False
 
     def blob_ids(self) -> set[str]:
-        """The ids of the blobs that a store has on this disk, read from the names of its files."""
-        return {path.name.partition(".")[0] for path in self.folder.glob("blobs/??/*")}
+        """The ids of the blobs that a store has on this disk, in files that can be opened."""
+        # Path.glob would stop at a folder that cannot be listed.
+        paths = glob.glob("blobs/??/*", root_dir=self.folder)  # noqa: PTH207
+        sound = (path for path in paths if os.access(self.folder / path, os.R_OK))
+        return {Path(path).name.partition(".")[0] for path in sound}
 
     def used_bytes(self) -> int:
         return sum(self._sizes().values())
@@ -154,12 +161,47 @@ class ImageDisk(Disk):
 
     def stall(self, seconds: float) -> None:
         """Freezes the file system for this long, so that every write to it waits."""
+        with self.frozen():
+            time.sleep(seconds)
+
+    @contextlib.contextmanager
+    def frozen(self) -> Iterator[None]:
         with self._opened() as descriptor:
             fcntl.ioctl(descriptor, _FREEZE)
             try:
-                time.sleep(seconds)
+                yield
             finally:
                 fcntl.ioctl(descriptor, _THAW)
+
+    def make_unreadable(self, paths: list[Path]) -> None:
+        """Flips a bit in the inode of each file, and in the list of names of each folder.
+
+        ext4 then finds a wrong checksum, and refuses to open it. The node must be stopped.
+        """
+        folders = [path for path in paths if path.is_dir()]
+        self._unmount()
+        for path in paths:
+            inside = f"/{path.relative_to(self.root)}"
+            if path in folders:
+                offset = int(self._debug(f"blocks {inside}").split()[0]) * _BLOCK_BYTES + 4000
+            else:
+                place = re.search(r"block (\d+), offset (0x\w+)", self._debug(f"imap {inside}"))
+                assert place is not None
+                offset = int(place[1]) * _BLOCK_BYTES + int(place[2], 16) + _ACCESS_TIME_AT
+            with self._image.open("r+b", buffering=0) as image:
+                byte = os.pread(image.fileno(), 1, offset)[0]
+                os.pwrite(image.fileno(), bytes([byte ^ 1]), offset)
+        self._mount()
+
+    def replace(self) -> None:
+        """Puts a new and empty file system in this one's place. The node must be stopped."""
+        self._unmount()
+        self.root.rmdir()
+        self.prepare()
+
+    def _debug(self, request: str) -> str:
+        command = ["debugfs", "-R", request, str(self._image)]
+        return subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
     def fill(self, leaving_bytes: int) -> None:
         with self._ballast.open("wb", buffering=0) as ballast:

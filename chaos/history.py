@@ -35,6 +35,9 @@ ENDLESS = "endless"
 # How the labels begin of jobs whose controllers go past a worker's limit. Its name comes next.
 GREEDY = "greedy"
 
+# How the targets' names begin of the files that are made to harm the farm.
+HOSTILE = "hostile"
+
 # What a user can say of a bug. A check is one that found it fixed, and is known by its reason.
 NOTES = ("title", "ticket", "muted", "check")
 
@@ -42,7 +45,11 @@ NOTES = ("title", "ticket", "muted", "check")
 SKEW_STEP_S = 3600
 
 # In "one-machine" all workers have one key. In "hogged", a worker takes all that it can of stores.
-SpellKind = Literal["no-quorum", "no-room", "two-lost", "one-machine", "hogged"]
+# In "no-ledger" three stores are wholly out of reach, whereas "no-quorum" may be about blobs alone.
+# In "besieged" the farm is sent hostile input, and has no other fault.
+SpellKind = Literal[
+    "no-quorum", "no-ledger", "no-room", "two-lost", "one-machine", "hogged", "besieged"
+]
 Outcome = Literal["ok", "refused", "unknown", "not-found", "rejected", "broken"]
 
 
@@ -83,6 +90,22 @@ class Launched(_Event, frozen=True):
     label: str
     count: int
     jobs: tuple[str, ...] = ()
+
+
+class KeyReused(_Event, frozen=True):
+    """A key that the farm had accepted was sent again with other content, which is a mistake."""
+
+    call: Call
+    key: str
+
+
+class NightMeasured(_Event, frozen=True):
+    """How many campaigns a night had open, at its best in some seconds of looking."""
+
+    job: str
+    at_s: float
+    campaigns: int
+    due: int  # the farm's workers, divided among the nights that were open
 
 
 class Polled(_Event, frozen=True):
@@ -240,7 +263,7 @@ class Stuck(_Event, frozen=True):
 
 
 class Trespassed(_Event, frozen=True):
-    """A token or a key was tried, well after it had been revoked."""
+    """A token or a key was tried well after it had been revoked, or without the farm's TLS."""
 
     what: str
     at_s: float
@@ -282,7 +305,8 @@ _AboutJobs = (
 _AboutBugs = Regrouped | Followed | SplitOff | BugsListed | Edited | BuildStored | BuildsListed
 Request = _AboutJobs | _AboutBugs
 _Note = Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck | Announced
-Event = Request | _Note | Counted | BackedUp | Restored | Trespassed
+_Trial = Counted | BackedUp | Restored | Trespassed | KeyReused | NightMeasured
+Event = Request | _Note | _Trial
 
 Kind = TypeVar("Kind", bound=_Event)
 

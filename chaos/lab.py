@@ -12,6 +12,7 @@ import re
 import secrets
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -80,8 +81,11 @@ class Lab:
         is_isolated: bool,
         stores: int = 5,
         has_bucket: bool = False,
+        has_tls: bool = False,
     ) -> None:
         self.folder = folder
+        self.has_tls = has_tls
+        self.scheme = "https" if has_tls else "http"
         self.is_isolated = is_isolated
         for part in ("logs", "clocks", "networks"):
             (folder / part).mkdir(parents=True)
@@ -169,8 +173,25 @@ class Lab:
 
     def operate(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         """Runs one of the operator's commands."""
-        command = [*WINNOW, *arguments, "--config", str(self.folder / "config" / "store.json")]
-        return subprocess.run(command, capture_output=True, text=True)
+        return subprocess.run(self.operators_command(*arguments), capture_output=True, text=True)
+
+    def operators_command(self, *arguments: str) -> list[str]:
+        return [*WINNOW, *arguments, "--config", str(self.folder / "config" / "store.json")]
+
+    def connect(self, host: str, port: int, timeout_s: float = 5) -> socket.socket:
+        """Opens a connection to one of the farm's ports, with TLS if the farm has it."""
+        connection = socket.create_connection((host, port), timeout_s)
+        if not self.has_tls:
+            return connection
+        tls = ssl.create_default_context(cafile=self.access.authority)
+        return tls.wrap_socket(connection, server_hostname=host)
+
+    def api_addresses(self) -> list[tuple[str, int]]:
+        coordinators = self.settings("coordinator")["coordinators"]
+        return [(each["host"], each["port"]) for each in coordinators]
+
+    def blobs_url(self, store: dict[str, Any]) -> str:
+        return f"{self.scheme}://{store['host']}:{store['blob_port']}/{store['name']}"
 
     def ledgers(self) -> dict[str, LedgerHead]:
         """How far each store's ledger has got, for the stores that answer."""
@@ -238,6 +259,7 @@ class Lab:
         command += ["--stores", ",".join(each.address for each in self.stores)]
         command += ["--coordinators", ",".join(each.address for each in self.coordinators)]
         command += ["--workers", ",".join(each.name for each in self.workers)]
+        command += ["--tls"] if self.has_tls else []
         if self.bucket:
             command += ["--bucket", self.bucket.bucket.url]
         subprocess.run(command, check=True, capture_output=True)

@@ -18,6 +18,7 @@ from chaos.client import Access, Client
 from chaos.history import BUILDER, FLOOD_TARGET, NOTES, PROBER, Call, Planted, Recorder, Submitted
 from chaos.material import Specimen
 from chaos.nightly import Nightly
+from chaos.repeater import Repeater
 from chaos.rhythm import RETRY_S, Rhythm
 from chaos.webhook import Receiver
 
@@ -38,6 +39,7 @@ class Mix(NamedTuple):
     has_kestrel: bool
     workers: int  # that it takes to keep up
     is_flood: bool = False  # all jobs look alike, a few are long, and bugs are merged and split
+    repeaters: int = 0
     may_starve: bool = False  # it is for a small or busy machine, on which workers rightly rest
 
 
@@ -49,6 +51,7 @@ FULL = Mix(
     campaign_gap_s=5,
     has_kestrel=True,
     workers=12,
+    repeaters=1,
 )
 LIGHT = Mix(
     jobs=3,
@@ -90,6 +93,7 @@ class Load:
     def start(self) -> None:
         mix = self.mix
         nightly = Nightly(self._rhythm, self._recorder, self.traces, self.jobs, self._starts)
+        repeater = Repeater(self._rhythm, self._recorder, self._specimens[0], self._starts)
         roles: list[tuple[str, Callable[[Client], None], int]] = [
             ("author", self._submit_jobs, mix.jobs - 1),
             ("script", self._submit_jobs_by_command, 1),
@@ -101,6 +105,7 @@ class Load:
             (BUILDER, self._store_builds, 1),
             ("owl", nightly.run_nights, 1),
             ("rechecker", partial(nightly.replay_on_builds, self._specimens[1]), 1),
+            ("repeater", repeater.run, mix.repeaters),
             # A merge would leave it open whose notes a bug should have.
             ("editor", self._edit_bugs, 0 if mix.is_flood else 1),
         ]

@@ -114,11 +114,12 @@ def campaign_request(label: str, rng: random.Random) -> tuple[bytes, int]:
     return msgspec.json.encode(request), count
 
 
-def night_request(label: str, runs: int | None, rng: random.Random) -> bytes:
+def night_request(label: str, runs: int | None, rng: random.Random, may_fail: bool = True) -> bytes:
     """Asks for a night. Every other night finds one bug again and again, to make duplicates."""
     topology = load_topology(_CAMPAIGN_TOPOLOGY)
+    chance = rng.choice((0, 1)) if may_fail else 0
     request = {
-        "target": tripwire(label, [rng.choice(topology.links)], chance=rng.choice((0, 1))),
+        "target": tripwire(label, [rng.choice(topology.links)], chance),
         "topologies": {_CAMPAIGN_TOPOLOGY: topology},
         "seconds": _LONGEST_NIGHT_S,
         "seed": rng.randrange(2**32),

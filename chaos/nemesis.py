@@ -22,16 +22,33 @@ from chaos.stage import Stage
 ROLES = ("store", "coordinator", "worker")
 
 
-def random_rounds(seed: int, has_bucket: bool) -> Iterator[str]:
+def random_rounds(seed: int, lab: Lab) -> Iterator[str]:
     """Every fault comes up for every role, and every plot, before any comes up again."""
     rng = random.Random(seed)
     while True:
-        lanes = [
-            [f"{name}:{role}" for name in rng.sample([*FAULTS], len(FAULTS))] for role in ROLES
-        ]
-        rounds = ["+".join(together) for together in zip(*lanes, strict=True)]
-        rounds += [name for name, plot in PLOTS.items() if plot.has_bucket in (None, has_bucket)]
-        yield from rng.sample(rounds, len(rounds))
+        yield from (name for name in _every_round(rng) if _suits(name, lab))
+
+
+def share_of_the_rounds(seed: int, lab: Lab, number: int, shares: int) -> list[str]:
+    """Divides all the faults and plots among several runs that have one seed."""
+    share = _every_round(random.Random(seed))[number - 1 :: shares]
+    if left_out := [name for name in share if not _suits(name, lab)]:
+        print(f"left out, as they are for another kind of farm: {' '.join(left_out)}", flush=True)
+    return [name for name in share if name not in left_out]
+
+
+def _every_round(rng: random.Random) -> list[str]:
+    lanes = [[f"{name}:{role}" for name in rng.sample([*FAULTS], len(FAULTS))] for role in ROLES]
+    rounds = ["+".join(together) for together in zip(*lanes, strict=True)]
+    rounds += [name for name, plot in PLOTS.items() if not plot.is_long]
+    return rng.sample(rounds, len(rounds))
+
+
+def _suits(name: str, lab: Lab) -> bool:
+    plot = PLOTS.get(name)
+    if plot is None:
+        return True
+    return plot.has_bucket in (None, lab.bucket is not None) and plot.has_tls in (None, lab.has_tls)
 
 
 class Nemesis:

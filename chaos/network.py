@@ -4,9 +4,12 @@ The router is the namespace in which the check itself runs, so clients reach eve
 one that is cut off from all the others.
 """
 
+import ctypes
 import itertools
+import socket
 import subprocess
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -64,6 +67,20 @@ def move_cable(address: str, old_namespace: Path, new_namespace: Path) -> None:
     """
     _ip([f"link set eth0 netns {new_namespace}"], _inside(old_namespace))
     _take_address(address, _inside(new_namespace))
+
+
+def listen_in(namespace: Path, address: str, port: int) -> socket.socket:
+    """Opens a port on a machine, for this process to answer at in its node's place."""
+
+    def listen() -> socket.socket:
+        with namespace.open("rb") as handle:
+            if ctypes.CDLL(None).setns(handle.fileno(), 0):
+                raise OSError(f"cannot enter {namespace}")
+        return socket.create_server((address, port))
+
+    # Only the thread that enters the namespace is in it, and the socket stays there.
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(listen).result()
 
 
 def _inside(namespace: Path) -> tuple[str, ...]:

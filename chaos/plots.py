@@ -12,9 +12,14 @@ from chaos.aimed import (
     credentials,
     epochs,
     greedy,
+    half_lost,
     hangs,
+    hostile,
     intruder,
+    nights,
     reverts,
+    routes,
+    unreadable,
 )
 from chaos.lab import RESERVE_BYTES
 from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of
@@ -26,6 +31,8 @@ class Plot(NamedTuple):
     play: Callable[[Stage], None]
     needs_root: bool = False
     has_bucket: bool | None = None  # if it is only for farms with one, or only for those without
+    has_tls: bool | None = None  # likewise
+    is_long: bool = False  # it is played only when it is asked for by name
 
 
 def _blackout(stage: Stage) -> None:
@@ -91,7 +98,7 @@ def _lose_the_quorum(stage: Stage) -> None:
     stores = stage.stores_led_by_the_leader()
     count = stage.rng.choice((3, 3, 3, 4, 5))
     lost = stage.rng.choice((stores[:count], stores[-count:]))
-    with stage.out_of_reach(lost):
+    with stage.out_of_reach(lost), stage.spell("no-ledger", lost):
         stage.hold_a_spell("no-quorum", lost, REFUSING_S)
 
 
@@ -231,4 +238,24 @@ PLOTS = {
     "revoke-what-is-connected": Plot(credentials.revoke_what_is_connected),
     "run-stealthy-controllers": Plot(greedy.run_stealthy_controllers),
     "back-up-among-faults": Plot(backups.back_up_among_faults),
+    "back-up-beside-deletions": Plot(backups.back_up_beside_deletions),
+    "pause-stores-in-turns": Plot(routes.pause_stores_in_turns),
+    "deaden-a-ledger-route": Plot(routes.deaden_a_ledger_route, has_tls=False),
+    "deaden-a-bus-route": Plot(routes.deaden_a_bus_route, has_tls=False),
+    "reset-logins": Plot(routes.reset_logins, needs_root=True),
+    "damage-inodes": Plot(unreadable.damage_inodes, needs_root=True, has_bucket=False),
+    "damage-a-folder": Plot(unreadable.damage_a_folder, needs_root=True, has_bucket=False),
+    "delete-blobs": Plot(unreadable.delete_blobs, has_bucket=False),
+    "send-hostile-files": Plot(hostile.send_hostile_files),
+    "offer-hostile-findings": Plot(hostile.offer_hostile_findings),
+    "open-hostile-connections": Plot(hostile.open_hostile_connections),
+    "answer-the-webhook-badly": Plot(hostile.answer_the_webhook_badly),
+    "revoke-during-an-upload": Plot(credentials.revoke_during_an_upload),
+    "speak-without-tls": Plot(credentials.speak_without_tls, has_tls=True),
+    "hang-workers-disks": Plot(half_lost.hang_workers_disks, needs_root=True),
+    "cut-coordinators-from-the-ledger": Plot(half_lost.cut_from_the_ledger, needs_root=True),
+    "cut-coordinators-from-the-blobs": Plot(half_lost.cut_from_the_blobs, needs_root=True),
+    "sicken-a-worker": Plot(half_lost.sicken_a_worker),
+    "outlast-every-limit": Plot(half_lost.outlast_every_limit, needs_root=True, is_long=True),
+    "run-nights-in-a-row": Plot(nights.run_nights_in_a_row),
 }

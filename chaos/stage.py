@@ -69,8 +69,13 @@ class Stage:
         time.sleep(self.rng.uniform(shortest_s, longest_s))
 
     def hold_a_spell(self, kind: SpellKind, machines: Machines, seconds: float) -> None:
+        with self.spell(kind, machines):
+            time.sleep(seconds)
+
+    @contextmanager
+    def spell(self, kind: SpellKind, machines: Machines) -> Iterator[None]:
         began_s = time.time()
-        time.sleep(seconds)
+        yield
         self.recorder.add(Spell(kind, began_s, time.time(), names(machines)))
 
     def others(self, machines: Machines) -> list[Machine]:
@@ -150,6 +155,11 @@ class Stage:
         usable = {"coordinator": ("client", "ledger", "blob"), "worker": ("client", "blob")}
         kind = self.rng.choice(usable.get(machines[0].role, ("client", "route", "ledger", "blob")))
         ways = self.rng.choice((("in",), ("out",), ("in", "out"))) if is_store else ("out",)
+        with self.cut_from_port(machines, kind, ways):
+            yield
+
+    @contextmanager
+    def cut_from_port(self, machines: Machines, kind: str, ways: Sequence[str]) -> Iterator[None]:
         pairs = {(one.address, other.address) for one in machines for other in self.lab.machines}
         flows = {pair if way == "out" else (pair[1], pair[0]) for pair in pairs for way in ways}
         with network.cut(flows, self.lab.store_port(kind)):

@@ -67,6 +67,8 @@ def main() -> None:
     note_start(os.environ.get("STARTS", ""), os.environ.get("LABEL", ""))
     wires = set(os.environ["WIRES"].split(","))
     is_armed = os.urandom(1)[0] < 256 * float(os.environ["CHANCE"])
+    # Only the sandbox of a worker that is meant to be sick shows this file.
+    is_sick = os.access(f"{os.environ.get('STARTS')}.sick", os.F_OK)
     fallen: set[str] = set()
     channels: dict[socket.socket, Channel] = {}
     while True:
@@ -74,7 +76,7 @@ def main() -> None:
             if ready is listener:
                 connection, _ = listener.accept()
                 channels[connection] = Channel(connection, fallen)
-            elif not channels[ready].read():
+            elif not channels[ready].read() or is_sick:
                 del channels[ready]
                 ready.close()
         if is_armed and wires <= fallen:

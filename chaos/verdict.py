@@ -4,7 +4,7 @@ import statistics
 from collections import Counter
 
 from chaos import checks
-from chaos.checks.deadlines import calls_to_refuse, standstills
+from chaos.checks.deadlines import calls_to_refuse, long_losses, standstills
 from chaos.checks.status import sightings_by_job
 from chaos.history import (
     AUDITOR,
@@ -20,7 +20,9 @@ from chaos.history import (
     Exited,
     Fetched,
     History,
+    KeyReused,
     Launched,
+    NightMeasured,
     Regrouped,
     ReplayStarted,
     Restored,
@@ -95,6 +97,11 @@ def untried_checks(history: History) -> dict[str, str]:
         "no-work-without-quorum": ("no-quorum" in spells, "the quorum was never lost for long"),
         "refusal-within-5-s": (calls_to_refuse(history), "no request had to be refused"),
         "resumption-within-30-s": ("two-lost" in spells, "two machines were never lost for long"),
+        "workers-keep-working": (long_losses(history), "no machine was lost for minutes"),
+        "no-status-without-quorum": ("no-ledger" in spells, "three stores were never lost"),
+        "keys-fit-one-request": (history.of(KeyReused), "no key was sent with other content"),
+        "nights-get-the-farm": (history.of(NightMeasured), "no night's campaigns were counted"),
+        "hostile-input-stops-nothing": ("besieged" in spells, "nothing hostile was sent"),
         "merges-are-kept": (history.of(Regrouped), "no bugs were merged (try --flood)"),
         "splits-are-kept": (history.of(SplitOff), "no failure was split off (try --flood)"),
         "results-never-grow": (

@@ -11,6 +11,7 @@ from typing import Any
 
 import httpx
 
+from chaos import material
 from chaos.history import Stuck, Trespassed
 from chaos.lab import RESERVE_BYTES
 from chaos.stage import Stage, image_of, until
@@ -25,11 +26,13 @@ _HOGGING_S = 12
 _IDLE_UPLOADS = 100  # on each store
 _ROOM_BYTES = 300 * 2**20
 _JUNK_BYTES = 8 * 2**20
+# Sent each second, so that no coordinator drops the upload as too slow.
+_SLOW_PIECE_BYTES = 2**18
 
 
 def pass_for_several_machines(stage: Stage) -> None:
     """All the workers that run have one key, under their several names. Then it is revoked."""
-    lab, (host, key) = stage.lab, _new_machine(stage)
+    lab, (host, key) = stage.lab, new_machine(stage)
     with stage.killed(lab.workers):
         for worker in lab.workers:
             lab.give_key(worker, key)
@@ -44,7 +47,7 @@ def pass_for_several_machines(stage: Stage) -> None:
 
 def revoke_and_restart(stage: Stage) -> None:
     """After the restart one store stays away, so nobody can read in the ledger what was revoked."""
-    lab, (_, key) = stage.lab, _new_machine(stage)
+    lab, (_, key) = stage.lab, new_machine(stage)
     token = _token(stage, "read")
     _revoke(stage, "tokens", "read")
     _revoke(stage, "workers", key.partition(".")[0])
@@ -70,14 +73,14 @@ def revoke_and_restart(stage: Stage) -> None:
 
 def revoke_what_is_connected(stage: Stage) -> None:
     """On every store, the machine is logged in and has an upload under way when it is revoked."""
-    (_, key), stores = _new_machine(stage), _stores(stage)
+    (_, key), stores = new_machine(stage), stores_of(stage)
     data = stage.rng.randbytes(100)
     line = manifest_of(data).encode()
     body = b"%b\n%b" % (line, data)
     with ExitStack() as opened:
-        buses = [opened.enter_context(_log_in(store, key)) for store in stores[:5]]
+        buses = [opened.enter_context(log_in(stage, store, key)) for store in stores[:5]]
         uploads = [
-            opened.enter_context(_begin_upload(store, key, digest(line), len(body)))
+            opened.enter_context(_begin_upload(stage, store, key, digest(line), len(body)))
             for store in stores
         ]
         _revoke(stage, "workers", key.partition(".")[0])
@@ -94,12 +97,55 @@ def revoke_what_is_connected(stage: Stage) -> None:
             stage.recorder.add(Trespassed(f"a revoked key {what}", time.time(), was_let_in))
 
 
+def revoke_during_an_upload(stage: Stage) -> None:
+    """A token has a trace half sent to every coordinator when it is revoked."""
+    lab, secret = stage.lab, stage.rng.randbytes(24).hex()
+    token = {"name": f"leaver{stage.rng.getrandbits(32)}", "right": "submit", "secret": secret}
+    with client_with(_token(stage, "admin")) as http:
+        until(lambda: http.post(f"{lab.access.urls[0]}/v1/tokens", json=token).is_success, 60)
+    specimen = material.tripwire_specimen(stage.rng, wires=1, flaps=1)
+    data = material.padded(specimen, stage.rng, _SLOW_PIECE_BYTES * (_REVOKING_S + 2))
+    head = "POST /v1/traces?minimize=false HTTP/1.1\r\nHost: farm\r\n"
+    head += f"Authorization: Bearer {secret}\r\nContent-Length: {len(data)}\r\n\r\n"
+    with ExitStack() as opened:
+        uploads = [opened.enter_context(lab.connect(*each)) for each in lab.api_addresses()]
+        _send(uploads, head.encode())
+        stage.wait(1, 1)
+        _revoke(stage, "tokens", token["name"])
+        for _ in range(_REVOKING_S):
+            _send(uploads, data[:_SLOW_PIECE_BYTES])
+            data = data[_SLOW_PIECE_BYTES:]
+            time.sleep(1)
+        _send(uploads, data)
+        was_let_in = any(_answers(each, b"HTTP/1.1 200") for each in uploads)
+    stage.recorder.add(Trespassed("a revoked token finished an upload", time.time(), was_let_in))
+
+
+def speak_without_tls(stage: Stage) -> None:
+    """Calls every port of a farm that has TLS in the clear. None may serve such a call."""
+    lab, (_, key) = stage.lab, new_machine(stage)
+    login = json.dumps({"user": "worker-bus", "pass": key, "verbose": False})
+    bearer = "GET {} HTTP/1.1\r\nHost: farm\r\nAuthorization: Bearer {}\r\n\r\n"
+    calls = [(each, bearer.format("/health", lab.access.token)) for each in lab.api_addresses()]
+    for store in stores_of(stage)[:5]:
+        calls.append(((store["host"], store["client_port"]), f"CONNECT {login}\r\nPING\r\n"))
+        calls += [
+            ((store["host"], store[port]), bearer.format(f"/{store['name']}/blobs", key))
+            for port in ("ledger_port", "blob_port")
+        ]
+    for address, request in calls:
+        with socket.create_connection(address, timeout=2) as connection:
+            _send([connection], request.encode())
+            was_served = _answers(connection, b"HTTP/1", b"PONG")
+        stage.recorder.add(Trespassed(f"{address} answered in the clear", time.time(), was_served))
+
+
 def hold_uploads_open(stage: Stage) -> None:
     """Opens many uploads with one machine's key, and never ends them.
 
     Each gets a byte now and then, so that no store takes its sender for dead.
     """
-    (_, key), is_over = _new_machine(stage), threading.Event()
+    (_, key), is_over = new_machine(stage), threading.Event()
     uploads: list[socket.socket] = []
 
     def trickle() -> None:
@@ -107,8 +153,8 @@ def hold_uploads_open(stage: Stage) -> None:
             _send(uploads, b"[")
 
     with ExitStack() as opened, ThreadPoolExecutor() as pool:
-        for store in _stores(stage) * _IDLE_UPLOADS:
-            uploads.append(opened.enter_context(_begin_upload(store, key, "0" * 64, 10**6)))
+        for store in stores_of(stage) * _IDLE_UPLOADS:
+            uploads.append(opened.enter_context(_begin_upload(stage, store, key, "0" * 64, 10**6)))
             uploads[-1].sendall(b"[")
         pool.submit(trickle)
         stage.note("idle-uploads", stage.lab.stores)
@@ -119,15 +165,15 @@ def hold_uploads_open(stage: Stage) -> None:
 
 def upload_junk(stage: Stage) -> None:
     """Uploads junk with one machine's key until it is refused, to disks with little room."""
-    _, key = _new_machine(stage)
+    _, key = new_machine(stage)
     for machine in stage.lab.stores:
         image_of(machine).fill(leaving_bytes=RESERVE_BYTES + _ROOM_BYTES)
-    with _client(key) as http:
-        for store in _stores(stage):
+    with client_with(key) as http:
+        for store in stores_of(stage):
             for _ in range(2 * _ROOM_BYTES // _JUNK_BYTES):
                 junk = stage.rng.randbytes(_JUNK_BYTES)
                 line = manifest_of(junk).encode()
-                url = f"{_blobs_url(store)}/copies/{digest(line)}.0"
+                url = f"{stage.lab.blobs_url(store)}/copies/{digest(line)}.0"
                 with suppress(httpx.TransportError):
                     if http.put(url, content=b"%b\n%b" % (line, junk)).is_success:
                         continue
@@ -139,14 +185,14 @@ def upload_junk(stage: Stage) -> None:
         image_of(machine).make_room()
 
 
-def _new_machine(stage: Stage) -> tuple[str, str]:
+def new_machine(stage: Stage) -> tuple[str, str]:
     """Makes a key for a new workers' machine, and gives its host and the key.
 
     It checks that the key is let in, or a later refusal would prove nothing.
     """
     host = f"intruder{stage.rng.getrandbits(32)}"
     key = stage.lab.key_for(host)
-    if not until(lambda: _logs_in(_stores(stage)[0], key), patience_s=30):
+    if not until(lambda: _logs_in(stage, stores_of(stage)[0], key), patience_s=30):
         stage.recorder.add(Stuck("a machine that was added is not let in", time.time()))
     return host, key
 
@@ -154,37 +200,40 @@ def _new_machine(stage: Stage) -> tuple[str, str]:
 def _revoke(stage: Stage, what: str, name: str) -> None:
     """Revokes a token or a machine. A token that an earlier round has revoked is not found."""
     url = f"{stage.lab.access.urls[0]}/v1/{what}/revoke"
-    with _client(_token(stage, "admin")) as http:
+    with client_with(_token(stage, "admin")) as http:
         until(lambda: http.post(url, json={"name": name}).status_code in (200, 404), patience_s=60)
     stage.note("revoke", [], name)
 
 
 def _try_the_key(stage: Stage, key: str) -> None:
-    for store in _stores(stage):
+    for store in stores_of(stage):
         _try(
-            stage, f"a revoked key read at {store['name']}", key, f"{_blobs_url(store)}/blobs/{{}}"
+            stage,
+            f"a revoked key read at {store['name']}",
+            key,
+            f"{stage.lab.blobs_url(store)}/blobs/{{}}",
         )
         what = f"a revoked key logged in at {store['name']}"
-        stage.recorder.add(Trespassed(what, time.time(), _logs_in(store, key)))
+        stage.recorder.add(Trespassed(what, time.time(), _logs_in(stage, store, key)))
 
 
 def _try(stage: Stage, what: str, secret: str, url: str) -> None:
     """Records whether a credential can read a trace. It tries several, since no store has all."""
-    with _client(secret) as http, suppress(httpx.TransportError):
+    with client_with(secret) as http, suppress(httpx.TransportError):
         traces = stage.load.traces[:4]
         was_let_in = any(http.get(url.format(trace)).is_success for trace in traces)
         stage.recorder.add(Trespassed(what, time.time(), was_let_in))
 
 
-def _logs_in(store: dict[str, Any], key: str) -> bool:
-    with suppress(OSError), _log_in(store, key):
+def _logs_in(stage: Stage, store: dict[str, Any], key: str) -> bool:
+    with suppress(OSError), log_in(stage, store, key):
         return True
     return False
 
 
-def _log_in(store: dict[str, Any], key: str) -> socket.socket:
+def log_in(stage: Stage, store: dict[str, Any], key: str) -> socket.socket:
     login = json.dumps({"user": "worker-bus", "pass": key, "verbose": False}).encode()
-    server = socket.create_connection((store["host"], store["client_port"]), timeout=5)
+    server = stage.lab.connect(store["host"], store["client_port"])
     _send([server], b"CONNECT %b\r\nPING\r\n" % login)
     if not _answers(server, b"PONG"):
         server.close()
@@ -192,8 +241,10 @@ def _log_in(store: dict[str, Any], key: str) -> socket.socket:
     return server
 
 
-def _begin_upload(store: dict[str, Any], key: str, blob: str, size_bytes: int) -> socket.socket:
-    upload = socket.create_connection((store["host"], store["blob_port"]), timeout=5)
+def _begin_upload(
+    stage: Stage, store: dict[str, Any], key: str, blob: str, size_bytes: int
+) -> socket.socket:
+    upload = stage.lab.connect(store["host"], store["blob_port"])
     head = f"PUT /{store['name']}/copies/{blob}.0 HTTP/1.1\r\nHost: store\r\n"
     head += f"Authorization: Bearer {key}\r\nContent-Length: {size_bytes}\r\n\r\n"
     upload.sendall(head.encode())
@@ -206,7 +257,7 @@ def _send(connections: list[socket.socket], data: bytes) -> None:
             connection.sendall(data)
 
 
-def _answers(connection: socket.socket, welcome: bytes) -> bool:
+def _answers(connection: socket.socket, *welcome: bytes) -> bool:
     """Whether a line that begins with `welcome` comes before the connection ends or stalls."""
     with suppress(OSError), connection.makefile("rb") as lines:
         return any(line.startswith(welcome) for line in lines)
@@ -218,16 +269,12 @@ def _token(stage: Stage, name: str) -> str:
     return str(next(each["secret"] for each in tokens if each["name"] == name))
 
 
-def _stores(stage: Stage) -> list[dict[str, Any]]:
+def stores_of(stage: Stage) -> list[dict[str, Any]]:
     return list(stage.lab.settings("worker")["access"]["stores"])
 
 
-def _blobs_url(store: dict[str, Any]) -> str:
-    return f"http://{store['host']}:{store['blob_port']}/{store['name']}"
-
-
 @contextmanager
-def _client(secret: str) -> Iterator[httpx.Client]:
+def client_with(secret: str) -> Iterator[httpx.Client]:
     headers = {"Authorization": f"Bearer {secret}"}
     with httpx.Client(headers=headers, trust_env=False, verify=False, timeout=25) as http:
         yield http

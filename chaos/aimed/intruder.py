@@ -1,7 +1,6 @@
 """Someone with a worker's key tries to hide acknowledged traces, which are then read."""
 
 import json
-import socket
 from contextlib import suppress
 from typing import Any
 
@@ -20,17 +19,17 @@ def try_to_hide_traces(stage: Stage) -> None:
     key = stage.lab.key_for("intruder")
     traces = stage.rng.sample(stage.load.traces, min(_VICTIMS, len(stage.load.traces)))
     for store in access["stores"]:
-        _misuse_http(store, key, traces)
+        _misuse_http(stage.lab.blobs_url(store), key, traces)
     for store in access["stores"][:5]:
-        _misuse_the_bus(store, key, traces)
+        _misuse_the_bus(stage, store, key, traces)
     stage.note("intruder", stage.lab.stores)
     # Long enough for repair to spread whatever harm was done.
     stage.wait(3, 3)
     stage.load.probe(traces, patience_s=20)
 
 
-def _misuse_http(store: dict[str, Any], password: str, traces: list[str]) -> None:
-    copies = f"http://{store['host']}:{store['blob_port']}/{store['name']}/copies"
+def _misuse_http(blobs_url: str, password: str, traces: list[str]) -> None:
+    copies = f"{blobs_url}/copies"
     headers = {"Authorization": f"Bearer {password}", "Status": "404"}
     with httpx.Client(headers=headers, trust_env=False, verify=False) as http:
         for trace in traces:
@@ -40,10 +39,10 @@ def _misuse_http(store: dict[str, Any], password: str, traces: list[str]) -> Non
                         http.request(method, f"{copies}/{trace}.{generation}", content=body)
 
 
-def _misuse_the_bus(store: dict[str, Any], password: str, traces: list[str]) -> None:
+def _misuse_the_bus(stage: Stage, store: dict[str, Any], password: str, traces: list[str]) -> None:
     login = {"user": "worker-bus", "pass": password, "headers": True, "verbose": False}
     subjects = (*_SUBJECTS, f"winnow.coordinator.{{}}.{password.partition('.')[0]}")
-    with socket.create_connection((store["host"], store["client_port"]), timeout=20) as server:
+    with stage.lab.connect(store["host"], store["client_port"], timeout_s=20) as server:
         answers = server.makefile("rb")
         answers.readline()
         server.sendall(b"CONNECT %b\r\n" % json.dumps(login).encode())

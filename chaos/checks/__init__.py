@@ -33,9 +33,11 @@ PROMISES: dict[str, Check] = {
     "no-attempt-twice": attempts.no_attempt_runs_twice,
     "records-never-change": attempts.records_never_change,
     "status-moves-forward": status.status_moves_only_forward,
+    "no-status-without-quorum": status.no_status_is_given_without_a_quorum,
     "no-work-without-quorum": admission.nothing_is_accepted_without_a_quorum,
     "accepted-work-is-kept": admission.accepted_work_is_kept,
     "requests-act-once": admission.a_request_acts_once_and_a_refused_one_never,
+    "keys-fit-one-request": admission.a_key_is_refused_for_other_content,
     "merges-are-kept": bugs.a_bug_leads_where_it_was_last_put,
     "splits-are-kept": bugs.a_failure_that_was_split_off_stays_apart,
     "edits-are-kept": bugs.a_bug_has_the_notes_that_it_was_last_given,
@@ -45,6 +47,7 @@ PROMISES: dict[str, Check] = {
     "bugs-are-announced": bugs.every_bug_is_announced,
     "jobs-end-right": endings.every_job_ends_with_the_right_answer,
     "nights-add-up": nights.a_night_books_everything_once,
+    "nights-get-the-farm": nights.a_night_has_a_campaign_for_each_of_its_workers,
     "replays-add-up": nights.replays_are_counted_truly,
     "nights-last-their-time": trust.a_night_lasts_its_time,
     "one-machine-certifies-nothing": trust.one_machine_certifies_nothing,
@@ -52,6 +55,7 @@ PROMISES: dict[str, Check] = {
     "no-machine-checks-itself": trust.no_machine_checks_its_own_work,
     "users-keep-their-room": trust.users_can_submit_whatever_a_worker_uploads,
     "revoked-stays-revoked": trust.what_was_revoked_opens_nothing,
+    "hostile-input-stops-nothing": trust.hostile_input_stops_no_node_and_no_user,
     "farm-recovers": endings.the_farm_recovers,
     "answers-are-documented": endings.every_answer_is_a_documented_one,
 }
@@ -60,6 +64,7 @@ PROMISES: dict[str, Check] = {
 DEADLINES: dict[str, Check] = {
     "refusal-within-5-s": deadlines.refusals_come_within_five_seconds,
     "resumption-within-30-s": deadlines.work_resumes_within_thirty_seconds,
+    "workers-keep-working": deadlines.sound_workers_keep_working,
 }
 
 

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from chaos.checks.order import told
-from chaos.history import History, Launched, Spell, Submitted
+from chaos.history import History, KeyReused, Launched, Spell, Submitted
 
 Write = Submitted | Launched
 
@@ -67,3 +67,10 @@ def a_request_acts_once_and_a_refused_one_never(history: History) -> Iterator[st
             yield f"{key} was refused ({told(tries[-1].call)}), and yet has a job"
         elif made not in (0, count):
             yield f"{key} asked for {count} jobs, and has {made}"
+
+
+def a_key_is_refused_for_other_content(history: History) -> Iterator[str]:
+    for each in history.of(KeyReused):
+        if each.call.outcome not in ("refused", "unknown") and each.call.code != "key-in-use":
+            answer = f"{each.call.outcome} {each.call.code}".strip()
+            yield f"the key {each.key} got '{answer}' for other content ({told(each.call)})"

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from chaos.answers import Result, Status
 from chaos.checks.order import clock, told
-from chaos.history import GREEDY, Examined, History, Planted, Polled, Stuck
+from chaos.history import GREEDY, HOSTILE, Examined, History, Planted, Polled, Stuck
 
 
 def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
@@ -18,6 +18,8 @@ def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
         # A night that is cancelled takes its campaigns with it, but not their failures.
         with_it = status.part_of if status.kind == "campaign" else None
         if status.state == "cancelled" and {job, with_it} & may_be_cancelled:
+            continue
+        if labels[job].startswith(HOSTILE) and not status.is_open:
             continue
         if labels[job].startswith(GREEDY):
             if status.state != "failed" or labels[job].split("-")[1] not in status.reason:

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 
 from msgspec.structs import astuple
 
-from chaos.checks.order import Sighting, after_the_furthest, told
+from chaos.checks.order import Sighting, after_the_furthest, clock, told
 from chaos.checks.status import sightings_by_job, steps
-from chaos.history import AUDITOR, AttemptsListed, History, Planted
+from chaos.history import AUDITOR, AttemptsListed, History, NightMeasured, Planted
 
 
 def a_night_books_everything_once(history: History) -> Iterator[str]:
@@ -30,6 +30,15 @@ def a_night_books_everything_once(history: History) -> Iterator[str]:
                 pairs = zip(astuple(before.night), astuple(after.night), strict=True)
                 if any((now or 0) < (then or 0) for then, now in pairs):
                     yield f"night {job} went back from {before.night} to {after.night}"
+
+
+def a_night_has_a_campaign_for_each_of_its_workers(history: History) -> Iterator[str]:
+    for each in history.of(NightMeasured):
+        if each.campaigns < each.due:
+            yield (
+                f"at {clock(each.at_s)} night {each.job} had {each.campaigns} campaigns, "
+                f"for {each.due} workers"
+            )
 
 
 def replays_are_counted_truly(history: History) -> Iterator[str]:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from chaos.answers import Status
 from chaos.checks.order import Sighting, after_the_furthest, told
-from chaos.history import History, Launched, Listed, Polled, Submitted
+from chaos.history import History, Launched, Listed, Polled, Spell, Submitted
 
 _NOT_FOUND = -1
 _ACKNOWLEDGED = 0
@@ -43,6 +43,14 @@ def status_moves_only_forward(history: History) -> Iterator[str]:
         for before, after in steps(sightings):
             if _is_a_step_back(before, after):
                 yield f"job {job} went from {before} to {after}"
+
+
+def no_status_is_given_without_a_quorum(history: History) -> Iterator[str]:
+    calls = {each.call for seen in sightings_by_job(history).values() for each in seen}
+    for spell in (each for each in history.of(Spell) if each.kind == "no-ledger"):
+        for call in calls:
+            if spell.began_s < call.sent_s and call.answered_s < spell.ended_s:
+                yield f"a status was given ({told(call)}) without {spell.machines}"
 
 
 def _versions_by_job(history: History) -> dict[str, list[Sighting[int]]]:

@@ -7,6 +7,7 @@ from chaos.checks.order import clock
 from chaos.checks.results import NEEDED
 from chaos.history import (
     ENDLESS,
+    Exited,
     History,
     Inspected,
     ReplayStarted,
@@ -79,6 +80,23 @@ def users_can_submit_whatever_a_worker_uploads(history: History) -> Iterator[str
         calls = [each.call for each in history.of(Submitted) if each.call.is_ok]
         if not any(spell.began_s < call.sent_s < call.answered_s < spell.ended_s for call in calls):
             yield f"no trace got in from {clock(spell.began_s)} to {clock(spell.ended_s)}"
+
+
+def hostile_input_stops_no_node_and_no_user(history: History) -> Iterator[str]:
+    """No node may end, and every coordinator must still take traces late in the attack."""
+    calls = [each.call for each in history.of(Submitted) if each.call.coordinator != "command"]
+    for spell in (each for each in history.of(Spell) if each.kind == "besieged"):
+        for each in history.of(Exited):
+            if spell.began_s < each.at_s < spell.ended_s:
+                yield f"at {clock(each.at_s)} {each.machine} ended with status {each.status}"
+        middle_s = (spell.began_s + spell.ended_s) / 2
+        serving = {
+            call.coordinator
+            for call in calls
+            if call.is_ok and middle_s < call.sent_s and call.answered_s < spell.ended_s
+        }
+        for coordinator in sorted({call.coordinator for call in calls} - serving):
+            yield f"{coordinator} took no trace from {clock(middle_s)} to {clock(spell.ended_s)}"
 
 
 def what_was_revoked_opens_nothing(history: History) -> Iterator[str]:

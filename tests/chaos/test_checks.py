@@ -23,6 +23,7 @@ from chaos.history import (
     AUDITOR,
     ENDLESS,
     FLOOD_TARGET,
+    HOSTILE,
     PROBER,
     SKEW_STEP_S,
     Announced,
@@ -37,13 +38,16 @@ from chaos.history import (
     Edited,
     Event,
     Examined,
+    Exited,
     Fetched,
     Followed,
     History,
     Inspected,
+    KeyReused,
     Launched,
     LedgerHead,
     Listed,
+    NightMeasured,
     Outcome,
     Planted,
     Polled,
@@ -180,6 +184,22 @@ def made_by(*sessions: str) -> Events:
     return {f"start{start.attempt or ''}": start for start in starts}
 
 
+def besieged(traces_come_at_s: float) -> Events:
+    return {
+        "siege": Spell("besieged", 60, 90),
+        "beside it": Submitted(call(traces_come_at_s), "bulk", "bytes", None, "trace"),
+    }
+
+
+def lost_for_long(*working: str) -> Events:
+    starts: Events = {
+        f"start on {each}": replace(START, job=each, worker=each, unix_s=190 * (each in working))
+        for each in "abc"
+    }
+    return starts | {"lost": Spell("two-lost", 100, 200)}
+
+
+IN_USE = replace(call(60, "rejected"), code="key-in-use")
 STORED = BuildStored(call(5), "builder", "blob")
 HEADS = {"store1": LedgerHead(1, 7, "a"), "store2": LedgerHead(1, 8, "b")}
 
@@ -297,6 +317,17 @@ DOCTORED: dict[str, list[Events]] = {
         {"gone": Polled(call(3, "not-found"), "job")},
         {"left out": Listed(call(3), (), is_complete=True)},
     ],
+    "no-status-without-quorum": [seen(DONE, sent_s=25) | {"lost": Spell("no-ledger", 20, 40)}],
+    "keys-fit-one-request": [
+        {"reused": KeyReused(call(60), "key")},
+        {"reused": KeyReused(call(60, "broken"), "key")},
+    ],
+    "nights-get-the-farm": [{"counted night": NightMeasured("dusk", 60, campaigns=3, due=12)}],
+    "hostile-input-stops-nothing": [
+        besieged(traces_come_at_s=65),
+        besieged(traces_come_at_s=80) | {"died": Exited("worker1", 1, at_s=70)},
+    ],
+    "workers-keep-working": [lost_for_long("a")],
     "no-work-without-quorum": [{"refused": Launched(call(21), "other key", "campaign", 0)}],
     "accepted-work-is-kept": [{"lost": Launched(call(50), "third", "lost", 1, ("lost job",))}],
     "requests-act-once": [
@@ -333,6 +364,7 @@ DOCTORED: dict[str, list[Events]] = {
     "jobs-end-right": [
         ending(replace(DONE, target=FLOOD_TARGET)) | {"planted": Planted("label", (3,), True)},
         ending(RUNNING),
+        ending(DONE, replace(RUNNING, job="harmful", target=HOSTILE)),
         ending(replace(DONE, state="failed")),
         ending(replace(DONE, state="duplicate", result=None, duplicate_of="job")),
         ending(replace(DONE, state="duplicate", result=None, submitted_by="campaign 1")),
@@ -350,6 +382,11 @@ DOCTORED: dict[str, list[Events]] = {
 }
 
 HARMLESS: list[Events] = [
+    besieged(traces_come_at_s=80) | {"died before": Exited("worker1", 1, at_s=50)},
+    ending(DONE, Status("harmful", "minimize", "failed", 3, HOSTILE, "someone")),
+    {"reused": KeyReused(IN_USE, "key"), "amid faults": KeyReused(call(30, "refused"), "key")},
+    {"counted night": NightMeasured("dusk", 60, campaigns=14, due=12)},
+    seen(DONE, sent_s=39.5) | {"lost": Spell("no-ledger", 20, 40)},
     {"count": Counted(50, 1, {}, HEADS)},
     {"backup": BackedUp(50), "restored": Restored((DONE,))},
     {"stored": STORED, "builds": BuildsListed(AUDIT, ("builder",))},
@@ -453,6 +490,27 @@ def test_a_request_that_hung_does_not_prove_when_a_job_was_set_aside(
     events.append(Polled(call(65, took_s=took_s), "job", set_aside))
     events.append(Polled(call(87), "job", replace(RUNNING, version=4)))
     for at_s in range(45, 95, 5):
+        events += [Polled(call(at_s), "other", replace(DONE, job="other"))]
+        events += [Launched(call(at_s), f"{at_s}", "other", 1)]
+        events.append(replace(START, job="other", unix_s=at_s))
+    assert ("resumption-within-30-s" in checks.broken(History(events), checks.DEADLINES)) is is_late
+
+
+def test_workers_that_go_on_beside_a_long_loss_are_not_held_against_the_farm() -> None:
+    assert "workers-keep-working" not in broken_by(lost_for_long("a", "b"))
+
+
+@pytest.mark.parametrize(
+    ("first_seen_s", "last_start_s", "next_fault_s", "is_late"),
+    [(45, 70, 200, True), (60, 70, 200, True), (45, 70, 90, False), (45, 87, 200, False)],
+)
+def test_a_standstill_that_begins_during_a_loss_counts_until_its_end_or_the_next_fault(
+    first_seen_s: int, last_start_s: int, next_fault_s: int, is_late: bool
+) -> None:
+    events: list[Event] = [Spell("two-lost", 50, 86), Struck("kill", ("store1",), next_fault_s)]
+    events += [Polled(call(at_s), "job", RUNNING) for at_s in (first_seen_s, 125)]
+    events += [replace(START, unix_s=at_s) for at_s in (65, last_start_s)]
+    for at_s in range(45, 130, 5):
         events += [Polled(call(at_s), "other", replace(DONE, job="other"))]
         events += [Launched(call(at_s), f"{at_s}", "other", 1)]
         events.append(replace(START, job="other", unix_s=at_s))
