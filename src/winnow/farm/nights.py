@@ -55,6 +55,7 @@ MAX_NAME_LENGTH = 200
 # At most so many shifts are started, and so many added to the totals, in one second.
 START_AT_ONCE = 64
 BOOK_AT_ONCE = 48
+MAX_LESSON_BYTES = 8 * 2**20  # a worker may name any blob, and so many are read at once
 # A night's totals are saved each time that this share of a shift's length has passed.
 SAVE_AFTER_SHARE = 0.15
 # After the night's end, a shift that is under way gets this long to hand in what it has.
@@ -296,6 +297,8 @@ class Nights:
         if job.lesson is None:
             return None
         try:
+            if await self._storage.blobs.size_bytes(job.lesson) > MAX_LESSON_BYTES:
+                raise BadInputError("its worker names a file that is far too large")
             packed = await self._storage.blobs.get(job.lesson)
             lesson = await asyncio.to_thread(unpack, packed, ShiftCounts)
         except (NoSuchBlobError, DamagedError, BadInputError) as error:

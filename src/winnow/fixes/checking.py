@@ -313,6 +313,8 @@ class BugCheck:
 
     def _judge(self) -> tuple[Verdict, str]:
         if hit := self._hit():
+            if all(each.is_unconfirmed for trial in self._trials for each in trial.hits):
+                return "inconclusive", f"{hit}, but only on one machine, which may be faulty"
             return "still-there", hit
         if self._obstacle:
             return "inconclusive", self._obstacle

@@ -155,6 +155,8 @@ class Attempt(Struct, frozen=True):
     # means the machine's or Winnow's, and such a replay says nothing at all about the controller.
     is_controllers_doing: bool = False
     idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
+    # Of a hit on a farm: other machines have tried, and only this one reproduces the bug.
+    is_unconfirmed: bool = False
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:

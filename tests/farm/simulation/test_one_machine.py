@@ -1,6 +1,7 @@
 """One machine that lies, among many honest ones, decides no verdict and ends no job."""
 
 import asyncio
+import time
 import tracemalloc
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -10,16 +11,21 @@ import pytest
 import zstandard
 from msgspec.structs import replace
 
-from bench.farm.standin import Planted, StandinPerformer, standin_trace
+from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import Machine, current_machine
+from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
+from tests.farm.store.memory import MemoryBlobs
 from tests.minimize.planted import RECORDED, Bug
+from winnow.farm.api.shapes import NightRequest
+from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
 from winnow.farm.messages import (
     Audit,
     Audited,
     Failed,
+    Fuzzed,
     Outcome,
     Replay,
     Replayed,
@@ -319,3 +325,66 @@ def test_no_answer_of_one_machine_fails_a_job(flaw: str, monkeypatch: pytest.Mon
 
     world, job = _search_beside(lie, monkeypatch)
     check_answer(world, job.job, CAUSE)
+
+
+def test_a_coordinator_reads_no_large_file_that_a_worker_names_as_its_counts(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, get = World(seed=1), MemoryBlobs.get
+    large = bytes(2**25)
+    read_bytes = [0]
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await HONEST(self, task, permit)
+        if isinstance(outcome, Fuzzed):
+            return replace(outcome, lesson=await self._blobs.put(large))
+        return outcome
+
+    async def measured(self: MemoryBlobs, blob_id: str) -> bytes:
+        read_bytes.append(len(data := await get(self, blob_id)))
+        return data
+
+    async def size_bytes(self: MemoryBlobs, blob_id: str) -> int:
+        return len(await get(self, blob_id))
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        request = NightRequest(TARGET, {"only": TOPOLOGY}, 600, seed=1, count=1)
+        night = await world.ask(lambda each: each.nights.start(request, "key", "me", world.now_s))
+        await world.until(lambda: not world.job(night.job).is_open, within_s=700)
+
+    monkeypatch.setattr(time, "time", lambda: world.now_s)
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    monkeypatch.setattr(MemoryBlobs, "get", measured)
+    monkeypatch.setattr(MemoryBlobs, "size_bytes", size_bytes)
+    world.run(story())
+    assert large in world.contents.blobs.values() and max(read_bytes) < len(large)
+
+
+@pytest.mark.xfail(
+    reason="nobody checks the first diagnosis that comes with a finding", strict=True
+)
+def test_a_false_first_diagnosis_does_not_make_a_new_bug_a_duplicate() -> None:
+    """One machine finds a new bug, and attaches the diagnosis of a known one to its trace."""
+    world = World(seed=1)
+
+    async def find(planted: Planted, key: str) -> str:
+        trace = standin_trace(planted, "loop", key)
+
+        async def hand_in(coordinator: Coordinator) -> str:
+            blob = await coordinator.storage.blobs.put(trace)
+            return (await coordinator.frontend.take_finding("campaign", blob)).job or ""
+
+        job = await world.ask(hand_in)
+        await world.until(lambda: not world.job(job).is_open, within_s=600)
+        return job
+
+    async def story() -> str:
+        await world.start(coordinators=1, workers=4)
+        known = planted_as(Kind(), world.chance, replay_s=1.0, load_s=0.0)
+        for number in range(3):
+            await find(known, f"known {number}")
+        new = planted_as(Kind((), inputs=2), world.chance, replay_s=1.0, load_s=0.0)
+        return world.job(await find(replace(new, first_guess=known.first_guess), "new")).state
+
+    assert world.run(story()) == "done"

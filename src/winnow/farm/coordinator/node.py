@@ -209,10 +209,8 @@ class Coordinator:
             with _costing_only("the nights' share of the workers"):
                 scheduler.night_share = self.nights.share_for_fuzzing(scheduler.workers)
             for night in list(self.nights.open):
-                present, workers = (
-                    self._night_homes.candidates(night, self.present()),
-                    scheduler.workers,
-                )
+                present = self._night_homes.candidates(night, self.present())
+                workers = scheduler.workers
                 if self.is_current and present and home_of(night, present) == self.session:
                     await self._spawn(self._tend(night, workers // max(len(self.nights.open), 1)))
 

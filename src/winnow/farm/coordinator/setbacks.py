@@ -14,9 +14,9 @@ setbacks count again.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from typing import Literal
 
-from winnow.farm.coordinator.census import Census
 from winnow.farm.messages import Place
 
 IN_A_ROW = 3
@@ -32,8 +32,9 @@ class Setbacks:
     names, and by worker too, since one may be sick on a sound machine.
     """
 
-    def __init__(self, census: Census) -> None:
-        self._census = census
+    def __init__(self, has_others_than: Callable[[frozenset[str]], bool]) -> None:
+        """`has_others_than` says whether the job has a worker left without those that are named."""
+        self._has_others_than = has_others_than
         self._by_machine: defaultdict[Kind, Counter[str]] = defaultdict(Counter)
         self._by_worker: defaultdict[Kind, Counter[str]] = defaultdict(Counter)
         self._latest_s: dict[str, float] = {}  # by the name of a machine or a worker
@@ -63,6 +64,6 @@ class Setbacks:
             for counts in (self._by_machine, self._by_worker)
         )
         for names in (machines | workers, workers):
-            if names and self._census.has_others_than(names):
+            if names and self._has_others_than(names):
                 return names
         return frozenset()

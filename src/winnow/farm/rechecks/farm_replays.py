@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
@@ -19,6 +21,10 @@ from winnow.trace.targets.target import Target
 LOOK_EVERY_S = 0.5
 # Enough for a check to ask for all that it needs in one go. The farm shares its workers out.
 _AT_ONCE = 10_000
+# While only one machine has reproduced a bug, so many more replays are made, one job after another.
+# No machine makes more than two in five, so the others then have made at least _MISSES_TO_DOUBT.
+_TIMES_TO_CONFIRM = (3, 30)
+_MISSES_TO_DOUBT = 18
 
 
 class FarmReplays:
@@ -103,9 +109,36 @@ class FarmReplays:
                     self._client.cancel(job.job)
             raise
         return [
-            self._attempts_of(job, request.times)
+            self._with_second_witness(job, request)
             for job, request in zip(jobs, requests, strict=True)
         ]
+
+    def _with_second_witness(self, job: Job, request: ReplayRequest) -> list[Attempt]:
+        """Gives a job's replays, with its hits marked if other machines cannot bear them out.
+
+        One hit on a build says that a bug is back, and no check can tell a well forged log from a
+        true one. But nor may such a hit be dropped, since a rare bug looks just the same.
+        """
+        attempts = self._attempts_of(job, request.times)
+        has_hit = any(each.outcome == "reproduced" for each in attempts)
+        is_unconfirmed = has_hit and request.build is not None and self._stands_alone(job, request)
+        return [
+            replace(each, is_unconfirmed=is_unconfirmed and each.outcome == "reproduced")
+            for each in attempts
+        ]
+
+    def _stands_alone(self, job: Job, request: ReplayRequest) -> bool:
+        """Whether only one machine reproduces the bug, in this job and in more that it starts."""
+        rows, more_times = self._client.history(job.job).attempts, list(_TIMES_TO_CONFIRM)
+        while len(witnesses := {row.machine for row in rows if row.outcome == "reproduced"}) == 1:
+            present = (each for each in self._client.workers().workers if each.state == "present")
+            has_others = any(each.machine not in witnesses for each in present)
+            if not (more_times and has_others) or time.monotonic() > self._deadline_s:
+                misses = (row for row in rows if row.outcome == "missed")
+                return sum(row.machine not in witnesses for row in misses) >= _MISSES_TO_DOUBT
+            more = self._ended(self._start(replace(request, times=more_times.pop(0))))
+            rows += self._client.history(more.job).attempts
+        return False
 
     def _start(self, request: ReplayRequest) -> Job:
         self._asked[request] += 1

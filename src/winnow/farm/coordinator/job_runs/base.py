@@ -167,7 +167,7 @@ class JobRun(ABC):
         # Why the job must give up its place. Once this is set, the run starts no more tasks.
         self.set_aside = ""
         self._audits = Audits(census)
-        self._setbacks = Setbacks(census)
+        self._setbacks = Setbacks(lambda some: census.has_others_than(some | self._audits.shunned))
         self._census = census
         self._places: dict[str, Place] = {}  # the worker of each task that is held, by its id
         self._benched: frozenset[str] = frozenset()
