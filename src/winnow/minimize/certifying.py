@@ -20,15 +20,20 @@ from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.passes.orderings import keeping, orderings_of
 from winnow.minimize.scheduler import ReplayScheduler
 from winnow.minimize.workbench import Workbench
+from winnow.replay.attempt import Attempt
 
 # Every batch is one more chance to pass by luck, so a search may fail only so many.
 _MOST_FAILED_BATCHES = 6
-# A batch is given up once so many of its replays were inconclusive, with no lack of CPU to blame.
+# A certificate lists so many of its batch's inconclusive replays, and a batch is given up once so
+# many have flooded.
 _MOST_REPLACED = 15
+# On one machine, so many replays of a batch run with no other beside them.
+LONE_REPLAYS = 2
 
 
 class Certifying:
-    def __init__(self, bench: Workbench, ledger: SearchLedger) -> None:
+    def __init__(self, bench: Workbench, ledger: SearchLedger, lone_replays: int) -> None:
+        self._lone_replays = lone_replays
         self._bench = bench
         self._evidence = bench.evidence
         self._ledger = ledger
@@ -50,7 +55,7 @@ class Certifying:
         earlier tries at a certificate that failed.
         """
         standing, acceptance = self._ledger.standings[trial.subsequence], self._bench.acceptance
-        if sum(not each.attempt.was_starved for each in standing.replaced) >= _MOST_REPLACED:
+        if sum(each.attempt.has_flooded for each in standing.replaced) >= _MOST_REPLACED:
             return False
         if trial.has_batch:
             return trial.verdict != "flaky"
@@ -94,12 +99,14 @@ class Certifying:
         is_random = is_shaky and has_missed_by_chance(trial.attempts)
         # What is certified of a random bug is the luckiest of several, so its own rate flatters it.
         measured = kin if is_random else [trial]
-        passing = ([at for at, it in each.logged.items() if not it.violation] for each in near)
+        passing = ([at for at, it in each.logged.items() if _has_passed(it)] for each in near)
+        replaced = sorted(standing.replaced, key=lambda each: each.attempt.is_spoilt)
         certificate = Certificate(
             subsequence=trial.subsequence,
             orderings=trial.ordering_count,
             attempts=tuple(standing.batch),
-            replaced=tuple(standing.replaced),
+            replaced=tuple(replaced[:_MOST_REPLACED]),
+            more_replaced=len(replaced[_MOST_REPLACED:]),
             original=self._bench.outline.original,
             rate=_rate_on_one_clock(measured, is_skipping=False),
             skipping_rate=_rate_on_one_clock(measured, is_skipping=True),
@@ -164,7 +171,9 @@ class Certifying:
                 return trial
         if self._ledger.best is not None:
             return None
-        quick = (each for each in sound or hopeful if batch_time_s(each, slots) <= 1.5 * left_s)
+        quick = (
+            each for each in sound or hopeful if self.batch_time_s(each, slots) <= 1.5 * left_s
+        )
         return max(quick, key=lambda each: each.hits - each.misses, default=None)
 
     def time_to_certify_s(self, trial: Trial, slots: int) -> float:
@@ -175,17 +184,22 @@ class Certifying:
         time.
         """
         rounds = math.ceil(tries_before_batch(trial) / slots)
-        return rounds * _lengths_s(trial)[0] + batch_time_s(trial, slots)
+        return rounds * _lengths_s(trial)[0] + self.batch_time_s(trial, slots)
+
+    def batch_time_s(self, trial: Trial, slots: int) -> float:
+        """Estimates how many seconds the five replays that certify a shortened trace will take.
+
+        The replays that are already running must end first, and then some may have to run alone.
+        The rest overlap even on one core, since in real time they mostly sleep (`sleepers.py`).
+        """
+        cost_s, real_time_s = _lengths_s(trial)
+        later_rounds = math.ceil((BATCH_SIZE - self._lone_replays) / slots) - 1
+        whole_rounds = self._lone_replays + 1
+        return cost_s + whole_rounds * real_time_s + later_rounds * min(real_time_s, 3 * cost_s)
 
 
-def batch_time_s(trial: Trial, slots: int) -> float:
-    """Estimates how many seconds the five replays that certify a shortened trace will take.
-
-    The replays that are already running must end first. The five then overlap even on one core,
-    since in real time they mostly sleep (`local/sleepers.py`).
-    """
-    cost_s, real_time_s = _lengths_s(trial)
-    return cost_s + real_time_s + (math.ceil(BATCH_SIZE / slots) - 1) * min(real_time_s, 3 * cost_s)
+def _has_passed(attempt: Attempt) -> bool:
+    return attempt.outcome == "missed" and attempt.violation is None
 
 
 def _lengths_s(trial: Trial) -> tuple[float, float]:

@@ -103,6 +103,7 @@ class Certificate(Struct, frozen=True):
     skipping_rate: Rate | None = None
     is_early: bool = False  # the search had not tried all that it might have left out
     kinds: tuple[str, ...] = ()  # of its inputs as they were recorded, for later searches to learn
+    more_replaced: int = 0  # beyond those in `replaced`, which a long outage must not swell
 
     @property
     def inputs(self) -> int:

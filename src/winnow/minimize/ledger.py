@@ -72,7 +72,10 @@ class Standing:
         if self.running or self.verdict is not None:
             return None
         if len(self.batch) == BATCH_SIZE:
-            verdict: Verdict = "certified" if self.batch_hits >= HITS_TO_CERTIFY else "flaky"
+            # A replay that flooded is replaced for lack of a log, but it did not show the bug.
+            replays = BATCH_SIZE + sum(each.attempt.has_flooded for each in self.replaced)
+            has_passed = self.batch_hits * BATCH_SIZE >= HITS_TO_CERTIFY * replays
+            verdict: Verdict = "certified" if has_passed else "flaky"
             return Sealed(self.identity, verdict, BATCH_SIZE - self.batch_hits)
         if self.misses and not self.hits:
             return Sealed(self.identity, "does-not-reproduce", self.misses)
@@ -95,6 +98,7 @@ class SearchLedger:
         self.best: Certificate | None = None
         self.finished: Finished | None = None
         self.replays = 0  # attempts that were started, whatever became of them
+        self.wasted = 0  # those of them that were lost or spoilt, and so proved nothing
         self.next_number = 0
         self._has_skipping_misled = False
         self._by_identity: dict[str, Standing] = {}
@@ -139,6 +143,7 @@ class SearchLedger:
                 self._end(entry)
             case Lost():
                 self._take_running(entry.number)
+                self.wasted += 1
             case Sealed():
                 self._seal(entry)
             case Reported():
@@ -177,6 +182,7 @@ class SearchLedger:
             f"attempt {number} answers for another subsequence than it was given",
         )
         standing, started = self._take_running(number)
+        self.wasted += attempt.is_spoilt
         standing.hits += attempt.outcome == "reproduced"
         standing.has_skipping_hit |= attempt.outcome == "reproduced" and attempt.skipped_s > 0
         standing.misses += attempt.outcome == "missed"

@@ -26,7 +26,7 @@ import math
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.minimize.certifying import Certifying, batch_time_s, tries_before_batch
+from winnow.minimize.certifying import LONE_REPLAYS, Certifying, tries_before_batch
 from winnow.minimize.entries import (
     BATCH_SIZE,
     Entry,
@@ -43,12 +43,13 @@ from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.outline import Outline, with_priors
 from winnow.minimize.passes import LOOKING, MEASURING, passes_for
+from winnow.minimize.passes.opening import TRIES_OF_THE_WHOLE
 from winnow.minimize.scheduler import Ask, ReplayScheduler
 from winnow.minimize.workbench import Workbench
 from winnow.trace.words import describe_doubt
 
 _CERTIFYING = "certifying"
-# If so many replays were inconclusive, and none was anything else, the controller cannot be run.
+# If so many replays in a row prove nothing, the trouble is not going to pass by itself soon.
 _INCONCLUSIVE_TO_GIVE_UP = 40
 
 
@@ -56,6 +57,9 @@ class Limits(Struct, frozen=True):
     replays: int = 5000
     topology: bool = True  # whether the result may be on fewer switches
     needed_kinds: tuple[str, ...] = ()  # of the inputs of the controller's earlier results
+    # On one machine, lost and spoilt replays count towards `replays` too, since the user can carry
+    # on with a larger budget. And a batch takes longer there, since some of it runs alone.
+    is_local: bool = False
 
 
 class SearchPlan(Struct, frozen=True):
@@ -73,10 +77,11 @@ class Search:
         self._replays_to_explore = limits.replays - kept_back
         self._bench = Workbench(with_priors(outline, limits.needed_kinds), limits.topology)
         self._evidence = self._bench.evidence
-        self._certifying = Certifying(self._bench, self.ledger)
+        self._certifying = Certifying(self._bench, self.ledger, LONE_REPLAYS * limits.is_local)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._spent_at_last_batch_s = 0.0
         self._reason_to_wrap_up: str | None = None
+        self.was_hindered = False  # it has finished only because replays were inconclusive
         self._left_s, self._slots = math.inf, 1
         self._progress = SearchProgress(LOOKING[0], len(outline.inputs), None)
 
@@ -102,15 +107,16 @@ class Search:
         if verdicts := [sealed for each in self._unsealed.values() if (sealed := each.seal())]:
             return SearchPlan(entries=[*verdicts])
         most_replays = self._limits.replays if reason else self._replays_to_explore
-        free_slots = min(slots - len(ledger.running), most_replays - ledger.replays)
+        free_slots = min(slots - len(ledger.running), most_replays - self._replays)
         scheduler = ReplayScheduler(self._bench, free_slots)
+        self._test_the_machine(lead, scheduler)
         if not lead.hits:
             entries = self._look_for_first_hit(lead, scheduler)
         elif reason is not None:
             entries = self._make_do(lead, scheduler, reason)
         else:
             entries = self._report_along_the_way(lead, scheduler) or self._improve(lead, scheduler)
-        is_spent = not ledger.running and ledger.replays >= self._limits.replays
+        is_spent = not ledger.running and self._replays >= self._limits.replays
         if not entries and (is_spent or self._left_s <= 0):
             entries = self._finish(reason or "", lead)
         if entries:
@@ -133,30 +139,87 @@ class Search:
         if self._left_s > 0:
             self._reason_to_wrap_up, self._left_s, self._slots = reason, left_s, slots
 
+    def mind_the_time(self, budget_s: float, left_s: float, slots: int) -> None:
+        """Stops the shrinking while there is still time to certify what has been found.
+
+        Half of the budget at most is set aside for that, unless a first result takes more.
+        """
+        needed_s = min(self.time_to_wrap_up_s(slots), budget_s / 2)
+        if self.ledger.best is None and self._bench.lead.hits:
+            needed_s = max(needed_s, 1.5 * self._certifying.batch_time_s(self._bench.lead, slots))
+        if left_s <= needed_s or self.is_wrapping_up:
+            self.wrap_up("its time ran out", left_s, slots)
+
     def time_to_wrap_up_s(self, slots: int) -> float:
         """How many seconds to set aside for proving that the best trace so far reproduces the bug.
 
         It allows for the five replays of a certificate to fail once.
         """
-        trial = self._certifying.in_a_hurry(slots) or self._bench.lead
+        certifying = self._certifying
+        trial = certifying.in_a_hurry(slots) or self._bench.lead
         if not trial.hits:
             return 0.0
-        return 1.2 * self._certifying.time_to_certify_s(trial, slots) + batch_time_s(trial, slots)
+        batch_s = certifying.batch_time_s(trial, slots)
+        return 1.2 * certifying.time_to_certify_s(trial, slots) + batch_s
 
     @property
     def is_wrapping_up(self) -> bool:
         return self._why_wrap_up() is not None
 
+    @property
+    def spoilt_in_a_row(self) -> int:
+        return len(self._evidence.spoilt_in_a_row)
+
+    @property
+    def why_stalled(self) -> str:
+        """Says why dozens of replays in a row have proved nothing, or returns "".
+
+        The search goes on asking for replays all the same. Its executor waits, or stops it.
+        """
+        return self._why_inconclusive() if self.spoilt_in_a_row >= _INCONCLUSIVE_TO_GIVE_UP else ""
+
+    def try_again(self) -> None:
+        """Gives a fresh chance to every trace that was given up for inconclusive replays."""
+        self._bench.forgive()
+
+    @property
+    def _replays(self) -> int:
+        return self.ledger.replays - (0 if self._limits.is_local else self.ledger.wasted)
+
+    def _test_the_machine(self, lead: Trial, scheduler: ReplayScheduler) -> None:
+        """After spoilt replays of a trace that has never hit, asks for a replay with no inputs.
+
+        If that one is judged, the machine is sound and the trace is to blame (evidence/trials.py).
+        """
+        spoilt = self._evidence.spoilt_in_a_row
+        if len(spoilt) > 1 and not (spoilt[-1].hits or spoilt[-1] is lead):
+            bare = replace(lead.subsequence, inputs=(), orderings=(), gaps=(), added=())
+            empty = self._evidence.trial(self._bench.candidates.tidied(bare))
+            if empty is not spoilt[-1] and empty.verdict is None:
+                scheduler.want(empty, 1)
+
     def _look_for_first_hit(self, whole: Trial, scheduler: ReplayScheduler) -> list[Entry]:
         if reason := self._why_wrap_up():
             return [] if self.ledger.running else self._finish(reason, whole)
-        trials = self._evidence.trials.values()
-        inconclusive = sum(each.inconclusive for each in trials)
-        can_replay = inconclusive < _INCONCLUSIVE_TO_GIVE_UP or any(it.attempts for it in trials)
-        if can_replay and scheduler.run(passes_for(self._bench, whole), whole):
+        evidence = self._evidence
+        # A controller that has never once started, or never got to a verdict, cannot be run.
+        is_unusable = (
+            evidence.inconclusive_in_a_row >= _INCONCLUSIVE_TO_GIVE_UP
+            and evidence.by_the_controller >= _INCONCLUSIVE_TO_GIVE_UP
+            and not any(each.attempts for each in evidence.trials.values())
+        )
+        if not is_unusable and scheduler.run(passes_for(self._bench, whole), whole):
             return []
-        if (last := self._evidence.last_inconclusive) and not whole.attempts:
-            return self._finish(f"its replays are inconclusive: {last.reason}", whole)
+        if (
+            not is_unusable
+            and whole.charges
+            and len(whole.attempts) + whole.inconclusive < TRIES_OF_THE_WHOLE
+        ):
+            scheduler.want(whole, 1)
+            return []
+        if evidence.last_inconclusive and not whole.attempts:
+            self.was_hindered = True
+            return self._finish(self._why_inconclusive(), whole)
         why = f"the whole trace missed {len(whole.attempts)} times, and no part of it reproduced"
         last_reason = whole.attempts[-1].reason if whole.attempts else ""
         return self._finish(f"{why}: {last_reason}" if last_reason else why, whole)
@@ -168,7 +231,19 @@ class Search:
             return self._busy(doing, lead)
         is_smallest = lead.size.inputs == self._evidence.leads[0].size.inputs
         why = "no input can go" if is_smallest else "with fewer inputs it comes back less often"
+        if self._has_unjudged_cuts(lead):
+            why = f"shorter traces could not be judged: {self._why_inconclusive()}"
         return self._conclude(lead, scheduler, self._why_wrap_up() or why)
+
+    def _has_unjudged_cuts(self, lead: Trial) -> bool:
+        """Whether some input is in the best trace only since replays without it proved nothing."""
+        evidence, inputs = self._evidence, set(lead.subsequence.inputs)
+        return evidence.inconclusive_in_a_row >= REPLAYS_TO_CERTIFY or any(
+            each.could_not_be_judged
+            and set(each.subsequence.inputs) < inputs
+            and each.size.inputs >= len(inputs) - 2  # a failure goes with its recovery
+            for each in evidence.trials.values()
+        )
 
     def _make_do(self, lead: Trial, scheduler: ReplayScheduler, reason: str) -> list[Entry]:
         """Certifies the best trace that it still can, once the search is running out of time or
@@ -207,13 +282,15 @@ class Search:
                 scheduler.want(each, 1, keep_log=True)
             if lead.verdict is None or unlogged:
                 return []
-            return [certifying.report(lead, near, is_final=not self.is_wrapping_up)]
+            is_final = not (self.is_wrapping_up or self._has_unjudged_cuts(lead))
+            return [certifying.report(lead, near, is_final)]
         if best is None:
             if self._ask_for_a_log(lead, scheduler):
                 return []
             why = self._why_wrap_up() or self._why_not_certified(lead)
         elif best.subsequence != lead.subsequence:
             why = self._why_wrap_up() or "a smaller lead could not be certified"
+        self.was_hindered = self._has_unjudged_cuts(lead)
         return self._finish(why, lead)
 
     def _report_along_the_way(self, lead: Trial, scheduler: ReplayScheduler) -> list[Entry]:
@@ -234,7 +311,8 @@ class Search:
         Returns False once a replay that reproduced the bug has left a log, or there is no use in
         trying.
         """
-        may_try = lead.verdict is None and len(lead.logged) < REPLAYS_TO_CERTIFY
+        tries = sum(not each.is_spoilt for each in lead.logged.values())
+        may_try = lead.verdict is None and tries < REPLAYS_TO_CERTIFY
         is_open = may_try and self._uncertified(lead) is None
         if is_open:
             scheduler.want(lead, 1, keep_log=True)
@@ -282,19 +360,22 @@ class Search:
         return [*verdicts, Finished(False, reason, self._uncertified(lead))]
 
     def _why_wrap_up(self) -> str | None:
-        if self.ledger.replays >= self._replays_to_explore:
+        if self._replays >= self._replays_to_explore:
             return f"the budget of {self._limits.replays} replays ran out"
         return self._reason_to_wrap_up
 
+    def _why_inconclusive(self) -> str:
+        last = self._evidence.last_inconclusive
+        return f"its replays are inconclusive: {last.reason if last else ''}"
+
     def _why_not_certified(self, lead: Trial) -> str:
-        inconclusive = self._evidence.last_inconclusive
-        if inconclusive is not None and lead.inconclusive > len(lead.attempts) - lead.hits:
-            return f"its replays are inconclusive: {inconclusive.reason}"
         hits, tries = counts_of(self._evidence.kin(lead))
-        return (
+        why = (
             f"it comes back, but too seldom to pass 3 of 5 replays ({hits} of {tries}), and "
             "nothing that was tried made it dependable"
         )
+        unjudged = [each.reason for each in lead.attempts if each.is_controllers_doing]
+        return f"{why}; in {len(unjudged)} replays, {unjudged[-1]}" if unjudged else why
 
     def _busy(self, doing: str, lead: Trial) -> list[Entry]:
         """Notes what the search is doing, for display.

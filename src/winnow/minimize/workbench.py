@@ -44,6 +44,10 @@ class Workbench:
         if not isinstance(entry, Started) or entry.in_batch:
             self._acceptance = None
 
+    def forgive(self) -> None:
+        self.evidence.forgive()
+        self._acceptance = None
+
     @property
     def acceptance(self) -> Acceptance:
         self._acceptance = self._acceptance or Acceptance(self.evidence)

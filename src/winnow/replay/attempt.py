@@ -157,6 +157,17 @@ class Attempt(Struct, frozen=True):
     idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
     # Of a hit on a farm: other machines have tried, and only this one reproduces the bug.
     is_unconfirmed: bool = False
+    has_flooded: bool = False  # it was ended for that, and so has no log
+
+    @property
+    def is_spoilt(self) -> bool:
+        """Whether it proves nothing about the trace: the machine or Winnow kept it from a verdict,
+        or the controller did not start. Any other inconclusive replay had its fair chance to
+        reproduce the bug, and did not.
+        """
+        has_started = self.has_run or self.has_flooded
+        had_its_chance = self.is_controllers_doing and has_started and not self.was_starved
+        return self.outcome == "inconclusive" and not had_its_chance
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:
@@ -164,11 +175,14 @@ def for_a_batch(attempt: Attempt) -> Attempt:
 
     It is made inconclusive if the replay skipped idle time, or was short of CPU. A replay that does
     not reproduce the bug on an overloaded machine is always discarded. So one that does must be
-    too, or the stated rate would be too high.
+    too, or the stated rate would be too high. For the same reason, a replay is a miss if the
+    controller itself kept it from a verdict: a user who replays the result will meet that too.
     """
     if attempt.skipped_s:
         return replace(attempt, outcome="inconclusive", reason="it did not run in real time")
     if attempt.was_starved and attempt.outcome == "reproduced":
         reason = "it reproduced, but on a machine so overloaded that a miss would not have counted"
         return replace(attempt, outcome="inconclusive", reason=reason)
+    if attempt.outcome == "inconclusive" and attempt.has_run and not attempt.is_spoilt:
+        return replace(attempt, outcome="missed")
     return attempt

@@ -16,7 +16,7 @@ from winnow.replay.proposals import history_of
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
-from winnow.testbed.errors import ControllerError
+from winnow.testbed.errors import ControllerError, FloodError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
@@ -112,7 +112,11 @@ class Replayer:
                 player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
                 strain = run.stop()
-                attempt = replace(player.judge(attempt, strain), was_starved=strain.is_by_others)
+                # An election that other programs may have caused voids a miss, and so a hit too.
+                was_starved = strain.is_by_others or (
+                    player.has_drifted and strain.usage.is_crowded
+                )
+                attempt = replace(player.judge(attempt, strain), was_starved=was_starved)
                 records = run.testbed.recording.since(0)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 if is_short and attempt.outcome != "inconclusive":
@@ -142,7 +146,11 @@ class Replayer:
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)
-            return replace(attempt, is_controllers_doing=error.is_controllers_doing)
+            return replace(
+                attempt,
+                is_controllers_doing=error.is_controllers_doing,
+                has_flooded=isinstance(error, FloodError),
+            )
         return attempt
 
     def whole_plan(self) -> ReplayPlan:

@@ -37,6 +37,10 @@ class ReplayPlayer(Player):
         self._drift = ""
         self._passed: list[Violation] = []  # other violations, past which the run carried on
 
+    @property
+    def has_drifted(self) -> bool:
+        return bool(self._drift)
+
     def play_plan(self, meanwhile: AbstractContextManager[None]) -> None:
         """Starts the controller, and then plays the plan's inputs.
 

@@ -54,6 +54,8 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     opening = certificate.subsequence.opening if certificate else SETTLE
     if trace.header.made_by != "record":
         opening = replace(opening, seeds=plan.seeds if plan else trace.header.seeds)
+    elif written := trace.header.opening:
+        opening = replace(opening, only=written.only, starts=written.starts, seeds=written.seeds)
     return [opening, *lines] if opening.is_opening else lines
 
 

@@ -114,6 +114,8 @@ def rate_in_words(certificate: Certificate) -> list[str]:
             f"With idle time skipped, it came back in {skipping.hits} of {skipping.replays} "
             "replays. About one in three of those shared its core with a busy loop."
         )
+    if floods := sum(each.attempt.has_flooded for each in certificate.replaced):
+        told.append(f"In {counted(floods, 'more replay')}, the controller flooded instead.")
     if certificate.is_early:
         told.append("The search had not ended, so an input, ordering or seed here may be needless.")
     by_chance = (
@@ -126,7 +128,7 @@ def rate_in_words(certificate: Certificate) -> list[str]:
 def _without_orderings(result: Trace) -> str:
     if has_a_burst(result):
         return "No ordering is needed. Inputs with no settle between them go in at one instant."
-    return "Order and timing do not matter."
+    return "No ordering of messages is needed."
 
 
 def _input_lines(result: Trace) -> list[str]:

@@ -39,13 +39,16 @@ def record(
     `lines` may be a generator. It is asked for the next group of inputs only when the network has
     become quiet after the last, so the fuzzer can choose them by what the controller has done.
     """
+    opening = None
     if isinstance(lines, list) and lines and lines[0].is_opening:
-        topology, seeds, lines = lines[0].network_of(topology), lines[0].seeds, lines[1:]
+        opening, lines = lines[0], lines[1:]
+        topology, seeds = opening.network_of(topology), opening.seeds
     names = ScenarioNames()
     gate = Gate(names.number_of, target.check.grace_s)
     if isinstance(lines, list) and orders_timers(lines):
         options = replace(options, orders_timers=True)
-    with open_run(new_header(made_by, target, topology, seed, seeds), gate, out, options) as run:
+    header = replace(new_header(made_by, target, topology, seed, seeds), opening=opening)
+    with open_run(header, gate, out, options) as run:
         names.testbed = run.testbed
         gate.start(lines[0] if isinstance(lines, list) and lines else SETTLE)
         run.start()

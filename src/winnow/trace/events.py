@@ -127,6 +127,7 @@ class Header(Struct, frozen=True):
     topology: Topology
     seed: int | None = None  # the seed of the fuzzer
     seeds: tuple[Seed, ...] = ()  # the seeds that the controller was started with
+    opening: Line | None = None  # a scenario's first line, if it named switches, ports or seeds
 
 
 class Summary(Struct, frozen=True):

@@ -98,7 +98,7 @@ def minimize(
     earlier = (read_certificate(read_trace(path).attachments) for path in learn_from or ())
     needed_kinds = tuple(kind for each in earlier if each for kind in each.kinds)
     check_outputs(out)
-    search = Search(outline_of(trace), Limits(max_replays, topology, needed_kinds))
+    search = Search(outline_of(trace), Limits(max_replays, topology, needed_kinds, is_local=True))
     ledger = search.ledger
     heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
     folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
@@ -206,7 +206,9 @@ def _finish_search(
         lines.append(f"Another violation, in {path}: {describe_violation(finding.violation)}")
         findings.append({"trace": str(path), "invariant": finding.violation.invariant})
     if not is_complete:
-        lines.append("The same command, with a larger budget, carries on from here.")
+        lines.append(
+            "The same command carries on from here, given a larger budget if that ran out."
+        )
     status = Status.DONE if best is not None else Status.NOT_CERTIFIED
     finish("\n".join(lines), fields | {"findings": findings}, status)
 
@@ -227,7 +229,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
         "certificate": {
             "replays": len(certificate.attempts),
             "reproduced": certificate.reproduced,
-            "inconclusive": len(certificate.replaced),
+            "inconclusive": len(certificate.replaced) + certificate.more_replaced,
             "clock": "real" if certificate.original.speed == 1 else "faster",
             "speed": certificate.original.speed,
             "subsequence": certificate.subsequence,

@@ -5,6 +5,7 @@ timer to fire, inputs that do nothing but pass the time would stay in the result
 wait that takes their place.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -84,6 +85,15 @@ class Pacing:
                 gaps.append(Gap(number, round(min(seconds, total_s), 2)))
                 total_s -= seconds
         return tuple(sorted(gaps, key=lambda gap: gap.before))
+
+    @staticmethod
+    def own_gaps(lead: Subsequence, kept: Sequence[int]) -> tuple[Gap, ...]:
+        """Returns the waits of `lead`, each moved on to the next input that is kept."""
+        seconds: dict[int, float] = defaultdict(float)
+        for gap in lead.gaps:
+            later = (each for each in kept if gap.before != END and each >= gap.before)
+            seconds[next(later, END)] += gap.seconds
+        return tuple(Gap(before, round(seconds[before], 2)) for before in sorted(seconds))
 
     def _at_s(self, number: int | None) -> float:
         if number is None:

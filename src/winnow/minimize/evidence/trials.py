@@ -1,4 +1,11 @@
-"""Counts, for each shortened trace that a search has tried, how often the bug came back."""
+"""Counts, for each shortened trace that a search has tried, how often the bug came back.
+
+A replay that was *spoilt*, by the machine or by a controller that did not start, says nothing about
+its trace. But some traces spoil every replay, and must not hold the search up. So a spoilt replay
+is *charged* to its trace if some other replay has been judged since that trace was last charged.
+In an outage nothing is judged, and so no trace is given up. And all charges are dropped when the
+machine spoils a trace that it has judged before, or one with no inputs.
+"""
 
 from bisect import insort
 from collections import defaultdict
@@ -31,7 +38,9 @@ class Trial:
     rank: int = 0  # among the trials, by when it was first started
     attempts: list[Attempt] = field(default_factory=list)  # the conclusive ones
     hits: int = 0
-    inconclusive: int = 0
+    inconclusive: int = 0  # by the controller's doing, before its first hit. Later ones are misses
+    charges: int = 0
+    judged_at_last_charge: int = 0
     # Those that have started and are not counted yet, by number, with any answers. A miss ends
     # sooner than a hit, so to count answers as they come would make every rate look low at first.
     pending: dict[int, Attempt | None] = field(default_factory=dict)
@@ -51,13 +60,14 @@ class Trial:
     def misses(self) -> int:
         """How many replays did not reproduce the bug.
 
-        Three inconclusive replays count as one of those. That only guides what is tried next.
+        Until it has hit, three inconclusive or charged replays count as one of those. That only
+        guides what is tried next.
         """
         return self.tries - self.hits
 
     @property
     def tries(self) -> int:
-        unanswered = max(0, self.inconclusive - _INCONCLUSIVE_AS_ONE_MISS * self.hits)
+        unanswered = 0 if self.hits else self.inconclusive + self.charges
         return len(self.attempts) + unanswered // _INCONCLUSIVE_AS_ONE_MISS
 
     @property
@@ -72,6 +82,12 @@ class Trial:
     @property
     def running(self) -> int:
         return len(self.pending)
+
+    @property
+    def could_not_be_judged(self) -> bool:
+        """Whether spoilt replays stand in for the misses that it takes to give a trace up."""
+        has_its_misses = len(self.attempts) + self.inconclusive // _INCONCLUSIVE_AS_ONE_MISS > 1
+        return self.charges >= _INCONCLUSIVE_AS_ONE_MISS and not (self.hits or has_its_misses)
 
     @property
     def is_spent(self) -> bool:
@@ -104,6 +120,10 @@ class Evidence:
         self.unsound_switches = 0  # of the largest small network that failed before any input
         self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
+        self.inconclusive_in_a_row = 0
+        self.spoilt_in_a_row: list[Trial] = []  # the trace of each
+        self.by_the_controller = 0  # inconclusive replays that were its doing, failed starts too
+        self.judged = 0  # replays that were not spoilt
         self.guard = guard
         self._candidates = candidates
         self._by_faults: dict[Faults, list[Trial]] = defaultdict(list)
@@ -153,12 +173,39 @@ class Evidence:
             case Ended(number, attempt):
                 trial = self._by_identity[attempt.subsequence] = self.running.pop(number)
                 trial.pending[number] = attempt
+                self._note_ending(trial, attempt)
                 self._count_in_order(trial)
             case Sealed(identity, verdict):
                 trial = self._by_identity[identity]
                 trial.verdict = verdict
                 if verdict == "flaky":
                     self.flaky.append(trial)
+
+    def forgive(self) -> None:
+        """Forgets the inconclusive replays so far, since their cause may have been mended."""
+        self.inconclusive_in_a_row, self.by_the_controller, self.spoilt_in_a_row = 0, 0, []
+        for trial in self.trials.values():
+            trial.inconclusive = trial.charges = 0
+
+    def _note_ending(self, trial: Trial, attempt: Attempt) -> None:
+        if attempt.outcome == "inconclusive":
+            self.last_inconclusive = attempt
+            self.inconclusive_in_a_row += 1
+            self.by_the_controller += attempt.is_controllers_doing
+        else:
+            self.inconclusive_in_a_row = 0
+        if not attempt.is_spoilt:
+            self.judged += 1
+            self.spoilt_in_a_row = []
+            return
+        self.spoilt_in_a_row.append(trial)
+        if trial.attempts or not trial.subsequence.inputs:
+            for each in self.trials.values():
+                each.charges = 0
+        # A crowded machine says nothing about the candidate, however often it happens.
+        elif self.judged > trial.judged_at_last_charge and not attempt.was_starved:
+            trial.charges += 1
+            trial.judged_at_last_charge = self.judged
 
     def _count_in_order(self, trial: Trial) -> None:
         version = self.guard.version
@@ -168,7 +215,8 @@ class Evidence:
             del trial.pending[number]
             if number in self._logged:
                 trial.logged[number] = attempt
-            self.guard.record(trial.subsequence, attempt)
+            if not attempt.is_spoilt:
+                self.guard.record(trial.subsequence, attempt)
             self._count(trial, attempt)
         for each in [trial] if self.guard.version == version else list(self.leads):
             self._take_slips_back(each)
@@ -187,14 +235,17 @@ class Evidence:
     def _count(self, trial: Trial, attempt: Attempt) -> None:
         self.spent_s += attempt.seconds
         candidate, violation = trial.subsequence, attempt.violation
-        if (candidate.switches or candidate.starts) and violation and violation.after_input is None:
+        is_at_start_up = violation and violation.after_input is None and not attempt.is_spoilt
+        if (candidate.switches or candidate.starts) and is_at_start_up:
             # Whatever it looks like, that is the changed network's doing and not the bug's.
             trial.is_unsound = True
             self.unsound_switches = max(self.unsound_switches, len(candidate.switches or ()))
+        elif attempt.is_spoilt:
+            return
+        elif attempt.outcome == "inconclusive" and not trial.hits:
+            trial.inconclusive += 1
         elif attempt.outcome == "inconclusive":
-            # A crowded machine says nothing about the candidate, however often it happens.
-            trial.inconclusive += not attempt.was_starved
-            self.last_inconclusive = attempt
+            trial.attempts.append(replace(attempt, outcome="missed"))
         elif attempt.outcome == "reproduced":
             self._count_hit(trial, attempt)
         else:

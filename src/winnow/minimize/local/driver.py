@@ -11,6 +11,7 @@ from contextlib import closing
 from pathlib import Path
 
 from winnow.minimize.certificate import build_result, verify
+from winnow.minimize.certifying import LONE_REPLAYS
 from winnow.minimize.entries import (
     Certificate,
     Ended,
@@ -19,6 +20,7 @@ from winnow.minimize.entries import (
     Lost,
     Original,
     Reported,
+    Started,
 )
 from winnow.minimize.ledger import LedgerError
 from winnow.minimize.local.crowding import Crowding
@@ -63,7 +65,7 @@ class Driver:
         self._out = out
         self._crowding = Crowding()
         self._sleepers = Sleepers(search.outline.grace_s)
-        # False if a budget ended the search. The same command then carries on with it.
+        # False if a budget or inconclusive replays ended the search. It can then be carried on.
         self.ran_to_its_end = True
         # The result that is in the output file, which an earlier search may have left there.
         self.result = _earlier_result(out, search.outline.original)
@@ -79,25 +81,35 @@ class Driver:
             while self._ledger.finished is None:
                 slots = self._crowding.slots(jobs)
                 if budget_s is not None:
-                    self._mind_the_time(budget_s, time.monotonic() - began_s, slots)
+                    left_s = budget_s - (time.monotonic() - began_s) - _TIME_TO_STOP_S
+                    self._search.mind_the_time(budget_s, left_s, slots)
                 slots += self._sleepers.spare_slots(self._ledger.running, time.monotonic())
                 plan = self._search.plan(slots)
                 self._record(plan.entries)
                 self._stop(plan.stop)
-                self._start(plan.start)
+                self._start(self._with_room_for_lone_replays(plan.start))
                 watch()
                 if not (plan.entries or plan.stop):
                     self._collect()
         self._hand_over()
 
-    def _mind_the_time(self, budget_s: float, spent_s: float, slots: int) -> None:
-        """Tells the search to stop shrinking while there is still time to certify what it has
-        found.
+    def _with_room_for_lone_replays(self, asks: list[Ask]) -> list[Ask]:
+        """Leaves out the replays that must not start yet, so that those which have to run alone do.
+
+        The load of a search's own replays can bring a race about that a user's replay never meets.
+        So the first replays of a batch run alone, and if one of them misses then all five do.
         """
-        left_s = budget_s - spent_s - _TIME_TO_STOP_S
-        needed_s = min(self._search.time_to_wrap_up_s(slots), budget_s / 2)
-        if left_s <= needed_s or self._search.is_wrapping_up:
-            self._search.wrap_up("its time ran out", left_s, slots)
+        running = [each.running[number] for number, each in self._ledger.running.items()]
+        if any(self._runs_alone(each) for each in running):
+            return []
+        lone = [each for each in asks if self._runs_alone(each)]
+        return lone[: 0 if running else 1] if lone else asks
+
+    def _runs_alone(self, replay: Ask | Started) -> bool:
+        if not replay.in_batch:
+            return False
+        first = self._ledger.standings[replay.subsequence].batch[:LONE_REPLAYS]
+        return sum(each.attempt.outcome == "reproduced" for each in first) < LONE_REPLAYS
 
     def _hand_over(self) -> None:
         """If no shortened trace failed reliably enough to be a result, writes the smallest failing
@@ -117,13 +129,15 @@ class Driver:
         except LedgerError as error:
             raise self._folder.damaged(str(error)) from error
         self._record([Lost(number, "interrupted") for number in self._ledger.running])
+        self._search.try_again()
         if self._ledger.best is not None:
             self._write_result(self._ledger.best)
 
     def _record(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
             self._search.record(entry)
-        if self._search.is_wrapping_up and any(isinstance(each, Finished) for each in entries):
+        is_cut_short = self._search.is_wrapping_up or self._search.was_hindered
+        if is_cut_short and any(isinstance(each, Finished) for each in entries):
             self.ran_to_its_end = False
         if not self.ran_to_its_end:
             entries = [entry for entry in entries if not isinstance(entry, Finished)]
@@ -165,6 +179,8 @@ class Driver:
             else:
                 log.unlink(missing_ok=True)
             self._record([Ended(number, attempt)])
+            if (why := self._search.why_stalled) and not answer.was_starved:
+                self._search.wrap_up(why, left_s=0)
 
     def _write_result(self, certificate: Certificate) -> None:
         if self.result is not None and not _may_replace(certificate, self.result):

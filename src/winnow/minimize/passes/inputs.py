@@ -75,13 +75,18 @@ def each_less_one(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     recovery. This is the last check, since the estimates of what is needed can be wrong.
 
     Each is also tried with ample time and all the recorded timing constraints, since an input may
-    be needed only because it stands in for those.
+    be needed only because it stands in for those. More time can also overshoot a window, so a trace
+    with waits is tried with just those waits too.
     """
     for kept in bench.groups_of(lead).each_less_one:
         paced = cut_of(bench, lead, [*kept, TIME])
         patient = with_time_at_the_end(paced, bench.pacing.last_timer_s / 2)
         yield Proposal(patient if patient.added else replace(patient, orderings=None), chance=0.02)
         yield Proposal(paced if lead.subsequence.gaps else cut_of(bench, lead, kept), chance=0.1)
+        if lead.subsequence.gaps:
+            # Misses with more time say nothing against this one, so it gets its replay regardless.
+            gaps = bench.pacing.own_gaps(lead.subsequence, paced.inputs)
+            yield Proposal(replace(paced, gaps=gaps), chance=0.02, tries=1)
 
 
 def cut_of(

@@ -19,7 +19,8 @@ def experiment(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     It proposes nothing unless there is a doubt. It goes first, so that the search builds nothing on
     a trace that shows another bug.
     """
-    if candidate := bench.evidence.guard.experiment(lead.subsequence):
+    candidate = bench.evidence.guard.experiment(lead.subsequence)
+    if candidate and not bench.evidence.trial(candidate).could_not_be_judged:
         yield Proposal(candidate, chance=1.0, tries=bench.evidence.trial(candidate).tries + 1)
 
 

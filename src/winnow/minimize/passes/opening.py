@@ -21,7 +21,7 @@ from winnow.trace.scenarios.kinds import RECOVERY_OF
 
 # So many of the most suspect faults are tried, and then so many of the trace's last inputs.
 _SUSPECTS, _TAILS = (3, 6, 10, 16, 26), (64, 192, 576)
-_TRIES_OF_THE_WHOLE = 8
+TRIES_OF_THE_WHOLE = 8
 
 
 def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
@@ -50,7 +50,7 @@ def longer_shots(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     if whole.misses:
         yield Proposal(_detour(bench, whole), tries=2)
         yield from (Proposal(each.subsequence, tries=2 + whole.misses // 4) for each in short)
-        yield Proposal(whole.subsequence, tries=min(2 * whole.misses, _TRIES_OF_THE_WHOLE))
+        yield Proposal(whole.subsequence, tries=min(2 * whole.misses, TRIES_OF_THE_WHOLE))
 
 
 def _guesses(bench: Workbench, whole: Trial) -> list[Subsequence]:

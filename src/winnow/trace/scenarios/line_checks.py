@@ -96,6 +96,9 @@ class LineChecker:
             raise flaw(f'"{key}" is out of place', "give it a settle of its own, as the first line")
         hosts = self._topology.with_hosts_at(line.starts).hosts
         for each in line.starts:
+            is_left_out = line.only and each.switch not in line.only
+            if is_left_out and each.switch not in self._topology.switches:
+                continue  # this is already the smaller network, and the host went with its switch
             self._check_places(
                 Line("host-move", host=each.host, switch=each.switch, port=each.port)
             )

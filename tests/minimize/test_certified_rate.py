@@ -1,0 +1,84 @@
+"""What a result says of how often it comes back is what a user who replays it will see."""
+
+import fcntl
+import shutil
+from pathlib import Path
+
+from tests.minimize.toy import failure, make_target, winnow
+
+
+def test_a_bug_that_comes_one_time_in_three_is_not_certified_as_five_of_five(
+    tmp_path: Path,
+) -> None:
+    """A file counts the runs, in place of chance. No five runs in a row hold three crashes."""
+    runs = tmp_path / "runs"
+    code = f"""
+        def react(switch):
+            if switch == 7:
+                with open({str(runs)!r}, "ab") as count:
+                    earlier = count.tell()
+                    count.write(b".")
+                assert earlier % 3
+                for each in (listener, *names):  # in the other runs it gives up on its switches
+                    each.close()
+                time.sleep(1000)
+    """
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code))
+    _, found, _ = winnow("minimize", trace, "-o", tmp_path / "minimal.trace", "--jobs", 1)
+    assert not found["certified"], (
+        "the crash comes in one replay of three, but only its hits were counted: "
+        f"the certificate is {found['certificate']['reproduced']} of 5, after "
+        f"{found['certificate']['inconclusive']} were replaced, and the rate is {found['rate']}"
+    )
+
+
+def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path) -> None:
+    """It always crashes when time is skipped, and three times in five in real time."""
+    code = f"""
+        def react(switch):
+            if switch == 1:
+                time.sleep(0.4)
+                open({str(tmp_path / "stamp")!r} + str(os.getpid()), "w").close()
+                stamp = os.stat({str(tmp_path / "stamp")!r} + str(os.getpid()))
+                # A file's time is never skipped.
+                assert stamp.st_mtime > time.time() - 0.25 and is_lucky()
+
+        def is_lucky():
+            with open({str(tmp_path / "runs")!r}, "ab") as runs:
+                runs.write(b".")
+                return runs.tell() % 5 >= 3
+    """
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code), 1)
+    words = "-o", tmp_path / "minimal.trace", "--jobs", 1, "--max-replays", 40
+    _, found, _ = winnow("minimize", trace, *words)
+    if found["certified"]:
+        hits, replays = found["rate"]["hits"], found["rate"]["replays"]
+        assert hits <= 0.7 * replays, f"it states {hits} of {replays}, and really comes 3 in 5"
+
+
+def test_a_result_that_fails_only_beside_other_replays_is_not_called_dependable(
+    tmp_path: Path,
+) -> None:
+    """A lock stands in for the load: it crashes only while another copy of it is running."""
+    code = f"""
+        import fcntl
+        lock = open({str(tmp_path / "lock")!r}, "a+")
+        fcntl.lockf(lock, fcntl.LOCK_SH)
+
+        def react(switch):
+            until = time.process_time() + 0.15
+            while switch == 1 and time.process_time() < until:
+                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.lockf(lock, fcntl.LOCK_SH)
+    """
+    target, result = make_target(tmp_path / "toy", code), tmp_path / "minimal.trace"
+    with (tmp_path / "lock").open("a+") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_SH)
+        trace = failure(tmp_path, target, 1)
+    for _ in range(4):  # a search may happen to run a replay alone
+        result.unlink(missing_ok=True)
+        _, found, _ = winnow("minimize", trace, "-o", result, "--jobs", 5, "--max-replays", 60)
+        shutil.rmtree(f"{result}.work", ignore_errors=True)
+        if found["certified"] and not found["doubt"]:
+            _, alone, _ = winnow("replay", result, "--times", 6, "--jobs", 1, "--real-time")
+            assert alone["reproduced"], f"it is certified at {found['rate']}, and never comes alone"
