@@ -10,5 +10,6 @@ So after two spoilt replays the search tries one with no inputs, and charges a t
 without ending its log, and the next run forgets them. A farm waits. `--max-replays` still counts every start, as it promises.
 
 **Test.** The first two tests of `tests/minimize/test_search_endings.py`, and `test_outages.py`, which puts an outage of 500 replays at every point of a simulated search.
+`test_a_controller_that_never_starts_gets_no_verdict` used replays that were "starved of CPU" for its controller that never starts. It now uses failed starts, and demands the same.
 
 **Cost.** A farm's job whose every replay is spoilt stays open until it is cancelled.

@@ -33,7 +33,8 @@ class Bug:
     causes: tuple[frozenset[int], ...]  # any one of them is enough
     inputs_in_a_burst: int = 5
     rate: float = 1.0
-    inconclusive_rate: float = 0.0
+    inconclusive_rate: float = 0.0  # by the machine's doing
+    starts: bool = True
     # Each hides the bug when it is kept without the input after it, which is its recovery.
     masks: frozenset[int] = frozenset()
     # Without this input, the bug comes only now and then.
@@ -121,6 +122,9 @@ class Bug:
     def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
         identity = subsequence.identity()
         seconds = (STARTUP_S + _times_s(subsequence, self.slowness)[END]) * chance.uniform(0.8, 1.5)
+        if not self.starts:
+            failed = Attempt("inconclusive", identity, reason="it did not start", seconds=seconds)
+            return msgspec.structs.replace(failed, has_run=False, is_controllers_doing=True)
         if chance.random() < self.inconclusive_rate:
             return Attempt("inconclusive", identity, reason="starved of CPU", seconds=seconds)
         if subsequence.switches and len(subsequence.switches) < self.least_sound_switches:

@@ -69,11 +69,6 @@ def test_a_search_in_an_outage_says_why_it_has_stalled() -> None:
     assert search.why_stalled == "its replays are inconclusive: Winnow was frozen"
 
 
-def test_a_controller_that_never_once_starts_ends_its_search() -> None:
-    search = Troubled(BUG, 1, trouble=NO_START, during=range(10**6)).until()
-    assert outcome_of(search) == (None, "its replays are inconclusive: it did not start")
-
-
 def test_lost_replays_use_up_no_budget() -> None:
     run = Troubled(BUG, 1)
     for number in range(500):

@@ -243,10 +243,10 @@ def test_a_starved_recording_that_never_comes_back_is_given_as_the_likely_reason
 
 
 def test_a_controller_that_never_starts_gets_no_verdict() -> None:
-    run = Run(replace(planted(1), inconclusive_rate=1.0), seed=1)
+    run = Run(replace(planted(1), starts=False), seed=1)
     finished = run.until().ledger.finished
     assert finished is not None
-    assert finished.reason == "its replays are inconclusive: starved of CPU"
+    assert finished.reason == "its replays are inconclusive: it did not start"
     assert not any(isinstance(entry, Sealed) for entry in run.log)
 
 
