@@ -4,10 +4,12 @@ Each module of commands imports its heavy parts inside the commands, so that sta
 shell completion stay quick.
 """
 
+import errno
 import os
 import select
 import sys
 import traceback
+from contextlib import suppress
 from typing import Annotated, Any, NoReturn
 
 import typer
@@ -32,6 +34,12 @@ _HEADINGS = {
     "Run a farm": "up down configure store coordinator worker",
     "Look after a farm": "stores workers token backup restore",
 }
+
+# The errors that a full or failing disk brings, or a name or a value that is too long.
+_NO_BUGS_OF_WINNOW = (
+    *(errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EIO),
+    *(errno.ENAMETOOLONG, errno.E2BIG),
+)
 
 
 def _note_json(is_wanted: bool) -> None:
@@ -102,9 +110,10 @@ class _Commands(TyperGroup):
                 text = f"unknown: {error}. It may have taken effect; to settle that, {how}"
                 _fail(text, Status.REFUSED, error=str(error), outcome="unknown", key=key)
             if isinstance(error, BrokenPipeError) and _stdout_has_no_reader():
-                # Python flushes stdout once more as it exits, and would complain.
-                os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
                 raise typer.Exit(Status.OUTPUT_CLOSED) from error
+            if isinstance(error, OSError) and error.errno in _NO_BUGS_OF_WINNOW:
+                where = f"{error.filename}: " if error.filename else ""
+                _fail(f"{where}{error.strerror}", Status.BAD_INPUT)
             note(traceback.format_exc())
             text = f"internal error: {error!r} (this is a bug in Winnow; please report it)"
             _fail(text, Status.INTERNAL_ERROR)
@@ -118,7 +127,9 @@ def _stdout_has_no_reader() -> bool:
 
 def _fail(text: str, status: Status, **more: object) -> NoReturn:
     note(text)
-    finish("", {"error": printable(text), **more}, status)
+    with suppress(BrokenPipeError):
+        finish("", {"error": printable(text), **more}, status)
+    raise typer.Exit(status)
 
 
 app = typer.Typer(
@@ -164,4 +175,14 @@ for module in (
 
 
 def main() -> None:
-    app()
+    try:
+        app()
+    except OSError:  # not even a mistake in the arguments could be told
+        sys.exit(Status.BAD_INPUT)
+    finally:
+        # Python flushes once more as it exits. If that failed, it would change the exit status.
+        for stream in filter(None, (sys.stdout, sys.stderr)):
+            try:
+                stream.flush()
+            except OSError:
+                os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())

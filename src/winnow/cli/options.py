@@ -87,6 +87,7 @@ def with_weights(target: Target, settings: list[str] | None) -> Target:
 
 def load_target_with(path: Path, settings: list[str] | None, build: str | None = None) -> Target:
     """Reads a target file, and applies each `--env NAME=VALUE` and the label of `--build`."""
+    from winnow.trace.flaws import convert
     from winnow.trace.targets.build import labelled
     from winnow.trace.targets.target_file import check_target, load_target
 
@@ -97,6 +98,7 @@ def load_target_with(path: Path, settings: list[str] | None, build: str | None =
             raise BadInputError(f"--env {setting}: write it like LOG_LEVEL=debug")
         target = replace(target, env=target.env | {name: value})
         try:
+            convert(setting, str)
             check_target(target)
         except FlawError as flaw:
             raise BadInputError(f"--env {setting}: {flaw}") from flaw

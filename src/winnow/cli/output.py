@@ -5,6 +5,7 @@ With `--json`, stdout gets one JSON object and nothing else.
 
 import re
 import sys
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
@@ -60,8 +61,11 @@ def printable(text: str) -> str:
 
 
 def note(text: str) -> None:
-    """Prints progress or a warning, always on stderr."""
-    print(printable(text), file=sys.stderr, flush=True)
+    """Prints progress or a warning, always on stderr. If that is full or closed, the command goes
+    on without it, since its result does not depend on it.
+    """
+    with suppress(OSError):
+        print(printable(text), file=sys.stderr, flush=True)
 
 
 def tell_result(text: str, result: object) -> None:
@@ -69,15 +73,22 @@ def tell_result(text: str, result: object) -> None:
 
     `result` is a record or a dictionary, whose values may be records too.
     """
-    if text:
-        print(printable(text), file=sys.stderr if invocation.wants_json else sys.stdout, flush=True)
+    if text and invocation.wants_json:
+        note(text)
+    elif text:
+        print(printable(text), flush=True)
     if invocation.wants_json:
         print(msgspec.json.encode(result).decode(), flush=True)
 
 
 def finish(text: str, result: object, status: Status = Status.DONE) -> NoReturn:
     """Ends a command with its result, which `tell_result` prints, and this exit status."""
-    tell_result(text, result)
+    try:
+        tell_result(text, result)
+    except OSError as error:
+        if status == Status.DONE or isinstance(error, BrokenPipeError):
+            raise
+        note(f"{text}\nThat could not be written to stdout: {error.strerror}".lstrip())
     raise typer.Exit(status)
 
 

@@ -27,8 +27,10 @@ def fuzz(
     options: Options = Options(),  # noqa: B008 (frozen)
     on_burst: Callable[[int], bool] = lambda _events: True,
     fuzzer: Fuzzer | None = None,
+    on_verdict: Callable[[Summary], None] = lambda _summary: None,
 ) -> Summary:
     """Fuzzes a controller until the first violation, or until the run has had `events` events.
+    It also ends before its trace would be too large.
 
     Faults go in as small groups, and the count is checked only between groups. `on_burst` is told
     that count before each group, and ends the run by returning False. Without a `fuzzer`, the run
@@ -43,9 +45,13 @@ def fuzz(
             fuzzer.learn(testbed.recording.take_news())
             if testbed.events >= events or not on_burst(testbed.events):
                 return
+            if not testbed.recording.has_room:
+                testbed.recording.warn("the run was ended early, since its trace has no more room")
+                return
             yield from fuzzer.next_burst()
 
-    return record(target, topology, bursts, out, options, "fuzz", seed, _seeds_for(target, seed))
+    seeds = _seeds_for(target, seed)
+    return record(target, topology, bursts, out, options, "fuzz", seed, seeds, on_verdict)
 
 
 def _seeds_for(target: Target, seed: int) -> tuple[Seed, ...]:

@@ -33,11 +33,13 @@ def record(
     made_by: Literal["record", "fuzz"] = "record",
     seed: int | None = None,
     seeds: tuple[Seed, ...] = (),
+    on_verdict: Callable[[Summary], None] = lambda _summary: None,
 ) -> Summary:
     """Runs a scenario against a target, writes the trace to `out`, and returns its summary.
 
     `lines` may be a generator. It is asked for the next group of inputs only when the network has
     become quiet after the last, so the fuzzer can choose them by what the controller has done.
+    `on_verdict` is given the summary even if the trace then cannot be written.
     """
     opening = None
     if isinstance(lines, list) and lines and lines[0].is_opening:
@@ -54,7 +56,7 @@ def record(
         run.start()
         if not run.is_over:
             Player(run, gate, names).play(_cues(lines(run.testbed) if callable(lines) else lines))
-        return run.finish()
+        return run.finish(on_verdict=on_verdict)
 
 
 def _cues(lines: Iterable[Line]) -> Iterator[Cue]:

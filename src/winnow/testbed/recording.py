@@ -3,11 +3,13 @@
 from collections import deque
 
 from winnow.testbed.errors import FloodError
+from winnow.trace.blocks import TraceTooLargeError
 from winnow.trace.events import Record
 from winnow.trace.file import TraceWriter
 from winnow.trace.output import LONGEST_LINE, MOST_LINES, OutputLine
 
-_BATCH_RECORDS = 4096
+_BATCH_RECORDS, _BATCH_BYTES = 4096, 4 << 20
+_NEARLY_FULL = 0.75  # the rest is for the last group of inputs, and for a replay that says more
 _MAX_RECORDS_IN_ONE_STEP = 1_000_000
 _MAX_BYTES_IN_ONE_STEP = 128 << 20
 _MAX_WARNINGS = 100
@@ -19,6 +21,8 @@ class Recording:
         self._written = 0
         self._step_began = 0
         self._news_began = 0
+        self._unwritten_bytes = 0  # of the steps that have ended since the last write
+        self.loss: OSError | TraceTooLargeError | None = None  # why the trace cannot be kept
         self.unwritten: list[Record] = []
         self.events = 0
         self.step_bytes = 0
@@ -54,7 +58,15 @@ class Recording:
 
     def begin_step(self) -> None:
         self._step_began = self.next_position
+        self._unwritten_bytes += self.step_bytes
         self.step_bytes = 0
+
+    @property
+    def has_room(self) -> bool:
+        """Whether the trace can safely take another group of inputs, and all that they cause."""
+        if self._writer is None:
+            return self.loss is None
+        return self._writer.share_used(len(self.unwritten), self._unwritten_bytes) < _NEARLY_FULL
 
     def check_for_flood(self) -> None:
         count = self.next_position - self._step_began
@@ -69,8 +81,9 @@ class Recording:
         it. That takes a few milliseconds, so call it only when a pause cannot change the outcome of
         a race.
         """
-        if position - self._written >= _BATCH_RECORDS:
-            self._write(position - self._written)
+        count = position - self._written
+        if count >= _BATCH_RECORDS or (count > 0 and self._unwritten_bytes >= _BATCH_BYTES):
+            self._write(count)
 
     def write_all(self) -> None:
         self._write(len(self.unwritten))
@@ -78,8 +91,12 @@ class Recording:
     def _write(self, count: int) -> None:
         batch, self.unwritten = self.unwritten[:count], self.unwritten[count:]
         self._written += count
-        if self._writer and batch:
-            self._writer.append(batch)
+        self._unwritten_bytes = 0
+        try:
+            if self._writer and batch:
+                self._writer.append(batch)
+        except (OSError, TraceTooLargeError) as error:
+            self._writer, self.loss = None, error  # the run can still come to its verdict
 
     def warn(self, warning: str) -> None:
         if len(self.warnings) < _MAX_WARNINGS:

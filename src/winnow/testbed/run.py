@@ -6,7 +6,7 @@ import gc
 import secrets
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
@@ -248,16 +248,24 @@ class Run:
             frozen_s=(self._strain.stalls if self._strain else testbed.upsetting_stalls).frozen_s,
         )
 
-    def finish(self, attachments: dict[str, bytes] | None = None) -> Summary:
-        summary = self.summary()
-        self.testbed.recording.write_all()
+    def finish(
+        self,
+        attachments: dict[str, bytes] | None = None,
+        on_verdict: Callable[[Summary], None] = lambda _summary: None,
+    ) -> Summary:
+        """Completes the trace. `on_verdict` gets the summary first, in case that fails."""
+        summary, recording = self.summary(), self.testbed.recording
+        recording.write_all()
         if violation := summary.violation:
             doubt = self.stop().doubt(was_odd=violation.after_input is None)
             summary = replace(summary, doubt=doubt)
         if summary.unjudged:
             summary = replace(summary, is_controllers_doing=not self.stop().trouble)
+        on_verdict(summary)
+        if recording.loss:
+            raise recording.loss
         if self._writer:
-            output = pack_output(self.testbed.recording.output)
+            output = pack_output(recording.output)
             self._writer.finish(summary, {OUTPUT: output, **(attachments or {})})
         return summary
 

@@ -87,6 +87,13 @@ class BlockWriter:
         self._unpacked_bytes = 0
         self._put(_PREAMBLE.pack(MAGIC, VERSION))
 
+    def share_used(self, more_bytes: int) -> float:
+        """How much of the nearest limit on a trace's size would be used with so many more bytes."""
+        return max(
+            (self._unpacked_bytes + more_bytes) / MAX_UNPACKED_BYTES,
+            (self._file_bytes + more_bytes) / MAX_FILE_BYTES,
+        )
+
     def write(self, kind: Kind, content: bytes) -> None:
         packed = self._compressor.compress(content)
         self._unpacked_bytes += len(content)

@@ -100,6 +100,11 @@ class TraceWriter:
             if len(self._pending) >= _RECORDS_BLOCK_BYTES:
                 self._write_pending()
 
+    def share_used(self, more_records: int, more_bytes: int) -> float:
+        """How much of the nearest limit on a trace would be used once these were appended."""
+        of_bytes = self._blocks.share_used(len(self._pending) + more_bytes)
+        return max((self._count + more_records) / MAX_RECORDS, of_bytes)
+
     def finish(self, summary: Summary, attachments: dict[str, bytes] | None = None) -> None:
         self.has_violation = summary.violation is not None
         if self._pending:

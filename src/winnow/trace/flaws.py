@@ -128,7 +128,11 @@ def value_at(document: Any, keys: Keys) -> tuple[int, object]:
 def convert(document: object, shape: type[Shape]) -> Shape:
     """Turns a parsed TOML or JSON document into a record of this type, or raises FlawError."""
     try:
-        return msgspec.convert(document, shape)
+        converted = msgspec.convert(document, shape)
+        msgspec.msgpack.encode(converted)  # a trace must be able to hold it
+        return converted
+    except OverflowError as error:
+        raise FlawError((), "a number is too large (use one below 2^63)") from error
     except msgspec.ValidationError as error:
         raise _reworded(str(error), document, shape) from error
     except UnicodeError as error:

@@ -11,7 +11,13 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 from msgspec.structs import replace
 
-from winnow.cli.options import RealTimeFlag, install_aloud, jobs_option, output_option
+from winnow.cli.options import (
+    RealTimeFlag,
+    install_aloud,
+    interrupted_by_sigterm,
+    jobs_option,
+    output_option,
+)
 from winnow.cli.output import CommandError, Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
@@ -38,6 +44,7 @@ _CAUSES_SHOWN = 5
         "winnow minimize failure.trace -o minimal.trace --jobs 15 --max-seconds 60",
     )
 )
+@interrupted_by_sigterm()
 def minimize(
     trace_path: Annotated[Path, typer.Argument(metavar="TRACE", help="A trace with a violation.")],
     out: Annotated[Path, output_option("RESULT", "Where to write the result.")],

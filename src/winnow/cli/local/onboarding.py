@@ -65,6 +65,7 @@ def install(
 
 
 @app.command(epilog=example("winnow check target.toml --topology leaf-spine:8"))
+@options.interrupted_by_sigterm()
 def check(
     target_path: options.TargetArgument,
     topology_spec: Annotated[

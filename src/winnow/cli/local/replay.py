@@ -12,7 +12,7 @@ from typing import Annotated
 
 import typer
 
-from winnow.cli.options import RealTimeFlag, install_aloud, jobs_option
+from winnow.cli.options import RealTimeFlag, install_aloud, interrupted_by_sigterm, jobs_option
 from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
@@ -36,6 +36,7 @@ _LEAST_LIMIT_S = 180.0
         "winnow replay minimal.trace --step",
     )
 )
+@interrupted_by_sigterm()
 def replay(
     trace_path: TraceArgument,
     times: Annotated[int, typer.Option(min=1, metavar="N", help="How often to replay it.")] = 1,

@@ -14,8 +14,9 @@ import typer
 
 from winnow.cli import options
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
-from winnow.cli.output import Status, example, finish, note
+from winnow.cli.output import Status, example, finish, note, printable
 from winnow.testbed.options import Options
+from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.topologies.topology_file import load_topology
@@ -35,6 +36,7 @@ SwitchProcessesOption = Annotated[
 @app.command(
     epilog=example("winnow record target.toml --topology ring:8 --scenario cut.jsonl -o cut.trace")
 )
+@options.interrupted_by_sigterm()
 def record(
     target_path: options.TargetArgument,
     topology_spec: options.TopologyOption,
@@ -59,10 +61,11 @@ def record(
     lines = load_scenario(scenario, topology, target.replicas, target=target)
     if lines and 0 < len(lines[0].only) < len(topology.switches):
         note(f"The scenario runs on {len(lines[0].only)} of the switches, as its first line says.")
-    with options.interrupted_by_sigterm():
-        options.install_aloud(target)
+    options.install_aloud(target)
     settings = Options(switch_processes, watches_out_grace=True)
-    _finish_run(recorder.record(target, topology, lines, out, settings), out)
+    with _told_though_unsaved(out) as on_verdict:
+        summary = recorder.record(target, topology, lines, out, settings, on_verdict=on_verdict)
+    _finish_run(summary, out)
 
 
 @app.command(
@@ -72,6 +75,7 @@ def record(
         "winnow fuzz target.toml -t fat-tree:400 --keep-going --seconds 3600 -o bugs",
     )
 )
+@options.interrupted_by_sigterm()
 def fuzz(
     target_path: options.TargetArgument,
     topology_spec: options.TopologyOption,
@@ -140,7 +144,7 @@ def fuzz(
     note(f"Fuzzing {target.name} on {topology_spec} with seed {seed}.")
     # The bar is drawn between bursts, because a thread of its own would disturb their timing.
     bar = typer.progressbar(length=1000, file=sys.stderr, hidden=not sys.stderr.isatty())
-    with _noting_interrupts() as is_interrupted, bar:
+    with _noting_interrupts() as is_interrupted, bar, _told_though_unsaved(out) as on_verdict:
 
         def on_burst(count: int) -> bool:
             now_s = time.monotonic()
@@ -149,7 +153,9 @@ def fuzz(
             return now_s < end_s and not is_interrupted()
 
         settings = Options(switch_processes, watches_out_grace=True)
-        summary = campaign.fuzz(target, topology, seed, events, out, settings, on_burst)
+        summary = campaign.fuzz(
+            target, topology, seed, events, out, settings, on_burst, on_verdict=on_verdict
+        )
     _finish_run(summary, out, is_interrupted(), seed=seed)
 
 
@@ -172,6 +178,22 @@ def _noting_interrupts() -> Iterator[Callable[[], bool]]:
     finally:
         for number, handler in zip(signals, earlier, strict=True):
             signal.signal(number, handler)
+
+
+@contextmanager
+def _told_though_unsaved(out: Path | None) -> Iterator[Callable[[Summary], None]]:
+    """Gives a function that takes a run's verdict, which is still told if its trace is lost."""
+    verdicts: list[Summary] = []
+    try:
+        yield verdicts.append
+    except (OSError, BadInputError) as error:
+        if not (verdicts and out):
+            raise
+        summary, why = verdicts[0], error.strerror if isinstance(error, OSError) else error
+        problem = f"The trace could not be saved in {out}: {why}"
+        text = "\n".join([*verdict_lines(summary), *doubt_lines(summary), problem])
+        result = {**summary_fields(summary), "trace": None, "error": printable(problem)}
+        finish(text, result, Status.VIOLATION if summary.violation else Status.BAD_INPUT)
 
 
 def _finish_run(

@@ -96,7 +96,7 @@ def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None
     remedy = "(it should return None, or a sentence saying what is wrong)"
     try:
         complaint = invariant(view)
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         raised = f"{type(error).__name__}: {error}"
         raise BadInputError(f"{name}: the invariant raised {raised} {remedy}") from error
     if complaint is not None and not isinstance(complaint, str):

@@ -5,6 +5,7 @@ the state folder of each replica.
 import fcntl
 import importlib.util
 import os
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -83,9 +84,10 @@ class Workspace:
             raise BadInputError(f"invariant {name}: {file} is not a Python file")
         try:
             module = importlib.util.module_from_spec(spec)
+            sys.modules[spec.name] = module  # where `dataclass`, for one, looks for it
             spec.loader.exec_module(module)
             function: Callable[[Any], str | None] = getattr(module, function_name)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
         return function
 

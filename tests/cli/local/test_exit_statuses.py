@@ -1,0 +1,153 @@
+"""Status 1 means a violation and 0 a clean run. Trouble with a file is 2, with no traceback."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.minimize.toy import cuts, failure, make_target, winnow
+from winnow.fuzz.campaign import fuzz
+from winnow.trace.file import read_trace
+from winnow.trace.scenarios.kinds import FAULT_KINDS
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.generators import generate
+
+WRONG_ARGUMENTS = [sys.executable, "-m", "winnow", "record"]
+SOUND = "def react(switch):\n    pass"
+
+
+def record_command(folder: Path, target: Path) -> list[str]:
+    words = ["record", target, "-t", "ring:8", "-s", cuts(folder, 4)]
+    return [sys.executable, "-m", "winnow", *map(str, words)]
+
+
+def test_a_clean_run_whose_log_is_on_a_full_disk_is_no_violation(tmp_path: Path) -> None:
+    command = record_command(tmp_path, make_target(tmp_path / "toy", SOUND))
+    with Path("/dev/full").open("w") as full:
+        status = subprocess.run(command, stdout=full, stderr=full, check=False).returncode
+    assert status == 2, "its result was lost, and 1 would say that a violation was seen"
+
+
+@pytest.mark.parametrize("argument", ["'cannot read the policy'", "0"])
+def test_an_invariant_that_exits_gives_no_verdict(argument: str, tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", SOUND, '"crash", "rules.py:holds"')
+    (target / "rules.py").write_text(f"import sys\ndef holds(network):\n    sys.exit({argument})\n")
+    status = subprocess.run(record_command(tmp_path, target), check=False).returncode
+    assert status == 2, f"nothing was judged, and the command exited with {status}"
+
+
+def test_a_violation_is_told_though_its_trace_cannot_be_written(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
+    command = [*record_command(tmp_path, target), "-o", "/dev/full"]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode in (1, 2) and "Traceback" not in done.stderr, (
+        f"a full disk gave status {done.returncode}: {done.stderr.splitlines()[-1]}"
+    )
+    assert "AssertionError" in done.stdout + done.stderr, "the violation was never mentioned"
+
+
+BAD_INPUTS = {
+    "a-huge-number-in-a-scenario": (
+        "cuts.jsonl",
+        json.dumps({"do": "drop", "hex": "00", "offset": 2**64}),
+    ),
+    "a-huge-number-in-a-target": ("toy/target.toml", f"[fuzz]\ndrops_per_burst = {2**64}"),
+    "a-value-too-long-for-the-environment": (
+        "toy/target.toml",
+        f'[env]\nA = "{200_000 * chr(120)}"',
+    ),
+}
+
+
+@pytest.mark.parametrize("case", BAD_INPUTS)
+def test_a_bad_file_is_no_internal_error(case: str, tmp_path: Path) -> None:
+    command = record_command(tmp_path, make_target(tmp_path / "toy", SOUND))
+    name, text = BAD_INPUTS[case]
+    with (tmp_path / name).open("a") as file:
+        file.write(f"\n{text}\n")
+    command += ["-o", str(tmp_path / "run.trace")]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == 2, f"status {done.returncode}: {done.stderr.splitlines()[-1]}"
+
+
+def test_a_recording_that_is_terminated_leaves_nothing_behind(tmp_path: Path) -> None:
+    command = record_command(tmp_path, make_target(tmp_path / "toy", SOUND))
+    (tmp_path / "cuts.jsonl").write_text('{"do": "settle", "wait": 60}')
+    out = tmp_path / "out"
+    out.mkdir()
+    command += ["--real-time", "-o", str(out / "run.trace")]
+    with subprocess.Popen(command, env=os.environ | {"TMPDIR": str(out)}) as run:
+        while not list(out.glob("winnow-run-*/state-0")) and run.poll() is None:
+            time.sleep(0.05)
+        time.sleep(0.5)
+        run.terminate()
+    left = [each.name for each in out.iterdir()]
+    assert not left, f"SIGTERM, as from `timeout`, left these: {left}"
+
+
+@pytest.mark.parametrize(
+    ("limit", "lowered"),
+    [("blocks.MAX_UNPACKED_BYTES", 256 << 20), ("file.MAX_RECORDS", 10_000)],
+)
+def test_a_fuzz_run_that_fills_its_trace_ends_with_a_verdict_and_keeps_it(
+    limit: str, lowered: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    size = 60_000 if "BYTES" in limit else 8
+    code = f"""
+        def react(switch):
+            connection = next(each for each in reversed(names) if names[each] == switch)
+            connection.sendall(message(3, bytes({size})) * 15)
+    """
+    only_links = {kind: 0.0 for kind in FAULT_KINDS if kind != "link-down"}
+    target = replace(load_target(make_target(tmp_path / "toy", code)), fuzz_weights=only_links)
+    monkeypatch.setattr(f"winnow.trace.{limit}", lowered)
+    fuzz(target, generate("ring:8"), 1, 10**9, tmp_path / "run.trace")
+    summary = read_trace(tmp_path / "run.trace").summary
+    assert summary.violation is None
+    assert any("no more room" in warning for warning in summary.warnings)
+
+
+def test_a_violation_keeps_its_status_though_nothing_can_be_printed(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
+    with Path("/dev/full").open("w") as full:
+        for words, status in ((record_command(tmp_path, target), 1), (WRONG_ARGUMENTS, 2)):
+            assert subprocess.run(words, stdout=full, stderr=full, check=False).returncode == status
+
+
+@pytest.mark.parametrize(
+    "words",
+    [("-o", "x" * 300), ("-t", "x" * 300), ("--env", "A=\udcff")],
+    ids=["output", "topology", "env"],
+)
+def test_a_bad_argument_is_no_internal_error(words: tuple[str, str], tmp_path: Path) -> None:
+    command = [*record_command(tmp_path, make_target(tmp_path / "toy", SOUND)), *words]
+    done = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, check=False)
+    assert done.returncode == 2, done.stderr
+
+
+def test_an_invariants_file_may_hold_a_dataclass(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", SOUND, '"crash", "rules.py:holds"')
+    (target / "rules.py").write_text(
+        "from __future__ import annotations\nfrom dataclasses import dataclass\n"
+        "@dataclass\nclass Rule:\n    port: int\ndef holds(network):\n    return 'no'\n"
+    )
+    assert winnow("record", target, "-t", "ring:8", "-s", cuts(tmp_path, 1))[0] == 1
+
+
+@pytest.mark.parametrize("words", ["replay --times 1000", "minimize -o minimal.trace"])
+def test_a_replay_or_search_that_is_terminated_leaves_no_folder(words: str, tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
+    command = [sys.executable, "-m", "winnow", *words.split(), str(failure(tmp_path, target))]
+    (scratch := tmp_path / "scratch").mkdir()
+    with subprocess.Popen(command, cwd=tmp_path, env=os.environ | {"TMPDIR": str(scratch)}) as run:
+        while not any("state-0" in folders for _, folders, _ in os.walk(scratch)):
+            assert run.poll() is None
+            time.sleep(0.01)
+        run.terminate()
+    assert run.returncode == 130
+    assert not [each for each in scratch.iterdir() if not each.name.startswith("winnow-run-")]
