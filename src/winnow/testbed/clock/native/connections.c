@@ -9,11 +9,12 @@
  */
 #include "timekeeper.h"
 
+#include <dirent.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -28,6 +29,9 @@ static struct made_socket {
     int64_t outside_since_ns;
 } *sockets;
 static int socket_count;
+/* An epoll that is never waited on. The kernel takes a socket out of it once the last descriptor
+ * for that is closed, so it tells a socket that is gone from one that has only moved. */
+static int open_sockets = -1;
 
 static bool is_own_port[1 << 16]; /* the run's own processes are bound to it */
 bool is_winnows_port[1 << 16];    /* Winnow answers there for one of them */
@@ -40,15 +44,67 @@ static ino_t inode_of(int copy)
 
 void note_socket(pid_t process, int descriptor)
 {
-    int at = 0;
-    while (at < socket_count &&
-           (sockets[at].process != process || sockets[at].descriptor != descriptor))
-        at++;
-    if (at == socket_count)
-        sockets = realloc(sockets, ++socket_count * sizeof *sockets);
+    if (*why_not_skipping)
+        return;
+    if (open_sockets < 0)
+        open_sockets = epoll_create1(EPOLL_CLOEXEC);
     int copy = borrow_descriptor(process, descriptor);
-    sockets[at] = (struct made_socket){process, descriptor, inode_of(copy), NEVER};
+    struct made_socket made = {process, descriptor, inode_of(copy), NEVER};
+    epoll_ctl(open_sockets, EPOLL_CTL_ADD, copy, &(struct epoll_event){0, {.u64 = made.inode}});
     close(copy);
+    sockets = realloc(sockets, ++socket_count * sizeof *sockets);
+    sockets[socket_count - 1] = made;
+}
+
+static bool is_open_somewhere(ino_t inode)
+{
+    char name[32], line[256];
+    unsigned long listed = 0;
+    snprintf(name, sizeof name, "fdinfo/%d", open_sockets);
+    FILE *file = open_proc(getpid(), name);
+    while (file && listed != inode && fgets(line, sizeof line, file))
+        sscanf(line, "tfd: %*d events: %*x data: %lx", &listed);
+    if (file)
+        fclose(file);
+    return listed == inode;
+}
+
+/* The number by which a process knows the socket, or -1. */
+static int descriptor_in(pid_t process, ino_t inode)
+{
+    char path[32], wanted[32], what[32];
+    snprintf(path, sizeof path, "/proc/%d/fd", process);
+    ssize_t length = snprintf(wanted, sizeof wanted, "socket:[%lu]", inode);
+    DIR *folder = opendir(path);
+    int descriptor = -1;
+    for (struct dirent *entry; folder && descriptor < 0 && (entry = readdir(folder));)
+        if (readlinkat(dirfd(folder), entry->d_name, what, sizeof what) == length &&
+            !memcmp(what, wanted, length))
+            descriptor = atoi(entry->d_name);
+    if (folder)
+        closedir(folder);
+    return descriptor;
+}
+
+/* A copy of the socket, or -1 if the run has it no more. It may have been given another number, or
+ * live on in a child. */
+static int borrow_socket(struct made_socket *made)
+{
+    int copy = borrow_descriptor(made->process, made->descriptor);
+    if (inode_of(copy) == made->inode)
+        return copy;
+    close(copy);
+    if (!is_open_somewhere(made->inode))
+        return -1;
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
+        int descriptor = thread->id == thread->process ? descriptor_in(thread->id, made->inode) : -1;
+        if (descriptor >= 0) {
+            made->process = thread->id;
+            made->descriptor = descriptor;
+            return borrow_descriptor(made->process, descriptor);
+        }
+    }
+    return -1;
 }
 
 static int option(int copy, int name)
@@ -70,8 +126,7 @@ static enum verdict judge_local(int copy)
     if (peer.uid == (uid_t)-1)
         return TO_BE_WATCHED; /* it is not connected yet */
     /* A daemon's socket may be in the name of its parent, which has exited. */
-    bool has_exited = peer.pid && kill(peer.pid, 0) && errno == ESRCH;
-    return find_thread(peer.pid) || has_exited ? OF_NO_CONCERN : OUTSIDE;
+    return was_ever_ours(peer.pid) ? OF_NO_CONCERN : OUTSIDE;
 }
 
 /* The port has the same place in both. */
@@ -120,8 +175,8 @@ bool is_connected_outside(void)
 {
     bool is_connected = false;
     for (int at = socket_count - 1; at >= 0; at--) {
-        int copy = borrow_descriptor(sockets[at].process, sockets[at].descriptor);
-        enum verdict verdict = inode_of(copy) == sockets[at].inode ? judge(copy) : OF_NO_CONCERN;
+        int copy = borrow_socket(&sockets[at]);
+        enum verdict verdict = copy < 0 ? OF_NO_CONCERN : judge(copy);
         close(copy);
         is_connected |= verdict == OUTSIDE;
         if (verdict != OUTSIDE)

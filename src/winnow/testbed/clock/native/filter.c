@@ -56,7 +56,7 @@ static void write_program(void)
         SYS_setitimer,       SYS_getitimer,    SYS_timer_settime,  SYS_timer_gettime,
         SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
         SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
-        SYS_sysinfo,
+        SYS_sysinfo,         SYS_seccomp,
     };
     const struct test any = {0};
     /* The calls of a 32-bit program have other numbers. */
@@ -83,6 +83,7 @@ static void write_program(void)
     /* Not for the clocks that count CPU time, which are 2, 3 and the negative ones. */
     stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
             (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});
+    stop_if(SYS_prctl, (struct test){LOW_HALF(0), ALL_BITS, IS, PR_SET_SECCOMP}, any);
     /* SO_SNDTIMEO differs from SO_RCVTIMEO only in its last bit. */
     stop_if(SYS_setsockopt, (struct test){LOW_HALF(1), ALL_BITS, IS, SOL_SOCKET},
             (struct test){LOW_HALF(2), ~1U, IS, SO_RCVTIMEO});

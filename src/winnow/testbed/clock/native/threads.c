@@ -19,11 +19,20 @@ struct thread *find_thread(pid_t id)
     return NULL;
 }
 
+#define MOST_IDS (1 << 22) /* the kernel's PID_MAX_LIMIT */
+static bool has_been_ours[MOST_IDS];
+
+bool was_ever_ours(pid_t id)
+{
+    return id > 0 && id < MOST_IDS && has_been_ours[id];
+}
+
 /* It may move the others in memory. */
 static struct thread *add(pid_t id)
 {
     char path[64];
     snprintf(path, sizeof path, "/proc/%d/task/%d/stat", id, id);
+    has_been_ours[id % MOST_IDS] = true;
     threads = realloc(threads, (thread_count + 1) * sizeof *threads);
     struct thread *thread = &threads[thread_count++];
     *thread = (struct thread){.id = id, .socket_deadline_ns = NEVER, .times_run = -1};
@@ -69,6 +78,8 @@ static void begin_call(struct thread *thread)
         return;
     if (call.orig_rax == SYS_setsockopt) {
         has_socket_timeouts = true;
+    } else if (call.orig_rax == SYS_seccomp || call.orig_rax == SYS_prctl) {
+        has_own_filter = true;
     } else if (call.orig_rax == SYS_wait4 || call.orig_rax == SYS_waitid) {
         thread->waits_for_children = true;
     } else if (call.orig_rax == SYS_socket || call.orig_rax == SYS_times ||

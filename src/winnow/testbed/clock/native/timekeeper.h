@@ -109,6 +109,7 @@ long proc_number(pid_t id, const char *name, const char *format);
 extern struct thread *threads;
 extern int thread_count;
 struct thread *find_thread(pid_t id);
+bool was_ever_ours(pid_t id);
 bool adopt(pid_t process, int pace);
 bool serve_stops(void);
 bool are_all_asleep(void);
@@ -124,6 +125,7 @@ void continue_hand_over(struct thread *thread);
 /* waits.c */
 extern const struct waiting_call waiting_calls[];
 extern const size_t waiting_call_count;
+extern bool has_own_filter; /* some process of the run has installed a seccomp filter */
 bool begin_wait(struct thread *thread, registers *call);
 void finish_wait(struct thread *thread);
 void hide_ignored_signal(struct thread *thread, int signal);

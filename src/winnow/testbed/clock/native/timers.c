@@ -31,6 +31,7 @@ struct timer {
     pid_t thread;
     void *value;
     int pace; /* that of its process, or 0 if it was set to a time of day */
+    bool may_be_pending; /* its signal was sent, and has not been seen to be taken */
 };
 
 static struct timer *timers;
@@ -115,6 +116,7 @@ static bool set(struct thread *thread, struct timer *timer, bool is_absolute, lo
     int64_t first_ns = read_time(thread, new + 16, unit);
     bool is_understood = interval_ns >= 0 && first_ns >= 0 && report(thread, timer, old, unit);
     timer->deadline_ns = NEVER;
+    timer->may_be_pending = false;
     timer->pace = is_absolute && !follows_pace(timer->clock) ? 0 : thread->pace;
     timer->interval_ns = is_understood ? shared_length_ns(timer->pace, interval_ns) : 0;
     if (is_understood && first_ns && is_absolute)
@@ -191,8 +193,26 @@ bool answer_timer_call(struct thread *thread, registers *call, long *result)
     return false;
 }
 
-static void send_signal(const struct timer *timer)
+/* Whether the timer's last signal still waits to be taken. Several timers may share a signal. */
+static bool is_pending(const struct timer *timer)
 {
+    long pending = timer->thread ? proc_number(timer->thread, "status", "SigPnd: %lx")
+                                 : proc_number(timer->process, "status", "ShdPnd: %lx");
+    if (pending >> (timer->signal - 1) & 1)
+        return timer->may_be_pending;
+    for (struct timer *other = timers; other < timers + timer_count; other++)
+        if (other->process == timer->process && other->thread == timer->thread &&
+            other->signal == timer->signal)
+            other->may_be_pending = false;
+    return false;
+}
+
+/* The kernel queues one signal at most for each timer, however many periods go by. */
+static void send_signal(struct timer *timer)
+{
+    if (timer->kind == POSIX && (!timer->signal || is_pending(timer)))
+        return;
+    timer->may_be_pending = true;
     /* The C library's thread for timers heeds only signals with this code. */
     siginfo_t details = {.si_signo = timer->signal, .si_code = SI_TIMER};
     details.si_timerid = timer->id;

@@ -22,6 +22,8 @@
 #define ERESTARTNOHAND 514
 #define ERESTART_RESTARTBLOCK 516
 
+#define RED_ZONE_BYTES 128 /* below the stack pointer, where a function may keep its own data */
+
 const struct waiting_call waiting_calls[] = {
     {SYS_epoll_wait, 3, MILLISECONDS, 0},
     {SYS_epoll_pwait, 3, MILLISECONDS, 0},
@@ -104,6 +106,27 @@ static bool is_the_same_call(struct thread *thread, registers *call)
            *argument(call, timeout) == *argument(&thread->at_call, timeout);
 }
 
+bool has_own_filter;
+
+static bool is_a_sleep(long number)
+{
+    return number == SYS_nanosleep || number == SYS_clock_nanosleep;
+}
+
+/* A sleep cannot do without a timeout, so it becomes a pause. But a program's own seccomp filter
+ * may forbid that call. The sleep then stays, with a distant time that is put below the stack. */
+static void sleep_for_ever(struct thread *thread, registers *call)
+{
+    long address = (call->rsp - RED_ZONE_BYTES - sizeof(struct timespec)) & ~15L;
+    int timeout = thread->call->timeout_argument;
+    if (has_own_filter && write_time(thread, address, TIMESPEC, NEVER / 2)) {
+        *argument(call, timeout) = address;
+        *argument(call, timeout + 1) = 0; /* where the kernel would say how much was left */
+    } else {
+        call->orig_rax = SYS_pause;
+    }
+}
+
 /* The thread is stopped at the start of a call. False if that is no timed wait. */
 bool begin_wait(struct thread *thread, registers *call)
 {
@@ -123,8 +146,8 @@ bool begin_wait(struct thread *thread, registers *call)
     }
     thread->wait = WAITING;
     *argument(call, thread->call->timeout_argument) = thread->call->unit == MILLISECONDS ? -1 : 0;
-    if (call->orig_rax == SYS_nanosleep || call->orig_rax == SYS_clock_nanosleep)
-        call->orig_rax = SYS_pause; /* the only sleep that needs no timeout */
+    if (is_a_sleep(call->orig_rax))
+        sleep_for_ever(thread, call);
     ptrace(PTRACE_SETREGS, thread->id, 0, call);
     return true;
 }
@@ -151,11 +174,15 @@ static void report_time_left(struct thread *thread, bool was_interrupted)
         write_time(thread, address, thread->call->unit, left_ns);
 }
 
-/* An interrupted select leaves its sets as they were, and one that times out empties them. */
+/* An interrupted select leaves its sets as they were, and one that times out empties them. The
+ * kernel touches no more of them than the process has room for descriptors, whatever it is told. */
 static void empty_descriptor_sets(struct thread *thread)
 {
     static const char zeros[(1 << 20) / 8]; /* for the most descriptors that a process can have */
-    size_t size = earlier(((int)*argument(&thread->at_call, 0) + 63) / 64 * 8, sizeof zeros);
+    long count = (int)*argument(&thread->at_call, 0);
+    if (count > 64) /* every process has room for so many */
+        count = earlier(count, proc_number(thread->id, "status", "FDSize: %ld"));
+    size_t size = earlier((count + 63) / 64 * 8, sizeof zeros);
     for (int set = 1; set <= 3; set++)
         if (*argument(&thread->at_call, set))
             write_memory(thread, *argument(&thread->at_call, set), zeros, size);
@@ -172,7 +199,9 @@ void finish_wait(struct thread *thread)
     bool would_restart = error >= ERESTARTSYS && error <= ERESTART_RESTARTBLOCK;
     bool has_timed_out = thread->wait == TIMING_OUT && (would_restart || error == EINTR);
     call.orig_rax = kind->number;
-    *argument(&call, kind->timeout_argument) = *argument(&thread->at_call, kind->timeout_argument);
+    int last_changed = kind->timeout_argument + is_a_sleep(kind->number);
+    for (int at = kind->timeout_argument; at <= last_changed; at++)
+        *argument(&call, at) = *argument(&thread->at_call, at);
     thread->wait = NOT_WAITING;
     if (has_timed_out) {
         call.rax = kind->timed_out;

@@ -1,0 +1,164 @@
+"""The clock that skips idle time makes no sound controller fail."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.minimize.toy import cuts, make_target, winnow
+
+SELECTS = r"""
+#include <arpa/inet.h>
+#include <stdlib.h>
+#include <sys/select.h>
+#include <unistd.h>
+
+static fd_set all;
+static int listener;
+
+static void serve_once(void)
+{
+    fd_set ready = all;
+    struct timeval tick = {0, 200000};
+    /* The kernel looks at no more descriptors than the process has room for. */
+    if (select(getdtablesize(), &ready, NULL, NULL, &tick) <= 0)
+        return;
+    for (int each = 0; each < FD_SETSIZE; each++) {
+        char data[4096];
+        if (!FD_ISSET(each, &ready))
+            continue;
+        if (each == listener) {
+            int connection = accept(each, 0, 0);
+            FD_SET(connection, &all);
+            write(connection, "\4\0\0\10\0\0\0\0", 8);
+        } else if (read(each, data, sizeof data) <= 0) {
+            close(each);
+            FD_CLR(each, &all);
+        }
+    }
+}
+
+int main(int count, char **words)
+{
+    struct sockaddr_in at = {AF_INET, htons(atoi(words[1])), {htonl(INADDR_LOOPBACK)}};
+    listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (bind(listener, (void *)&at, sizeof at) || listen(listener, 64))
+        return 2;
+    FD_SET(listener, &all);
+    for (;;)
+        serve_once();
+}
+"""
+
+
+def require_clean_on_both_clocks(target: Path, folder: Path) -> None:
+    command = ["record", target, "-t", "ring:8", "-s", cuts(folder, 4)]
+    status, real, _ = winnow(*command, "--real-time")
+    assert status == 0, f"the toy controller should be sound: {real}"
+    status, skipping, _ = winnow(*command)
+    said = (skipping.get("violation") or {}).get("text") or skipping
+    assert status == 0, f"a false alarm, which real time does not give: {said}"
+
+
+def test_a_select_that_times_out_does_not_overwrite_the_stack(tmp_path: Path) -> None:
+    (tmp_path / "controller.c").write_text(SELECTS)
+    subprocess.run(
+        ["gcc", "-w", "-O0", "-o", "controller", "controller.c"], cwd=tmp_path, check=True
+    )
+    (tmp_path / "target.toml").write_text(
+        'command = ["{here}/controller", "{openflow_port}"]\n[check]\ninvariants = ["crash"]\n'
+    )
+    require_clean_on_both_clocks(tmp_path, tmp_path)
+
+
+# It answers each byte after 50 ms. With an argument, it leaves its parent as a daemon does.
+DATABASE = """
+import os, socket, sys, time
+listener = socket.socket(socket.AF_UNIX)
+listener.bind("\\0" + sys.argv[1])
+listener.listen()
+if sys.argv[2:] and os.fork():
+    os._exit(0)
+print(os.getpid(), flush=True)
+while True:
+    connection, _ = listener.accept()
+    try:
+        while connection.recv(1):
+            time.sleep(0.05)
+            connection.send(b"k")
+    except OSError:
+        pass
+"""
+AFTER_CONNECTING = {
+    "a-copied-descriptor": "first, database = database, database.dup(); first.close()",
+    "a-forked-worker": "os.fork() and (database.close(), os._exit(os.wait()[1] and 1))",
+    "a-service-that-is-a-daemon": "",
+}
+
+
+@pytest.mark.parametrize("way", AFTER_CONNECTING)
+def test_a_service_outside_the_run_gets_real_time_to_answer(way: str, tmp_path: Path) -> None:
+    name = f"database-{os.getpid()}-{way}"
+    code = f"""
+        database = socket.socket(socket.AF_UNIX)
+        database.connect("\\0{name}")
+        {AFTER_CONNECTING[way]}
+        database.settimeout(0.4)
+
+        def react(switch):
+            database.send(b"q")
+            database.recv(1)
+    """
+    command = [sys.executable, "-c", DATABASE, name, *([] if AFTER_CONNECTING[way] else ["detach"])]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as service:
+        assert service.stdout
+        pid = int(service.stdout.readline())
+        if not AFTER_CONNECTING[way]:
+            service.wait()
+        try:
+            require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+        finally:
+            os.kill(pid, signal.SIGKILL)
+
+
+def test_a_controller_with_a_sandbox_of_its_own_may_sleep(tmp_path: Path) -> None:
+    """Its seccomp filter forbids `pause`, which it never calls, as a list of allowed calls does."""
+    code = """
+        import ctypes
+        rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 34), (6, 0, 0, 0x80000000), (6, 0, 0, 0x7FFF0000)]
+        packed = b"".join(struct.pack("HBBI", *each) for each in rules)
+        program = ctypes.create_string_buffer(packed)
+        libc = ctypes.CDLL(None)
+        assert libc.prctl(38, 1, 0, 0, 0) == 0
+        description = struct.pack("HP", len(rules), ctypes.addressof(program))
+        assert libc.prctl(22, 2, description, 0, 0) == 0
+
+        def react(switch):
+            began_s = time.monotonic()
+            time.sleep(0.01)
+            assert libc.usleep(10_000) == 0 and time.monotonic() >= began_s + 0.02
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+def test_a_timer_whose_signal_is_still_pending_sends_no_more(tmp_path: Path) -> None:
+    """So a replica that was paused wakes to one tick, and not to all those that it has missed."""
+    code = """
+        import ctypes, signal
+
+        def react(switch):
+            libc, timer, number = ctypes.CDLL(None), ctypes.c_void_p(), signal.SIGRTMIN + 4
+            signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+            libc.timer_create(1, struct.pack("qii48x", 0, number, 0), ctypes.byref(timer))
+            libc.timer_settime(timer, 0, struct.pack("4q", 0, 10**7, 0, 10**7), None)
+            time.sleep(0.1)
+            ticks = 0
+            while signal.sigtimedwait([number], 0):
+                ticks += 1
+            libc.timer_delete(timer)
+            assert ticks < 5, f"{ticks} ticks at once"
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
