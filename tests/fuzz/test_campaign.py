@@ -1,3 +1,4 @@
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -10,19 +11,28 @@ from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.generators import generate
 
 TRUSTING = load_target(Path(__file__).with_name("trusting.toml"))
+LEAST_RUNS, MOST_RUNS = 3, 5
 
 
 @pytest.mark.parametrize(("seed", "spec"), [(1, "ring:6"), (2, "fat-tree:16")])
 def test_a_sound_controller_that_never_probes_is_not_blamed(
     tmp_path: Path, seed: int, spec: str
 ) -> None:
-    summary = fuzz(TRUSTING, generate(spec), seed, 15_000, tmp_path / "run.trace")
-    assert summary.violation is None
-    assert summary.events >= 15_000
-    records = read_trace(tmp_path / "run.trace").records
-    done = [record.line.do for record in records if isinstance(record, Input)]
-    assert {"host-move", "switch-down", "link-down", "hold"} <= set(done)
-    assert sum(isinstance(record, Caught) for record in records) > done.count("hold") / 3
+    """A seed does not fix a run, since the fuzzer goes by what the controller does. So what the
+    fuzzer must have tried is counted over several runs, and every one of them must be clean.
+    """
+    kinds, done, caught = {"host-move", "switch-down", "link-down", "hold"}, Counter[str](), 0
+    for run in range(MOST_RUNS):
+        summary = fuzz(TRUSTING, generate(spec), seed + 100 * run, 15_000, tmp_path / "run.trace")
+        assert summary.violation is None
+        assert summary.events >= 15_000
+        records = read_trace(tmp_path / "run.trace").records
+        done.update(record.line.do for record in records if isinstance(record, Input))
+        caught += sum(isinstance(record, Caught) for record in records)
+        if run + 1 >= LEAST_RUNS and kinds <= set(done):
+            break
+    assert kinds <= set(done)
+    assert caught > done["hold"] / 3
 
 
 def test_a_controller_that_trusts_tcp_is_caught_once_messages_are_dropped() -> None:
