@@ -95,7 +95,7 @@ def test_one_that_needs_an_uncut_majority_is_judged_under_a_pause_but_not_a_part
 
 @pytest.mark.parametrize(
     ("members", "is_judged"),
-    [("echo 0 2", True), ("echo 0 1", False), ("echo 0 1 2; echo 1 2", False), ("false", False)],
+    [("echo 0 2", True), ("echo 0 1", False), ("echo 0 1 2; echo 1 2", False)],
 )
 def test_a_majority_is_counted_among_the_members_that_have_a_vote(
     tmp_path: Path, members: str, is_judged: bool
@@ -105,6 +105,16 @@ def test_a_majority_is_counted_among_the_members_that_have_a_vote(
     pause, resume = ({"do": f"controller-{verb}", "replica": 1} for verb in ("pause", "resume"))
     violation = verdict(tmp_path, target, pause, MARK, SETTLE, resume)
     assert violation and violation.after_input == (1 if is_judged else 2)
+
+
+def test_a_run_whose_members_command_fails_is_not_called_clean(tmp_path: Path) -> None:
+    target = declaring(MARKING, NO_RED, replicas=3)
+    target = replace(target, check=replace(target.check, members=("false",)))
+    pause, resume = ({"do": f"controller-{verb}", "replica": 1} for verb in ("pause", "resume"))
+    summary = run(tmp_path, target, pause, MARK).summary
+    assert summary.violation is None and "`members` command failed" in summary.unjudged
+    violation = run(tmp_path, target, pause, MARK, SETTLE, resume).summary.violation
+    assert violation and violation.after_input == 2
 
 
 def test_a_command_that_fails_is_tried_again_within_its_grace(tmp_path: Path) -> None:

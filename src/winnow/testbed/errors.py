@@ -6,7 +6,7 @@ from winnow.trace.errors import BadInputError
 class ControllerError(BadInputError):
     """The run could not be completed, so it says nothing about the invariants."""
 
-    is_controllers_doing = True  # False if the machine was overloaded, or its disk was full
+    is_controllers_doing = True  # False if it was the machine's or Winnow's
 
 
 class StartError(ControllerError):

@@ -192,5 +192,6 @@ def test_where_a_call_that_it_needs_is_refused_time_is_real(
 def test_the_timekeepers_death_is_an_error_and_no_crash_of_the_controller(bench: Bench) -> None:
     sleeper = bench.start("sleep", "1000")
     os.kill(bench.clock.pids[0], signal.SIGKILL)
-    with pytest.raises(ControllerError, match="timekeeper has died"):
+    with pytest.raises(ControllerError, match="timekeeper has died") as raised:
         bench.finish(sleeper)
+    assert not raised.value.is_controllers_doing

@@ -161,7 +161,9 @@ class SkippingClock:
         return bool(is_yes)
 
     def _complain(self) -> NoReturn:
-        raise ControllerError("Winnow's timekeeper has died (--real-time does without it)")
+        error = ControllerError("Winnow's timekeeper has died (--real-time does without it)")
+        error.is_controllers_doing = False
+        raise error
 
     def _give_up(self, obstacle: str) -> None:
         self.obstacle = obstacle

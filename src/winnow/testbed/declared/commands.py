@@ -27,7 +27,7 @@ def ask_for_voters(testbed: Testbed) -> list[frozenset[int]]:
 
     The command is not run while no fault is in force, since all replicas are then healthy and it
     does not matter who votes. If it fails, the result is a cluster that can have no majority, so
-    that no invariant is judged.
+    that no invariant is judged, and the run has no verdict.
     """
     command = testbed.target.check.members
     if not command or testbed.is_whole():

@@ -216,6 +216,8 @@ def _why_unconnected(testbed: Testbed) -> str:
 def _why_dead(testbed: Testbed) -> str:
     if testbed.excused_exit and not testbed.has_majority():
         return f"{testbed.excused_exit}, and with no majority left the invariants do not apply"
+    if frozenset() in testbed.voters:
+        return "the `members` command failed, so it is not known whether the invariants apply"
     return ""
 
 
