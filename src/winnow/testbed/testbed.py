@@ -11,14 +11,15 @@ One thread does the work, and only when the caller calls `run_once`. Say that a 
 5. While it stays still, each `run_once` skips some time instead of waiting (see clock/).
 """
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Hashable
 from math import inf
 
 from msgspec.structs import replace
 
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.channels.poller import Stalls
-from winnow.testbed.clock.speeds import speeds_for
+from winnow.testbed.clock.speeds import LONGEST_HURRIED_STEP_S, speeds_for
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
 from winnow.testbed.policy import Moment
@@ -53,6 +54,7 @@ class Testbed(Deployment):
         self.failed_commands = 0  # counts the inputs whose commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
         self.slowed_s = 0.0  # the most that orderings can have put one clock behind another
+        self._gained_s: dict[Hashable, float] = defaultdict(float)  # by each process's clock
         self.spin_watch = SpinWatch(self.target.check.grace_s, self.recording.warn)
         # The stalls from before any switch had a master or an entry, which only delayed the start.
         self._harmless_stalls = Stalls()
@@ -91,6 +93,8 @@ class Testbed(Deployment):
             self._harmless_stalls = poller.stalls
         if self.clock.speeds:
             self.slowed_s += (poller.now_s - began_s) * max(1, *self.clock.speeds.values())
+            for process, speed in self.clock.speeds.items():
+                self._gained_s[process] += (poller.now_s - began_s) * (speed - 1)
         if was_still:
             most_s = poller.skipped_s - skipped_s + _LOOK_EVERY_S
             self.quiet.idle_clock_s += min(poller.now_s - began_s, most_s)
@@ -101,8 +105,14 @@ class Testbed(Deployment):
             self.stir()
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
-            orders, everyone = self.policy.orders.timers, (it.id for it in self.supervisor.members)
-            self.clock.set_speeds(speeds_for(orders, everyone, self._leads, self.is_still))
+            self._set_speeds()
+
+    def _set_speeds(self) -> None:
+        orders, everyone = self.policy.orders.timers, (it.id for it in self.supervisor.members)
+        if not orders:
+            self._gained_s.clear()
+        state = self.is_still, self.is_in_service, self._gained_s
+        self.clock.set_speeds(speeds_for(orders, everyone, self._leads, *state))
 
     def _wait(self, longest_s: float) -> list[tuple[int, int]]:
         """Returns the sockets that are ready.
@@ -130,6 +140,8 @@ class Testbed(Deployment):
         is_timing_a_message = self.exchange.holds_any or self.exchange.conditions.is_slow
         skip_s = 0.0 if is_timing_a_message else _SKIP_SHARE * self.quiet.pause_s
         skip_s = min(max(skip_s, _LOOK_EVERY_S), _LONGEST_SKIP_S, longest_s)
+        if any(speed > 1 for speed in self.clock.speeds.values()):
+            skip_s = min(skip_s, LONGEST_HURRIED_STEP_S)
         # Flows that are due a moment apart must expire in that order, and not all at once.
         skip_s = min(skip_s, max(self.network.next_expiry_s - self.now_s, 0.0))
         if self.clock.pass_time(skip_s, _LOOK_EVERY_S, may_skip=self.is_still):

@@ -89,7 +89,7 @@ for _ in range(2_000_000):
 def test_a_leaders_clock_is_left_alone_and_no_clock_is_fast_while_there_is_work() -> None:
     leader, winner, rival = everyone = [ProcessId(number, "etcd") for number in range(3)]
     orders = [TimerOrder("etcd", None, winner=1, is_due=True)]
-    assert speeds_for(orders, everyone, leader.__eq__, is_idle=True) == {winner: 8}
+    assert speeds_for(orders, everyone, leader.__eq__, True, gained_s={winner: -1}) == {winner: 8}
     assert speeds_for(orders, everyone, leader.__eq__, is_idle=False) == {rival: 1 / 8}
 
 

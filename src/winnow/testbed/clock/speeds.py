@@ -12,17 +12,21 @@ Raft gives no vote until its own clock says that the old leader has been silent 
 Where no election is to come at all, that does not matter, and the clocks run at half speed.
 
 These rules keep that from making a sound controller fail. Only the monotonic clock is changed,
-which no two machines can compare, and never the time of day. The clock of a leader is left alone,
-so it neither outstays its lease nor ends the leases of its clients early. No clock runs fast while
-any process has work to do, so no request times out while its answer is being worked out. And
-`grace` is lengthened by all the time that one clock has gained on another.
+which no two machines can compare, and never the time of day. The clock of a leader that is in
+service is left alone, and the winner is then not hurried at all, or it would take its live peers
+for dead. A leader that is cut off never falls behind the winner, so it gives its lease up before
+the winner takes that for expired. No clock runs fast while any process has work to do, so no
+request times out while its answer is being worked out. And `grace` is lengthened by all the time
+that one clock has gained on another.
 
 A scenario may also name the timers of all processes, to make up for a restart that takes longer
 than it did in the recording. Every clock is then slowed alike, a leader's too, and only while some
 process is busy. To the controller that looks like a faster processor.
 """
 
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from itertools import product
+from types import MappingProxyType
 
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.policy import TimerOrder
@@ -31,6 +35,8 @@ from winnow.trace.scenarios.lines import ALL_PROCESSES
 _WAITING_SPEED = 2 / 3
 _SPEED_WITHOUT_ELECTION = 1 / 2
 _WINNERS_ADVANTAGE = 8
+# The speeds are set anew after each step of the loop, so steps are short while a clock is fast.
+LONGEST_HURRIED_STEP_S = 0.002
 
 
 def speeds_for(
@@ -38,23 +44,33 @@ def speeds_for(
     processes: Iterable[ProcessId],
     leads: Callable[[ProcessId], bool],
     is_idle: bool,
+    is_in_service: Callable[[int], bool] = lambda _machine: False,
+    gained_s: Mapping[Hashable, float] = MappingProxyType({}),
 ) -> dict[Hashable, float]:
     """How many times as fast as normal each process's clock must run, so that timers fire in the
     order that the scenario asks for. Processes at normal speed are left out.
 
     `leads` says whether a process is a leader. If two of the `orders` apply to one process, the
-    later one counts.
+    later one counts. `gained_s` is how far each clock has got ahead since they came into force.
     """
+    everyone = list(processes)
+    leaders = list(filter(leads, everyone))
+    served = {each.name for each in leaders if is_in_service(each.machine)}
+    orders = [each._replace(is_due=False) if each.process in served else each for each in orders]
     is_overdue = any(each.process == ALL_PROCESSES and each.is_due for each in orders)
     others_speed = 1 if is_idle else 1 / _WINNERS_ADVANTAGE
     speeds: dict[Hashable, float] = {}
-    for process in processes:
+    for process in everyone:
         speed = 1.0
-        for order in () if leads(process) else orders:
+        for order in () if process in leaders else orders:
             if order.process == process.name and order.replica in (None, process.machine):
                 waiting_speed = _SPEED_WITHOUT_ELECTION if order.winner is None else _WAITING_SPEED
                 speed = others_speed if order.is_due else waiting_speed
             if order.is_due and (order.winner, order.process) == process:
                 speed = _WINNERS_ADVANTAGE * others_speed
         speeds[process] = min(speed, others_speed) if is_overdue and not is_idle else speed
+    for leader, other in product(leaders, everyone):
+        ahead_s = gained_s.get(leader, 0.0) - gained_s.get(other, 0.0)
+        if other.name == leader.name and ahead_s < speeds[other] * LONGEST_HURRIED_STEP_S:
+            speeds[leader] = max(speeds[leader], speeds[other])
     return {process: speed for process, speed in speeds.items() if speed != 1}

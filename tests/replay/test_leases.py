@@ -1,0 +1,85 @@
+"""A controller that rests on leases stays sound when the winner of its election is chosen."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.testbed.toys import all_of, run
+from winnow.trace.events import StateChange
+from winnow.trace.targets.target import Check, Peers, StatePattern, Target, TargetFile
+
+# Replica 0 leads, and gives up once it has had no answer for 17 s. Replica 1 takes over once it has
+# heard no heartbeat for 20 s. A lock on a file shows whether both ever lead at once.
+CONTROLLER = b"""
+import asyncio, fcntl, sys, time
+
+replica, port, peer_port = map(int, sys.argv[1:4])
+heard_s = time.monotonic()
+
+async def serve_switch(reader, writer):
+    writer.write(bytes((4, 0, 0, 8, 0, 0, 0, 0)))
+    await reader.read()
+
+async def hear(reader, writer):
+    global heard_s
+    while await reader.readline():
+        heard_s = time.monotonic()
+        writer.write(b"yes\\n" * replica)
+
+async def beat(writer):
+    while True:
+        writer.write(b"alive\\n")
+        await asyncio.sleep(4)
+
+async def await_silence(seconds):
+    while (left_s := heard_s + seconds - time.monotonic()) > 0:
+        await asyncio.sleep(left_s)
+
+async def main():
+    await asyncio.start_server(hear, "127.0.0.1", peer_port)
+    await asyncio.start_server(serve_switch, "127.0.0.1", port)
+    if replica == 0:
+        reader, writer = await asyncio.open_connection(*sys.argv[4].split(",")[1].split(":"))
+        tasks = asyncio.gather(hear(reader, writer), beat(writer))
+    else:
+        await await_silence(20)
+    with open("lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        print("leading")
+        await await_silence(10**6 if replica else 17)
+    await asyncio.Event().wait()
+
+asyncio.run(main())
+"""
+ARGUMENTS = ("{replica}", "{openflow_port}", "{peer_port}", "{peers}")
+LEASES = Target(
+    name="leases",
+    command=("{python}", "{here}/leases.py", *ARGUMENTS),
+    replicas=2,
+    peers=Peers("lines"),
+    states=(StatePattern("leader", "leading", is_role=True),),
+    check=Check(("crash",), grace_s=60),
+    files=(TargetFile("leases.py", CONTROLLER),),
+)
+WON_BY_1 = {
+    "first": {"state": "leader", "replica": 1},
+    "then": {"timers": "controller"},
+    "since": 0,
+}
+
+
+@pytest.mark.parametrize(
+    ("line", "wait_s", "leaders"),
+    [
+        ({"do": "partition", "replica": 0}, 13, [0, 1]),
+        ({"do": "link-down", "a": 1, "b": 2}, 0, [0]),
+    ],
+    ids=["its leader is cut off", "nobody has failed"],
+)
+def test_a_chosen_winner_never_takes_over_while_the_lease_lasts(
+    line: dict[str, object], wait_s: float, leaders: list[int], tmp_path: Path
+) -> None:
+    ordered = line | {"order": [WON_BY_1 | {"wait": wait_s}]}
+    trace = run(tmp_path, LEASES, ordered, {"do": "settle", "wait": 40})
+    assert trace.summary.violation is None
+    assert [each.replica for each in all_of(trace, StateChange)] == leaders
