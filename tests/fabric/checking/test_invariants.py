@@ -8,6 +8,7 @@ from winnow.fabric.view import NetworkView
 from winnow.trace.errors import BadInputError
 from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.target import INVARIANTS
+from winnow.trace.topologies.generators import generate
 from winnow.trace.violation import Hop, Witness
 
 
@@ -196,3 +197,33 @@ def test_an_edge_port_stays_down_through_a_reboot(rig: Rig) -> None:
     rig.network.set_switch(2, True, 0.0)
     assert rig.network.wiring.port_states(2)[EDGE] is False
     assert rig.faults() == []
+
+
+def test_a_flood_that_loses_ttl_is_followed_to_every_host_and_through_each_port_about_once() -> (
+    None
+):
+    topology = generate("fat-tree:400")
+    rig = Rig(topology)
+    for switch in topology.switches:
+        rig.send(flow_mod(match(), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
+    sender, *others = (host.name for host in topology.hosts)
+    route = rig.view.follow(sender, others[0])
+    assert set(others) <= set(route.reached) and not route.loops
+    assert len(route.hops) < 2 * len(topology.links) + 256
+
+
+def test_a_flood_that_loses_ttl_hides_neither_a_loop_nor_a_lost_frame() -> None:
+    topology = generate("fat-tree:20")
+    rig, host = Rig(topology), topology.hosts[0]
+    for switch in topology.switches:
+        rig.send(flow_mod(match(), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
+    rig.send(flow_mod(match(), priority=60_000), switch=host.switch)
+    blackhole = Checker(rig.network, ["blackhole"], {}).check()
+    assert blackhole and any(host.name in each.addressees for each in blackhole.witnesses)
+
+    link = topology.links[-1]
+    for switch, port in ((link.a, link.a_port), (link.b, link.b_port)):
+        rig.send(
+            flow_mod(match(), apply(output(port), output(of.IN_PORT)), priority=9999), switch=switch
+        )
+    assert Checker(rig.network, ["loop"], {}).check()

@@ -2,11 +2,13 @@
 switches' tables. The frame is only imagined: nothing is sent, and no counter changes.
 """
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Collection
 
 from msgspec import Struct
 
 from winnow.fabric.frame import Frame
+from winnow.fabric.openflow.fields import IP_TTL
 from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.switches.tables import Rule
 from winnow.fabric.wiring import Wiring, link_between
@@ -20,6 +22,7 @@ Probe = Callable[[Arrival], Forwarding]  # says what that switch does with that 
 # With its headers unchanged, a frame arrives twice for each link at most.
 _MIN_ARRIVALS = 4096
 _ARRIVALS_PER_LINK = 4
+_LOOK_FOR_A_STORM_AT = frozenset(2**power for power in range(7, 16))  # so many arrivals
 
 # A flooded frame has many dead ends. The one that is blamed is the first in this order, since the
 # last few kinds also occur when flooding works as it should.
@@ -105,6 +108,60 @@ def walk(
     return result
 
 
+_Copy = tuple[Trail, int, Rule | None]  # with its depth in the search, and the entry that sent it
+
+
+def _ttl_of(trail: Trail) -> int:
+    return IP_TTL.read(trail.arrival[2].headers)
+
+
+def _without_ttl(arrival: Arrival) -> Arrival:
+    return arrival[0], arrival[1], arrival[2].with_field(IP_TTL, 0)
+
+
+def _is_a_storm(arrivals: Collection[Arrival]) -> bool:
+    """Whether some of them differ only in their TTL."""
+    has_changed = len({frame for _, _, frame in arrivals}) > 1
+    return has_changed and len(set(map(_without_ttl, arrivals))) < len(arrivals)
+
+
+class _TtlStorm:
+    """Cuts short the walk of a frame that is flooded round cycles, and loses TTL as it goes.
+
+    Its headers never repeat, so it would enter each port once with every TTL. But no entry can
+    match the TTL, so a copy goes nowhere that one with more TTL at the same port does not. Copies
+    that have lost TTL are therefore put off, and only the one with the most is followed.
+    """
+
+    def __init__(self) -> None:
+        self.spent: _Copy | None = None  # one of those that were not followed
+        self._later: defaultdict[int, list[_Copy]] = defaultdict(list)  # by TTL
+        self._followed: set[Arrival] = set()
+        self._is_renewed = False  # some entry raises the TTL, so that a cycle may be a true loop
+
+    def puts_off(self, copy: _Copy) -> bool:
+        trail = copy[0]
+        lost = _ttl_of(trail.before or trail) - _ttl_of(trail)
+        self._is_renewed |= lost < 0
+        if lost > 0 and not self._is_renewed:
+            self._later[_ttl_of(trail)].append(copy)
+        return lost > 0 and not self._is_renewed
+
+    def refill(self, pending: list[_Copy]) -> bool:
+        """Begins a new search from the next copy that is worth following, if there is one."""
+        while self._later and not pending:
+            ttl = max(self._later)
+            trail, _, sent_by = copy = self._later[ttl].pop()
+            if not self._later[ttl]:
+                del self._later[ttl]
+            if (place := _without_ttl(trail.arrival)) not in self._followed:
+                self._followed.add(place)
+                pending.append((trail, 0, sent_by))
+            else:
+                self.spent = copy
+        return bool(pending)
+
+
 class _Walker(Struct, gc=False):
     """Searches the copies of one frame depth first. Two copies that enter the same port are no
     loop. A copy that enters a port which is already on its own path, with the same headers, is one.
@@ -119,8 +176,9 @@ class _Walker(Struct, gc=False):
         budget = _MIN_ARRIVALS + _ARRIVALS_PER_LINK * self.wiring.link_count
         depth_of: dict[Arrival, int] = {}
         path: list[Arrival] = []
-        pending: list[tuple[Trail, int, Rule | None]] = [(start, 0, None)]
-        while pending:
+        pending: list[_Copy] = [(start, 0, None)]
+        storm: _TtlStorm | None = None
+        while pending or (storm and storm.refill(pending)):
             trail, depth, sent_by = pending.pop()
             arrival = trail.arrival
             del path[depth:]
@@ -146,7 +204,15 @@ class _Walker(Struct, gc=False):
                 self._lose(forwarding.dropped, f"switch {arrival[0]}", trail, rule)
             for port, frame in forwarding.exits:
                 if (onward := self._leave(trail, port, frame, forwarding.rule)) is not None:
-                    pending.append((Trail(onward, trail), depth + 1, forwarding.rule))
+                    copy = (Trail(onward, trail), depth + 1, forwarding.rule)
+                    if not (storm and storm.puts_off(copy)):
+                        pending.append(copy)
+            if not storm and len(depth_of) in _LOOK_FOR_A_STORM_AT and _is_a_storm(depth_of):
+                storm = _TtlStorm()
+                pending = [copy for copy in pending if not storm.puts_off(copy)]
+        if storm and storm.spent:
+            trail, _, sent_by = storm.spent
+            self._lose("ttl-expired", f"switch {trail.arrival[0]}", trail, sent_by)
 
     def _leave(self, trail: Trail, port: int, frame: Frame, rule: Rule | None) -> Arrival | None:
         """Sends a copy of the frame that is being followed out of a port.
