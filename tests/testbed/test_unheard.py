@@ -1,5 +1,7 @@
 """A move that comes too soon after a fault is lost by any controller, and is not the bug."""
 
+import signal
+from collections.abc import Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -8,7 +10,11 @@ from winnow import api
 from winnow.minimize.ledger import SearchLedger
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
+from winnow.testbed.recorder import record
+from winnow.testbed.testbed import Testbed
 from winnow.trace.sameness import same_violation
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation
 
@@ -61,3 +67,15 @@ def test_a_move_is_not_held_against_a_controller_while_an_ordering_hurries_one_c
     )
     assert plain.summary.violation and not plain.summary.violation.witnesses[0].is_unheard
     assert hurried.summary.violation and hurried.summary.violation.witnesses[0].is_unheard
+
+
+def test_a_move_that_is_lost_in_an_election_which_no_input_caused_is_marked() -> None:
+    def lines(testbed: Testbed) -> Iterator[Line]:
+        process = testbed.replicas[SPARE.switch % 3].main.process
+        assert process
+        process.send_signal(signal.SIGSTOP)  # as a machine may do, with no word to Winnow
+        yield Line("host-move", host="h1", switch=SPARE.switch, port=SPARE.port)
+
+    violation = record(load_target(HERON), load_topology("ring:4"), lines, None).violation
+    assert violation and violation.witnesses[0].is_unheard
+    assert not same_violation(_as_if_heard(violation), violation)

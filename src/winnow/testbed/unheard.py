@@ -25,10 +25,11 @@ class _Announcement:
 class UnheardMoves:
     def __init__(self, testbed: Testbed) -> None:
         self.hosts: set[str] = set()
-        # Those of `hosts` whose move only a cut-off replica heard.
+        # Those of `hosts` whose move only a cut-off or deposed replica heard.
         self.by_minority: set[str] = set()
         self._testbed = testbed
         self._has_masters = False
+        self._is_calm = True  # nothing in this group of inputs, or before it, explains an election
         self._in_this_burst: dict[str, _Announcement] = {}
 
     def note_input(self, line: Line, position: int) -> None:
@@ -37,6 +38,7 @@ class UnheardMoves:
         Call it for each input that changed something, with the position of that input in the trace.
         """
         testbed = self._testbed
+        self._is_calm &= line.do.startswith(("link-", "port-", "host-"))
         if line.host is not None and line.do in ("host-move", "host-send"):
             self.hosts.discard(line.host)
             self.by_minority.discard(line.host)
@@ -59,6 +61,13 @@ class UnheardMoves:
                     self.by_minority = self.by_minority - {host} | ({host} if awake else set())
 
     def end_burst(self) -> None:
+        # An election that no input caused may also have deposed the one replica that was told.
+        for host, each in self._in_this_burst.items():
+            is_deposed = self._testbed.network.master_of(each.switch) not in each.told
+            if self._has_masters and is_deposed and self._is_calm and host not in self.hosts:
+                self.hosts.add(host)
+                self.by_minority.add(host)
+        self._is_calm = self._testbed.is_whole() and not self._testbed.exchange.holds_any
         self._has_masters |= self._testbed.network.leading_replica() is not None
         self._in_this_burst.clear()
 
