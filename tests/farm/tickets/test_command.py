@@ -1,12 +1,16 @@
 """`winnow tickets` follows a bug of a real farm, from its first failure until it comes back."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
 
 from tests.cli.farm.test_night import farm, hook  # noqa: F401 (fixtures)
 from tests.cli.test_commands import as_json
+from tests.farm.api.served import served
+from tests.farm.store.memory import Contents, MemoryStorage
 from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, serving
+from tests.farm.triage.failures import failure, save
 from tests.fixes.toy_builds import crash_trace, toy_build
 
 
@@ -40,3 +44,15 @@ def test_a_bug_is_filed_assigned_closed_and_reopened(
         assert (done(), issue["state"], done()) == (["reopened"], "open", [])
         closing, reopening = github.comments[1]
         assert ("v2" in closing, "v3" in reopening) == (True, True)
+
+
+def test_a_bug_with_no_result_is_filed_with_its_symptom(monkeypatch: pytest.MonkeyPatch) -> None:
+    contents = Contents()
+    asyncio.run(save(MemoryStorage(contents).ledger, failure("job1", None, state="not-certified")))
+    with served(contents) as api, serving() as github:
+        settings = {"WINNOW_URL": api.url, "WINNOW_TOKEN": "s", "GITHUB_API_URL": github.url}
+        for name, value in (settings | {"GITHUB_TOKEN": TOKEN}).items():
+            monkeypatch.setenv(name, value)
+        as_json("split", "job1", "job1")
+        assert as_json("tickets", REPOSITORY)["tickets"][0]["done"] == ["filed"]
+        assert "A frame is lost." in github.issues[0]["body"]

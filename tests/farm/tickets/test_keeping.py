@@ -165,3 +165,13 @@ def test_the_fix_of_one_bug_does_not_close_the_issue_of_another(team: Team) -> N
     team.set("b", merged=(), state="fixed")
     team.run()
     assert (team.github.issues[0]["state"], team.run()) == ("open", [])
+
+
+def test_an_issue_is_reopened_each_time_that_its_bug_comes_back_in_one_build(team: Team) -> None:
+    team.set("a", last_build=Build("", "v1"))
+    team.run()
+    for fixed_in in ("v2", "v3", "v2"):
+        team.set("a", state="fixed", fixed_build=Build("", fixed_in))
+        assert team.run() == ["closed"]
+        team.set("a", state="came-back")
+        assert team.run() == ["reopened"]

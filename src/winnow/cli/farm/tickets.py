@@ -47,6 +47,8 @@ def tickets(
     github = GitHub(os.environ.get("GITHUB_API_URL", "https://api.github.com"), repository, token)
 
     def tell(bug: Bug) -> str:
+        if bug.inputs is None:  # none of its failures has a result
+            return bug.symptom
         result = parse_trace(client.fetch(bug.job))
         certificate = read_certificate(result.attachments)
         story = story_of(result, certificate, f"{bug.bug}.trace") if certificate else [bug.symptom]

@@ -5,8 +5,8 @@ people. The first marker names the bug. So if a command is killed after it has f
 before the farm has noted the link, the next command finds that issue and does not file another.
 
 Winnow closes an issue when a check has found the bug fixed, and reopens it when the bug is seen
-again. It does so once for each build, with a comment that names the build. So a person who then
-overrules it has the last word, until there is news from another build.
+again, with a comment that names the build. It never makes the same turn twice in a row. So a person
+who overrules it has the last word, until there is other news.
 """
 
 import re
@@ -35,6 +35,8 @@ class _Turn(NamedTuple):
 
 
 _SAME_BUG = "This is the same bug as"
+_FIXED_IN = "Winnow finds this fixed in"
+_SEEN_IN = "Winnow has seen this again, in"
 _UNMERGED = _Turn("open", "reopened", "The merge was undone, so this is a bug of its own again.")
 
 
@@ -83,8 +85,7 @@ class TicketKeeper:
                 done.append(f"closed #{other.number} as its duplicate")
         turn = _turn_for(bug, issue)
         if not (turn or bug.muted) and issue.state_reason == "not_planned":
-            was_merged = any(each.startswith(_SAME_BUG) for each in self._github.comments(issue))
-            turn = _UNMERGED if was_merged else None
+            turn = _UNMERGED if self._last_word_on(issue).startswith(_SAME_BUG) else None
         if turn and self._turn(issue, turn):
             done.append("closed" if turn.state == "closed" else "reopened")
         return self._update(bug, issue, done), done
@@ -109,14 +110,19 @@ class TicketKeeper:
     def _turn(self, issue: Issue, turn: _Turn) -> bool:
         """Closes or reopens the issue with a comment, and returns whether it did.
 
-        It does not if the issue has that very comment already, so a person who undid the change has
-        the last word.
+        It does not if that was Winnow's latest turn, so a person who undid it has the last word.
         """
-        if issue.state == turn.state or turn.comment in self._github.comments(issue):
+        if issue.state == turn.state or turn.comment == self._last_word_on(issue):
             return False
         self._github.update(issue, state=turn.state, state_reason=turn.reason)
         self._github.comment(issue, turn.comment)
         return True
+
+    def _last_word_on(self, issue: Issue) -> str:
+        """The comment with which Winnow last closed or reopened the issue, if it ever has."""
+        ours = (_SAME_BUG, _FIXED_IN, _SEEN_IN, _UNMERGED.comment)
+        comments = reversed(self._github.comments(issue))
+        return next((each for each in comments if each.startswith(ours)), "")
 
     def _update(self, bug: Bug, issue: Issue, done: list[str]) -> Bug:
         """Rewrites Winnow's part of the issue's text, and keeps the assignee and the bug's owner
@@ -187,11 +193,11 @@ def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
     Returns None to leave it alone. An issue that was closed as "not planned" is not reopened.
     """
     if bug.state == "fixed":
-        return _Turn("closed", "completed", f"Winnow finds this fixed in `{bug.fixed_build}`.")
+        return _Turn("closed", "completed", f"{_FIXED_IN} `{bug.fixed_build}`.")
     if bug.muted or issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
         return None
     was_found = bug.check is not None and bug.check.verdict == "still-there"
     seen_unix_s = max(bug.last_unix_s, bug.checked_unix_s or 0 if was_found else 0)
     if bug.state == "came-back" or seen_unix_s > issue.closed_at.timestamp():
-        return _Turn("open", "reopened", f"Winnow has seen this again, in `{bug.last_build}`.")
+        return _Turn("open", "reopened", f"{_SEEN_IN} `{bug.last_build}`.")
     return None
