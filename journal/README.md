@@ -3,6 +3,8 @@
 Why things are as they are. Each entry has a problem and how we knew of it, the options with their numbers, and what failed.
 Its figures are those of its day; [docs/performance.md](../docs/performance.md) has the current ones.
 
+The commits between `422eb5c` and `68a4e71` were folded into the latter. Some entries and figures name one of those, which the history therefore does not have.
+
 Where an entry speaks of an independent check or of a reader, that is the project's own, and no outside party. It is independent in that it had no hand in the code that it judged. A reader of pages or sentences was also kept from the source and from the answers.
 
 ## Replay

@@ -9,15 +9,20 @@ import sys
 import zipfile
 from pathlib import Path
 
+import pytest
+
 from tests.docs.guides import mistakes_in
 from winnow.cli.demo import _sample
 
 TOP = Path(__file__).parents[2]
 DEPLOY = TOP / "deploy"
+OPERATORS_TOOLS = ("systemd-analyze", "ansible-playbook", "promtool")
 
 
 def _run(*command: object, cwd: Path = DEPLOY) -> str:
     words = [str(word) for word in command]
+    if words[0] in OPERATORS_TOOLS and not shutil.which(words[0]):
+        pytest.skip(f"{words[0]} is not installed")
     done = subprocess.run(words, cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout + done.stderr

@@ -28,6 +28,12 @@ LINKED = (
     "tests",
 )
 COPIED = ("targets",)
+# The system's program that a page needs, by a word in its commands.
+PROGRAMS_NEEDED_FOR = {name: name for name in ("curl", "jq", "tshark", "ovs-testcontroller")} | {
+    "targets/gannet": "javac",
+    "targets/osprey": "etcd",
+    "targets/ovn": "ovn-northd",
+}
 WITH_COMMANDS = [page for page in PAGES if any(each.is_run for each in blocks_of(page.read_text()))]
 
 
@@ -65,8 +71,8 @@ def run(blocks: list[Block], folder: Path) -> tuple[int, str]:
 @pytest.mark.parametrize("page", WITH_COMMANDS, ids=name_of)
 def test_its_commands_run(page: Path, tmp_path: Path) -> None:
     blocks = blocks_of(page.read_text())
-    for program in ("curl", "jq", "tshark", "ovs-testcontroller"):
-        if program in script_of(blocks) and not shutil.which(program):
+    for word, program in PROGRAMS_NEEDED_FOR.items():
+        if word in script_of(blocks) and not shutil.which(program):
             pytest.skip(f"{program} is not installed")
     status, output = run(blocks, tmp_path)
     assert status == 0, output

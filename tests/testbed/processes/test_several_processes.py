@@ -69,6 +69,7 @@ def of_agent(do: str) -> dict[str, object]:
     return {"do": f"controller-{do}", "replica": 0, "process": "agent"}
 
 
+@pytest.mark.skipif(not shutil.which("etcdctl"), reason="etcd is not installed")
 def test_etcd_forms_a_cluster_survives_its_faults_and_its_calls_are_labelled(
     tmp_path: Path,
 ) -> None:
