@@ -26,6 +26,18 @@ def farm(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
         yield
 
 
+def _build_with_a_stack(folder: Path) -> Path:
+    """Its crashes show where they happened, so they are one bug whichever inputs lead there."""
+    program = toy_build(folder, "crash") / "toy.py"
+    stack = "import traceback; print('Traceback (most recent call last):', file=sys.stderr)"
+    opening = "def crash(changes: int) -> None:\n"
+    source = program.read_text()
+    program.write_text(
+        source.replace(opening, f"{opening}    {stack}; traceback.print_stack(limit=1)\n")
+    )
+    return folder
+
+
 def _minimize(trace: Path, failure: Line, recovery: Line) -> str:
     drop = Line("drop", selector=Selector(switch=3, type="ROLE_REQUEST", replica="master"))
     lines = [failure, SETTLE, drop, recovery, SETTLE]
@@ -53,7 +65,7 @@ def test_two_roads_to_one_harm_end_in_one_form_and_so_in_one_bug(tmp_path: Path)
 
 @pytest.mark.usefixtures("farm")
 def test_a_fix_is_checked_on_every_shape_of_a_bug(tmp_path: Path) -> None:
-    old, jobs = toy_build(tmp_path / "old", "crash"), set()
+    old, jobs = _build_with_a_stack(tmp_path / "old"), set()
     for fault in ({"do": "link-down", "a": 1, "b": 2}, {"do": "port-down", "switch": 1, "port": 3}):
         assert api.record(old, "ring:4", [fault], tmp_path / "trace").summary.violation
         job = as_json("submit", tmp_path / "trace")["job"]
@@ -71,7 +83,7 @@ def test_a_fix_is_checked_on_every_shape_of_a_bug(tmp_path: Path) -> None:
 @pytest.mark.usefixtures("farm")
 def test_what_still_fails_after_a_fix_becomes_a_bug_of_its_own(tmp_path: Path) -> None:
     """The toy crashes at any port's change. Half mended, it does so only for a link's port."""
-    old, half = toy_build(tmp_path / "old", "crash"), toy_build(tmp_path / "half", "crash")
+    old, half = _build_with_a_stack(tmp_path / "old"), _build_with_a_stack(tmp_path / "half")
     read = "await reader.readexactly(length - 8)"
     source = (half / "toy.py").read_text().replace(read, f"body = {read}")
     source = source.replace("== PORT_STATUS", "== PORT_STATUS and body[11] < 3")

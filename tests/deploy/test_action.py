@@ -1,20 +1,25 @@
 """The GitHub Action's own step, run as action.yml gives it, on a real git repository."""
 
+import json
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 import yaml  # type: ignore[import-untyped]
 
+from tests.cli.test_commands import WINNOW
 from tests.fixes.test_commits import BAD, BUILD, commit, trace  # noqa: F401 (a fixture)
+from tests.night import toy
+from tests.night.toys import record_cuts, toy_target
 
 ROOT = Path(__file__).parents[2]
 ACTION = yaml.safe_load((ROOT / "action.yml").read_text())
 
 
-def run_action(folder: Path, **given: str) -> tuple[int, str]:
+def run_action(folder: Path, action: Path = ROOT, /, **given: str) -> tuple[int, str]:
     """Gives the exit status and the job's summary."""
     inputs = {name: each.get("default") for name, each in ACTION["inputs"].items()}
     inputs |= {"target": "controller/target.toml", "topology": "ring:4", "build-command": BUILD}
@@ -24,7 +29,7 @@ def run_action(folder: Path, **given: str) -> tuple[int, str]:
         name: re.sub(r"\$\{\{ inputs\.(\S+) }}", lambda match: inputs[match[1]], value)
         for name, value in step["env"].items()
     }
-    env |= {"GITHUB_ACTION_PATH": str(ROOT), "RUNNER_TEMP": str(folder)}
+    env |= {"GITHUB_ACTION_PATH": str(action), "RUNNER_TEMP": str(folder)}
     env |= {"GITHUB_STEP_SUMMARY": str(folder / "summary")}
     subprocess.run(BUILD, shell=True, check=True)
     ended = subprocess.run(["bash", "-e", "-c", step["run"]], env=os.environ | env, check=False)
@@ -52,8 +57,32 @@ def test_a_new_bug_fails_only_the_change_that_brought_it(tmp_path: Path, is_in_b
     status, summary = run_action(tmp_path, minutes="0.5", base=culprit if is_in_base else "v1")
     words = "the base has too" if is_in_base else f"came in with commit {culprit}"
     assert (status, words in summary) == (0 if is_in_base else 1, True), summary
-    assert "were not traced to a commit" in summary
+    assert ("The base has every one of" in summary) == is_in_base
     assert [*(tmp_path / "winnow").glob("*.html")]
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_new_bug_that_is_listed_under_one_of_the_base_fails_the_change(tmp_path: Path) -> None:
+    """A stand-in for the fuzzer files two failures as one bug. The base has only the first."""
+    shutil.copy(toy.__file__, "controller/toy.py")
+    head = toy_target(tmp_path / "head", BAD)
+    shutil.copy(head / "target.toml", "controller")
+    base, culprit = commit("has-one-bug", "second-link"), commit("has-two", BAD)
+    known = record_cuts(head, tmp_path / "known.trace", (1, 2), (3, 4))
+    new = record_cuts(head, tmp_path / "new.trace", (1, 2))
+    found = {"bugs": [{"bug": "one", "trace": str(known), "failures": 2}], "complaints": []}
+    (tmp_path / "found.json").write_text(json.dumps(found | {"failures": [str(known), str(new)]}))
+    action = tmp_path / "action"
+    shutil.copytree(ROOT / "deploy/github", action / "deploy/github")
+    stand_in = action / ".venv/bin/winnow"
+    stand_in.parent.mkdir(parents=True)
+    stand_in.write_text(
+        f'#!/bin/sh\n[ "$1" = fuzz ] || exec {WINNOW} "$@"\ncat {tmp_path}/found.json\nexit 1\n'
+    )
+    stand_in.chmod(0o755)
+    status, summary = run_action(tmp_path, action, base=base)
+    assert "the base has too: one.html" in summary
+    assert (status, f"came in with commit {culprit}: new.html" in summary) == (1, True), summary
 
 
 def test_the_guide_names_only_the_actions_own_inputs() -> None:

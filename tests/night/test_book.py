@@ -1,5 +1,4 @@
 import pytest
-from msgspec.structs import replace
 
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.book import Book, pack, unpack
@@ -58,14 +57,26 @@ def test_damaged_counts_are_refused() -> None:
 
 def test_smaller_topologies_are_of_the_same_family() -> None:
     assert with_smaller(["leaf-spine:20,hosts=4", "lab.json"])[2:] == [
-        "leaf-spine:6",
-        "leaf-spine:12",
+        "leaf-spine:6,hosts=4",
+        "leaf-spine:12,hosts=4",
     ]
+    assert with_smaller(["ring:9,tagged,routed"])[1:] == ["ring:6,tagged,routed"]
 
 
-def test_a_night_whose_runs_mostly_had_no_verdict_is_no_good_news() -> None:
-    coverage = replace(
-        coverage_of(Book({}), [], []), runs=3, unjudged=97, why_unjudged="it was busy"
-    )
-    assert not coverage.is_telling
-    assert any("97 had no verdict" in line and "busy" in line for line in coverage.in_words())
+def _book_of_ever_new_situations(build: str, shifts: int) -> Book:
+    book = Book.opened(["ring:4"])
+    for shift in range(shifts):
+        names = (f"output {build} {shift} {each} | after link-down" for each in range(1000))
+        book.take_shift("ring:4", _shift(*names))
+    return book
+
+
+def test_a_night_that_finds_as_much_at_its_end_as_at_its_start_says_so() -> None:
+    coverage = coverage_of(_book_of_ever_new_situations("v1", 80), ["link-down", "hold"], [])
+    assert coverage.is_still_finding and coverage.is_full and not coverage.never
+    assert "No more situations could be counted" in " ".join(coverage.in_words())
+
+
+def test_what_old_builds_did_leaves_room_for_what_a_new_one_does() -> None:
+    _book_of_ever_new_situations("v1", 40)
+    assert coverage_of(_book_of_ever_new_situations("v2", 5)).situations == 5000

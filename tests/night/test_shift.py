@@ -5,11 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from tests.fuzz.test_campaign import TRUSTING
+from tests.night.toys import toy_target
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.shift import Shift
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_trace
 from winnow.trace.targets.target import TargetFile
+from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.generators import generate
 
 
@@ -42,3 +44,28 @@ def test_a_controller_that_cannot_start_is_a_complaint_and_no_clean_shift(tmp_pa
     target = replace(TRUSTING, command=("sh", "-c", "echo no licence; exit 2"))
     with pytest.raises(BadInputError, match="no licence"):
         list(Shift(target, generate("ring:4"), 300, 60, Knowledge()).work(1, tmp_path / "run"))
+
+
+def test_a_nights_run_is_watched_until_grace_is_over(tmp_path: Path) -> None:
+    """The controller crashes 19 s after the last change of a port, within its `grace` of 20 s."""
+    target = load_target(toy_target(tmp_path / "toy", "late", grace_s=20))
+    others = "switch-down channel-down channel-reset channel-slow host-move host-send port-down"
+    target = replace(target, fuzz_weights=target.fuzz_weights | dict.fromkeys(others.split(), 0))
+    for seed in range(4):
+        shift = Shift(target, generate("ring:4"), 20, 3600, Knowledge(), is_one_run=True)
+        (failure,) = shift.work(seed, tmp_path / "run")
+        assert failure or not shift.counts.runs
+
+
+def test_a_run_gets_inputs_though_its_start_up_outlasts_the_shift(tmp_path: Path) -> None:
+    target = load_target(toy_target(tmp_path / "toy"))
+    shift = Shift(target, generate("ring:4"), 10**6, 0, Knowledge())
+    assert list(shift.work(1, tmp_path / "run")) == [None]
+    assert shift.counts.knowledge.inputs and not shift.counts.without_input
+
+
+def test_one_start_that_fails_among_many_is_counted_against_the_controller(tmp_path: Path) -> None:
+    target = load_target(toy_target(tmp_path / "toy", "fickle"))
+    shift = Shift(target, generate("ring:4"), 100, 3600, Knowledge())
+    assert list(islice(shift.work(1, tmp_path / "run"), 4)) == [None] * 4
+    assert shift.counts.unfinished == 1 and "a race at the start" in shift.counts.why_unfinished

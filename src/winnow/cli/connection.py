@@ -26,11 +26,13 @@ def connect() -> "Client":
 
 def patiently(ask: Callable[[], Answer]) -> Answer:
     """Repeats a question for as long as the farm refuses it. It is for commands that wait."""
-    from winnow.farm.client import RefusedError
+    from winnow.farm.client import RefusedError, TokenError
 
     while True:
         try:
             return ask()
+        except TokenError:
+            raise
         except RefusedError as error:
             note(f"still waiting: {error}")
             time.sleep(RETRY_S)

@@ -48,6 +48,10 @@ class RefusedError(FarmError):
     """The farm said no, or could not be reached. Nothing was changed."""
 
 
+class TokenError(RefusedError):
+    """The farm does not know the token, or it lacks the right. To wait would not help."""
+
+
 class UnknownError(FarmError):
     """The farm's answer was lost, so the request may have taken effect.
 
@@ -356,7 +360,9 @@ class Client:
             raise _TryAgainError(f"{url} answered with {response.status_code}", True) from None
         if problem.code in ("busy", "recovering", "unknown"):
             raise _NotYetError(problem.error, problem.code == "unknown")
-        if problem.code in ("refused", "no-token", "not-allowed"):
+        if problem.code in ("no-token", "not-allowed"):
+            raise TokenError(problem.error)
+        if problem.code == "refused":
             raise RefusedError(problem.error)
         raise BadInputError(problem.error)
 

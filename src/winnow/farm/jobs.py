@@ -155,6 +155,10 @@ class Job(Struct, frozen=True, kw_only=True):
     set_aside: str = ""  # why its search was interrupted to let others by, if it ever was
     owner: str | None = None  # the coordinator that is at work on it
     tenure: int = 0  # how many times a coordinator has taken it
+    # These two are of a night's campaign: its runs that had no verdict, and how often it was begun
+    # again because its worker or its coordinator was lost before it had reported.
+    unjudged_runs: int = 0
+    lost_reports: int = 0
 
     @property
     def is_open(self) -> bool:

@@ -253,6 +253,7 @@ class Fuzzed(_Tagged, frozen=True):
     clean_runs: Annotated[int, Meta(ge=0, le=10**9)] = 0  # of a night's campaign
     unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
     log: BlobId | None = None  # the trace of a single run that was clean
+    unjudged_runs: Annotated[int, Meta(ge=0, le=10**9)] = 0  # of a night's campaign
 
     @property
     def is_clean(self) -> bool:

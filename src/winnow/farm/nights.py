@@ -17,6 +17,7 @@ report is lost, some counts are lost with it. No failure is, since each has a jo
 import asyncio
 import logging
 from collections import Counter, defaultdict
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
@@ -25,10 +26,12 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.api.shapes import NightReport, NightRequest
+from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import (
     CAMPAIGNS,
     NIGHT_IS_OVER,
     NIGHTS,
+    OPEN_STATES,
     Campaign,
     CampaignPlan,
     Job,
@@ -47,6 +50,7 @@ from winnow.night.coverage import coverage_of
 from winnow.night.pace import fuzzing_seconds, fuzzing_share, shift_length_s
 from winnow.night.shift import ShiftCounts
 from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import build_of
 
 logger = logging.getLogger(__name__)
@@ -102,27 +106,39 @@ class Nights:
         """`catalog` must not have read any job yet, since this object has to be told of
         every one.
         """
-        self.open: set[str] = set()
+        self.open: set[str] = set()  # the nights that have not ended, and share the workers
         self._storage = storage
         self._catalog = catalog
         self._sorter = sorter
-        self._open_parts: dict[str, dict[str, Job]] = defaultdict(dict)  # by night and job
+        self._open_parts: dict[str, dict[str, Job]] = {}  # by night and job
         self._searches_s: dict[str, dict[str, float]] = defaultdict(dict)  # workers' time, likewise
         self._drafts: dict[str, _Draft] = {}
-        catalog.on_change.append(self._take_job)
+        # Our own writes count only once we have read them. Otherwise we might see a shift end, and
+        # so end its night, before we have seen the failure that it found.
+        catalog.on_read.append(self._take_job)
+
+    @property
+    def to_tend(self) -> list[str]:
+        """The nights that are open, and those that have ended and left shifts to be cancelled."""
+        return sorted(
+            self.open.union(it for it in self._open_parts if self._open_in(it, "campaign"))
+        )
 
     def _take_job(self, job: Job) -> None:
         if job.night and job.is_open:
             self.open.add(job.job)
         elif job.night:
+            self.open.discard(job.job)
             self._drafts.pop(job.job, None)
             self._searches_s.pop(job.job, None)
         if job.part_of in self.open and job.kind == "minimize" and job.worker_s:
             self._searches_s[job.part_of or ""][job.job] = job.worker_s
-        if job.part_of and job.is_open:
-            self._open_parts[job.part_of][job.job] = job
-        elif job.part_of:
+        if job.part_of and (job.is_open or job.owner):
+            self._open_parts.setdefault(job.part_of, {})[job.job] = job
+        elif job.part_of in self._open_parts:
             self._open_parts[job.part_of].pop(job.job, None)
+            if not self._open_parts[job.part_of]:
+                del self._open_parts[job.part_of]
 
     # What clients ask
 
@@ -132,6 +148,12 @@ class Nights:
         The same `key` returns the same job again, so that a request can safely be repeated. A new
         job is made only if the earlier one ended without a single run that passed or failed.
         """
+        target, blobs = wanted.target, self._storage.blobs
+        packed = {
+            name: msgspec.msgpack.encode(CampaignPlan(target, topology))
+            for name, topology in wanted.topologies.items()
+        }
+        plans = {name: await asyncio.to_thread(blob_id, plan) for name, plan in packed.items()}
         await self._catalog.refresh()
         for attempt in count():
             job_id = job_id_for(f"night\n{key}", attempt)  # no client's key holds a line break
@@ -139,16 +161,13 @@ class Nights:
             if job is None:
                 break
             if job.is_open or (job.night and job.night.runs):
-                return job
-        target, blobs = wanted.target, self._storage.blobs
+                return _if_it_is(wanted, plans, job)
         kinds = [  # of each topology, since this refuses one on which no fault is possible
             await asyncio.to_thread(usable_weights, target, each)
             for each in wanted.topologies.values()
         ]
-        plans = {
-            name: await blobs.put(msgspec.msgpack.encode(CampaignPlan(target, topology)))
-            for name, topology in wanted.topologies.items()
-        }
+        for plan in packed.values():
+            await blobs.put(plan)
         night = Night(
             plans=plans,
             seed=wanted.seed,
@@ -170,27 +189,42 @@ class Nights:
             submitted_by=by,
             submitted_unix_s=now_unix_s,
         )
-        return await self._catalog.create(job)
+        return _if_it_is(wanted, plans, await self._catalog.create(job))
 
     async def report(self, job: Job) -> NightReport:
         """What a night of fuzzing has tried and found so far. Call `Triage.refresh` first."""
         if job.night is None:
             raise NotFoundError(f"job {job.job} is not a night")
         book = await self._book_at(job.night.book) or Book.opened(list(job.night.plans))
+        coverage = await asyncio.to_thread(coverage_of, book, job.night.kinds, job.night.states)
         found = self._catalog.ids_in(job.job, "minimize")
         times = Counter(filter(None, map(self._sorter.bug_of, found)))
         bugs = [bug for bug in self._sorter.bugs(job.submitted_unix_s) if bug.bug in times]
         shifts = list(self._catalog.jobs(part_of=job.job, kind="campaign"))
-        reasons = Counter(shift.reason for shift in shifts if shift.state == "failed")
+        is_timed = job.night.most_campaigns is None
+        # The runs of a shift that has reported them are judged one by one, from the book.
+        failed = (
+            it for it in shifts if it.state == "failed" and not (is_timed and it.unjudged_runs)
+        )
         tally = tally_runs(self._catalog, shifts)
+        cut_off = ("cancelled",) if job.is_open else ("cancelled", "running")
+        lost = (it.lost_reports + bool(it.started_unix_s and it.state in cut_off) for it in shifts)
+        reported = (it for it in shifts if it.state == "done")
+        searches = filter(None, map(self._catalog.get, self._sorter.searched_among(found)))
         return NightReport(
             job,
-            await asyncio.to_thread(coverage_of, book, job.night.kinds, job.night.states),
+            coverage,
             [(bug, times[bug.bug]) for bug in bugs],
             unsettled=len(self._open_in(job.job, "minimize")),
-            setbacks=reasons.most_common(5),
+            setbacks=Counter(shift.reason for shift in failed).most_common(5),
             failing_runs=tally.failing,
             clean_runs=tally.clean,
+            unjudged_runs=tally.unjudged,
+            lost_reports=sum(lost) if is_timed else 0,
+            missing_failures=max(book.total.knowledge.failures - len(found), 0),
+            idle_s=_idle_s(
+                job.submitted_unix_s, job.night.fuzz_until_unix_s, [*reported, *searches]
+            ),
         )
 
     # Keeping it going
@@ -221,33 +255,45 @@ class Nights:
         """
         job = self._catalog.get(night_id)
         assert job is not None and job.night is not None
-        night, campaigns = job.night, self._open_in(night_id, "campaign")
         if not job.is_open:
-            await self._cancel(campaigns, now_unix_s)
-            self.open.discard(night_id)
+            await self._cancel(self._open_in(night_id, "campaign"), OPEN_STATES, now_unix_s)
             return
-        draft, unsettled = await self._draft_of(job), len(self._open_in(night_id, "minimize"))
+        night, draft = job.night, await self._draft_of(job)
         draft.book.workers = workers
-        is_behind = await self._book_what_has_ended(draft, night_id)
-
+        # These and the list of what has ended must be taken at one moment, with no wait between.
+        campaigns = self._open_in(night_id, "campaign")
+        unsettled = len(self._open_in(night_id, "minimize"))
+        is_overdue = now_unix_s > night.until_unix_s + LAST_CALL_S
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
-        is_futile = draft.book.is_futile or sum(draft.book.failures.values()) >= MOST_FAILURES
-        is_fuzzing = now_unix_s < night.fuzz_until_unix_s and not (is_used_up or is_futile)
-        is_hopeless = is_futile and not draft.book.total.runs
-        is_late = now_unix_s > night.until_unix_s + (LAST_CALL_S if campaigns or is_behind else 0)
-        if is_hopeless or is_late or not (is_fuzzing or campaigns or unsettled or is_behind):
-            await self._save(job, draft, now_unix_s, *_ending(draft.book, unsettled))
-            return
-        due_s = SAVE_AFTER_SHARE * shift_length_s(now_unix_s - job.submitted_unix_s, workers)
-        is_due = now_unix_s - draft.saved_unix_s > due_s and draft.booked_up_to > night.booked_up_to
-        if is_due or job.state == "queued":
-            await self._save(job, draft, now_unix_s, "running")
-        if is_fuzzing:
+        try:
+            is_behind = await self._book_what_has_ended(draft, night_id, is_overdue)
+            # A futile night still waits for the shifts that are under way. The first to end may
+            # all be those of one sick worker, and the night goes on if another does better.
+            is_fuzzing = _may_fuzz(night, draft.book, now_unix_s) and not is_used_up
+            is_late = is_overdue if campaigns or is_behind else now_unix_s > night.until_unix_s
+            if is_late or not (is_fuzzing or campaigns or unsettled or is_behind):
+                await self._save(job, draft, now_unix_s, *_ending(draft.book, unsettled))
+                return
+            due_s = SAVE_AFTER_SHARE * shift_length_s(now_unix_s - job.submitted_unix_s, workers)
+            is_due = now_unix_s - draft.saved_unix_s > due_s
+            if (is_due and draft.booked_up_to > night.booked_up_to) or job.state == "queued":
+                await self._save(job, draft, now_unix_s, "running")
+        except StoreError:
+            # New shifts need only the ledger, so they do not wait for a blob that is out of reach.
+            await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
+            raise
+        await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
+
+    async def _keep_workers_busy(
+        self, job: Job, draft: _Draft, campaigns: list[Job], now_unix_s: float
+    ) -> None:
+        assert job.night is not None
+        if _may_fuzz(job.night, draft.book, now_unix_s):
             # A few more than there are workers, so that none waits for our next look.
-            wanted = workers * 11 // 10 + 1 - len(campaigns)
+            wanted = draft.book.workers * 11 // 10 + 1 - len(campaigns)
             await self._start_campaigns(job, draft, min(wanted, START_AT_ONCE), now_unix_s)
-        elif now_unix_s >= night.fuzz_until_unix_s:
-            await self._cancel([each for each in campaigns if each.state == "queued"], now_unix_s)
+        elif now_unix_s >= job.night.fuzz_until_unix_s:
+            await self._cancel(campaigns, ("queued",), now_unix_s)
 
     def _open_in(self, night_id: str, kind: str) -> list[Job]:
         return [job for job in self._open_parts.get(night_id, {}).values() if job.kind == kind]
@@ -263,7 +309,7 @@ class Nights:
             draft.campaigns += 1
         return draft
 
-    async def _book_what_has_ended(self, draft: _Draft, night_id: str) -> bool:
+    async def _book_what_has_ended(self, draft: _Draft, night_id: str, is_overdue: bool) -> bool:
         """Adds the finished parts of an overnight fuzzing job to its totals. True if more are left.
 
         Each call reads only a limited number of the workers' reports, so that it does not delay the
@@ -272,7 +318,7 @@ class Nights:
         changed = self._catalog.parts_of(night_id, draft.booked_up_to)
         ended = [(job, version) for job, version in changed if not (job.is_open or job.owner)]
         shifts = [job for job, _ in ended if job.campaign][:BOOK_AT_ONCE]
-        lessons = list(await asyncio.gather(*map(self._counts_of, shifts)))
+        lessons = list(await asyncio.gather(*(self._counts_of(it, is_overdue) for it in shifts)))
         for job, version in ended:
             if job.campaign and not lessons:
                 return True
@@ -290,10 +336,18 @@ class Nights:
             draft.book.why_failed = job.reason
         if lesson and job.lesson:
             draft.reports.append(job.lesson)
-        if lesson or job.state == "failed":
-            draft.book.take_shift(job.campaign.topology, lesson or ShiftCounts())
+        if lesson is None and job.state != "cancelled":
+            why = "the counts of its shift, with the reason, were lost"
+            lesson = ShiftCounts.of_unjudged(job.unjudged_runs, why)
+            lesson.runs = job.clean_runs + bool(job.found_job)
+        if lesson:
+            draft.book.take_shift(job.campaign.topology, lesson)
 
-    async def _counts_of(self, job: Job) -> ShiftCounts | None:
+    async def _counts_of(self, job: Job, is_overdue: bool) -> ShiftCounts | None:
+        """What a shift has reported, or None if that is lost.
+
+        A report that is only out of reach is waited for, unless the night should have ended.
+        """
         if job.lesson is None:
             return None
         try:
@@ -301,7 +355,11 @@ class Nights:
                 raise BadInputError("its worker names a file that is far too large")
             packed = await self._storage.blobs.get(job.lesson)
             lesson = await asyncio.to_thread(unpack, packed, ShiftCounts)
-        except (NoSuchBlobError, DamagedError, BadInputError) as error:
+        except (StoreError, BadInputError) as error:
+            if not (
+                is_overdue or isinstance(error, NoSuchBlobError | DamagedError | BadInputError)
+            ):
+                raise
             logger.warning("the night goes on without the counts of job %s: %s", job.job, error)
             return None
         # We delete the blob later, so it must not be one that a worker merely pointed at.
@@ -369,9 +427,13 @@ class Nights:
         ]
         await asyncio.gather(*map(self._catalog.create, shifts))
 
-    async def _cancel(self, campaigns: list[Job], now_unix_s: float) -> None:
+    async def _cancel(
+        self, campaigns: list[Job], states: Container[str], now_unix_s: float
+    ) -> None:
+        """Cancels those of the campaigns that are still in one of these states."""
+
         def change(job: Job) -> Job:
-            if not job.is_open:
+            if job.state not in states:
                 return job
             return replace(
                 job, state="cancelled", reason=NIGHT_IS_OVER, owner=None, ended_unix_s=now_unix_s
@@ -387,6 +449,40 @@ class Nights:
         except (NoSuchBlobError, DamagedError, BadInputError) as error:
             logger.warning("a night's totals are lost, and start again from zero: %s", error)
             return None
+
+
+def _if_it_is(wanted: NightRequest, plans: dict[str, str], job: Job) -> Job:
+    """Returns the night that a key already has, unless the request is for another.
+
+    Its length is not compared, since a command that is repeated asks for the time that is left.
+    """
+    night, asked = job.night, (plans, wanted.seed, wanted.events, wanted.count)
+    if night is None or (night.plans, night.seed, night.events, night.most_campaigns) != asked:
+        raise KeyInUseError(job)
+    return job
+
+
+def _may_fuzz(night: Night, book: Book, now_unix_s: float) -> bool:
+    is_futile = book.is_futile or sum(book.failures.values()) >= MOST_FAILURES
+    return now_unix_s < night.fuzz_until_unix_s and not is_futile
+
+
+def _idle_s(start_unix_s: float, end_unix_s: float, jobs: Iterable[Job]) -> float:
+    """For how long between these times no worker was at work on any of the jobs.
+
+    A record has only the sum of its workers' time. That is taken to lie just before the job's end,
+    or just after its start if it is still open.
+    """
+    spans = []
+    for job in jobs:
+        if job.started_unix_s is not None:
+            until_unix_s = job.ended_unix_s or job.started_unix_s + job.worker_s
+            spans.append((max(until_unix_s - job.worker_s, job.submitted_unix_s), until_unix_s))
+    idle_s, busy_unix_s = 0.0, start_unix_s
+    for began_unix_s, ended_unix_s in [*sorted(spans), (end_unix_s, end_unix_s)]:
+        idle_s += max(min(began_unix_s, end_unix_s) - busy_unix_s, 0)
+        busy_unix_s = max(busy_unix_s, ended_unix_s)
+    return idle_s
 
 
 def _ending(book: Book, unsettled: int) -> tuple[State, str]:

@@ -66,14 +66,14 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
     for run in campaigns:
         failures = catalog.count_found_by(run.job)
         if run.part_of in timed:
-            counts.update(clean=run.clean_runs, failing=failures)
+            counts.update(clean=run.clean_runs, failing=failures, unjudged=run.unjudged_runs)
         elif failures or run.state == "done":
             counts["failing" if failures or run.invariant else "clean"] += 1
             continue
         if run.is_open:
             counts["open"] += 1
         elif run.state != "done" and run.reason != NIGHT_IS_OVER:
-            counts["unjudged"] += 1
+            counts["unjudged"] += run.part_of not in timed or not run.unjudged_runs
             # Reasons are compared by their last line, which is usually the controller's error.
             last_line = run.reason.strip().rpartition("\n")[2]
             alike.setdefault((run.target, last_line), []).append(run)

@@ -57,6 +57,11 @@ class Knowledge(Struct):
     failures_with: dict[Recipe, Count] = {}
     bursts_with: dict[Recipe, Count] = {}
 
+    @property
+    def is_full(self) -> bool:
+        """Whether there is no room for another situation, so that new ones go uncounted."""
+        return len(self.situations) >= _MOST_SITUATIONS
+
     def absorb(self, other: "Knowledge") -> None:
         """Adds what another fuzzing run has learned about the controller to these counts."""
         self.failures += other.failures

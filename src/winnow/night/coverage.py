@@ -30,6 +30,8 @@ class TopologyShare(Struct, frozen=True):
     topology: str
     runs: int
     seconds: float
+    unjudged: int = 0
+    without_input: int = 0  # of its `runs`
 
 
 class Coverage(Struct, frozen=True, kw_only=True):
@@ -56,6 +58,10 @@ class Coverage(Struct, frozen=True, kw_only=True):
     fuzzing_s: float  # the workers' time, summed
     settling_s: dict[Settlement, float]  # their time on failures, by how each ended
     failures: dict[Settlement, int]
+    unfinished: int = 0  # of the unjudged runs: those that were not just spoilt by a busy machine
+    why_unfinished: str = ""
+    idle_invariants: tuple[str, ...] = ()  # the target's own that had nothing to judge in any run
+    is_full: bool = False  # it reached more situations than can be counted
 
     @property
     def duplicates_share(self) -> float:
@@ -64,11 +70,13 @@ class Coverage(Struct, frozen=True, kw_only=True):
         return spent_s / max(self.fuzzing_s + sum(self.settling_s.values()), 1)
 
     @property
-    def is_telling(self) -> bool:
-        """Whether most fuzzing runs could be judged to pass or fail, so that a lack of bugs is good
-        news.
-        """
-        return self.runs > self.unjudged
+    def outlook(self) -> str:
+        """Whether a longer night would see more, in words."""
+        if self.is_full:
+            return "No more situations could be counted, so new ones may still have been coming"
+        if self.is_still_finding:
+            return "New situations were still coming, so a longer night would see more"
+        return "New situations had all but stopped"
 
     def in_words(self) -> list[str]:
         """Sums up what the fuzzing covered, in a few lines for the end of a command's output."""
@@ -79,16 +87,12 @@ class Coverage(Struct, frozen=True, kw_only=True):
         places = ", ".join(f"{each.runs:,} on {each.topology}" for each in self.topologies)
         pairs = sum(len(row.reached) for row in self.circumstances)
         possible = pairs + sum(len(row.never) for row in self.circumstances)
-        verdict = (
-            "New ones were still coming, so a longer night would see more"
-            if self.is_still_finding
-            else "New ones had all but stopped"
-        )
         lines = [
             f"Runs: {places}. They had {sum(self.faults.values()):,} faults and recoveries, in "
             f"{self.fuzzing_s / 3600:.2f} worker-hours of fuzzing.",
             f"{self.situations:,} situations were reached, with {pairs:,} of {possible:,} pairs of "
-            f"a fault and a moment. {verdict} ({self.new_in_last_quarter:,} in the last quarter).",
+            f"a fault and a moment. {self.outlook} "
+            f"({self.new_in_last_quarter:,} in the last quarter).",
             *doubts,
         ]
         more = f"; and {len(self.never) - 5:,} more" if len(self.never) > 5 else ""
@@ -116,6 +120,7 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
     for what, times in traps.items():
         faults[what.split()[0]] += times
     reached_early = max((n for at_s, n in book.curve if at_s <= 0.75 * total.seconds), default=0)
+    is_full = total.knowledge.is_full
     late = len(situations) - reached_early
     return Coverage(
         runs=total.runs,
@@ -125,22 +130,26 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
         faults=dict(faults.most_common()),
         steered_round=total.steered_round,
         topologies=[
-            TopologyShare(name, counts.runs, round(counts.seconds, 1))
-            for name, counts in book.topologies.items()
+            TopologyShare(name, it.runs, round(it.seconds, 1), it.unjudged, it.without_input)
+            for name, it in book.topologies.items()
         ],
         situations=len(situations),
         new_in_last_quarter=late,
-        is_still_finding=late > _STILL_COMING_SHARE * len(situations),
+        is_still_finding=is_full or late > _STILL_COMING_SHARE * len(situations),
         curve=book.curve,
         behaviours={what: n for what, n in reversed(seen.most_common()) if what not in traps},
         circumstances=[
             Circumstance(name, row, sorted(inputs.keys() - row.keys()))
             for name, row in sorted(grid.items())
         ],
-        never=_never(kinds, states, faults | seen),
+        never=[] if is_full else _never(kinds, states, faults | seen),
         fuzzing_s=round(total.seconds, 1),
         settling_s={name: round(seconds, 1) for name, seconds in book.settling_s.items()},
         failures=book.failures,
+        unfinished=total.unfinished,
+        why_unfinished=total.why_unfinished,
+        idle_invariants=total.idle_invariants,
+        is_full=is_full,
     )
 
 

@@ -15,11 +15,14 @@ from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from winnow.diagnosis.record import first_guess_in
 from winnow.fuzz.campaign import fuzz
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Amount, Count, Knowledge, Name
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
@@ -30,6 +33,7 @@ from winnow.trace.topologies.topology import Topology
 # short traces, which are quick to minimize. Long ones let counters and tables fill up.
 _RUN_LENGTHS = (8, 64)
 _LONGEST_REASON = 1000
+_LONGEST_NAME = 200
 
 
 class ShiftCounts(Struct):
@@ -44,10 +48,29 @@ class ShiftCounts(Struct):
     seconds: Amount = 0.0
     unjudged: Count = 0  # runs that ended with no violation, and yet prove nothing
     why_unjudged: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
+    unfinished: Count = 0  # of those: the ones that were not just spoilt by a busy machine
+    why_unfinished: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
+    without_input: Count = 0  # runs that came to a verdict before their first input
+    idle_invariants: tuple[Name, ...] = ()  # the target's own that judged nothing in any of `runs`
+
+    @classmethod
+    def of_unjudged(cls, runs: int, why: str, *, is_unfinished: bool = True) -> "ShiftCounts":
+        why = why[-_LONGEST_REASON:] if runs else ""
+        counts = cls(unjudged=runs, why_unjudged=why)
+        return replace(counts, unfinished=runs, why_unfinished=why) if is_unfinished else counts
+
+    @property
+    def is_worth_telling(self) -> bool:
+        """Whether any of these runs says something about the controller."""
+        return bool(self.runs or self.unfinished)
 
     def add(self, other: "ShiftCounts") -> None:
         self.knowledge.absorb(other.knowledge)
         self.why_unjudged = other.why_unjudged or self.why_unjudged
+        self.why_unfinished = other.why_unfinished or self.why_unfinished
+        if other.runs:
+            still_idle = self.idle_invariants if self.runs else other.idle_invariants
+            self.idle_invariants = tuple(it for it in other.idle_invariants if it in still_idle)
         for name in self.__struct_fields__:
             if isinstance(amount := getattr(other, name), int | float):
                 setattr(self, name, getattr(self, name) + amount)
@@ -64,12 +87,14 @@ class Shift:
     workers: int = 1  # that fuzz in this night
     counts: ShiftCounts = field(default_factory=ShiftCounts)
     is_over: bool = False
+    _has_begun: bool = False  # whether any run has got through its start-up
 
     def work(self, seed: int, trace: Path) -> Iterator[bytes | None]:
         """Makes one fuzzing run after another until the time is up, writing each to the file
         `trace`. After each run it yields the trace's bytes if it failed, or else None.
 
-        Raises BadInputError if the controller cannot be run even once.
+        Raises BadInputError if the first run cannot be started, or if the machine stops it. Another
+        worker may then do better.
         """
         chance, counts, began_s = random.Random(seed), self.counts, time.monotonic()
         while not self.is_over:
@@ -78,9 +103,11 @@ class Shift:
             try:
                 summary = self._run(fuzzer, run_seed, trace, began_s + self.seconds)
             except BadInputError as error:
-                if not counts.runs:
+                is_machines = isinstance(error, ControllerError) and not error.is_controllers_doing
+                if not (counts.runs or counts.unjudged) and (is_machines or not self._has_begun):
                     raise
-                summary = Summary(0, 0, 0, 0, 0, unjudged=str(error)[-_LONGEST_REASON:])
+                why = str(error) or "it was stopped"
+                summary = Summary(0, 0, 0, 0, 0, unjudged=why, is_controllers_doing=not is_machines)
             failure = trace.read_bytes() if summary.violation else None
             if failure:
                 fuzzer.learn_of_failure(first_guess_in(parse_cover(failure).attachments))
@@ -94,30 +121,34 @@ class Shift:
 
     def _run(self, fuzzer: Fuzzer, seed: int, trace: Path, end_s: float) -> Summary:
         length = math.exp(random.Random(f"length {seed}").uniform(*map(math.log, _RUN_LENGTHS)))
-        began_s = time.monotonic()
+        began_s, is_first_burst = time.monotonic(), True
 
         def goes_on(_events: int) -> bool:
-            nonlocal end_s
-            now_s = time.monotonic()
-            if (
-                not self.is_one_run
-            ):  # the first call, just after the start-up, sets the earliest end
+            nonlocal end_s, is_first_burst
+            now_s, self._has_begun = time.monotonic(), True
+            if not is_first_burst:
+                return now_s < end_s
+            if not self.is_one_run:
                 end_s = min(end_s, began_s + length * (now_s - began_s))
-            return now_s < end_s
+            is_first_burst = False
+            return True  # however long the start-up took, since a run with no input shows nothing
 
-        return fuzz(
-            self.target, self.topology, seed, self.events, trace, on_burst=goes_on, fuzzer=fuzzer
-        )
+        options = Options(watches_out_grace=True)
+        return fuzz(self.target, self.topology, seed, self.events, trace, options, goes_on, fuzzer)
 
 
 def _counts_of(summary: Summary, fuzzer: Fuzzer) -> ShiftCounts:
-    unjudged = "" if summary.violation else summary.unjudged[:_LONGEST_REASON]
-    return ShiftCounts(
-        knowledge=fuzzer.learned,
-        runs=int(not unjudged),
-        failed_at_start=int(summary.violation is not None and not summary.inputs),
-        events=summary.events,
-        steered_round=fuzzer.steering.left_out,
-        unjudged=int(bool(unjudged)),
-        why_unjudged=unjudged,
+    if summary.unjudged and not summary.violation:
+        is_unfinished = summary.is_controllers_doing
+        outcome = ShiftCounts.of_unjudged(1, summary.unjudged, is_unfinished=is_unfinished)
+    else:
+        outcome = ShiftCounts(
+            runs=1,
+            failed_at_start=int(summary.violation is not None and not summary.inputs),
+            without_input=int(not summary.inputs),
+            idle_invariants=tuple(name[:_LONGEST_NAME] for name in summary.idle_invariants),
+        )
+    steered_round = fuzzer.steering.left_out
+    return replace(
+        outcome, knowledge=fuzzer.learned, events=summary.events, steered_round=steered_round
     )

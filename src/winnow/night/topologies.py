@@ -16,12 +16,13 @@ _SMALL_SIZES = (6, 12, 20)
 def with_smaller(specs: Sequence[str]) -> list[str]:
     """Returns these topologies (such as "fat-tree:400"), and smaller ones of the same families.
 
-    A topology that is given as a file has no smaller ones.
+    They keep its options, such as `,routed`, without which a sound controller may fail. A topology
+    that is given as a file has no smaller ones.
     """
     smaller = []
     for spec in specs:
-        parsed = re.match(r"([a-z-]+):([0-9]{1,9})(,|$)", spec)
+        parsed = re.fullmatch(r"([a-z-]+):([0-9]{1,9})((?:,[a-z0-9=]+)*)", spec)
         if parsed and parsed[1] in GENERATORS:
             sizes = (size for size in _SMALL_SIZES if 1.5 * size <= int(parsed[2]))
-            smaller += [f"{parsed[1]}:{size}" for size in sizes]
+            smaller += [f"{parsed[1]}:{size}{parsed[3]}" for size in sizes]
     return list(dict.fromkeys([*specs, *smaller]))

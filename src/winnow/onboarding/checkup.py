@@ -15,6 +15,7 @@ from winnow.onboarding.channels import ChannelReport, channel_reports, unseen_co
 from winnow.onboarding.omissions import omissions
 from winnow.replay.learn.profile import learn_profile
 from winnow.testbed.errors import StartError
+from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
@@ -65,11 +66,11 @@ class Checkup(Struct, frozen=True):
 
 def check_up(target: Target, topology: Topology, target_path: Path) -> Checkup:
     """Runs the target and reports on it. Raises StartError, with hints, if it does not start."""
-    scenario = _Scenario(target, topology)
+    scenario, options = _Scenario(target, topology), Options(watches_out_grace=True)
     with tempfile.TemporaryDirectory(prefix="winnow-check-") as folder:
         path = Path(folder) / "check.trace"
         try:
-            summary = record(target, topology, scenario.lines, path)
+            summary = record(target, topology, scenario.lines, path, options)
         except StartError as error:
             hints = [f"Hint: {each}" for each in omissions(target, target_path, str(error))]
             raise StartError("\n".join([str(error), *hints])) from error

@@ -260,7 +260,8 @@ class Run:
             doubt = self.stop().doubt(was_odd=violation.after_input is None)
             summary = replace(summary, doubt=doubt)
         if summary.unjudged:
-            summary = replace(summary, is_controllers_doing=not self.stop().trouble)
+            is_excused = self.testbed.spin_watch.was_a_passing_spell(summary.unjudged)
+            summary = replace(summary, is_controllers_doing=not (self.stop().trouble or is_excused))
         on_verdict(summary)
         if recording.loss:
             raise recording.loss

@@ -104,7 +104,9 @@ def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
     again = winnow(*command)
     assert (again.returncode, again.stderr, len(as_json("status")["jobs"])) == (1, "", jobs)
 
-    sound = ("night", str(KESTREL), "-t", "ring:4", "--count", "1", "--events", "300", "--hours")
+    # The known bug's own invariant fails this build too, so only news may count.
+    sound: tuple[str, ...] = ("night", str(KESTREL), "-t", "ring:4", "--fail-on", "new")
+    sound += ("--count", "1", "--events", "300", "--hours")
     cut_short = as_json(*sound, "0", status=3)
     assert (cut_short["runs"], cut_short["bugs"]) == (0, [])
     retried = as_json(*sound, "1")

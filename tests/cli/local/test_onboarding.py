@@ -1,10 +1,12 @@
 """`winnow init` and `winnow check`, as a controller's author meets them."""
 
+import json
 import re
 import shutil
 from pathlib import Path
 
 from tests.cli.test_commands import KESTREL, MUTE_CONTROLLER, as_json, winnow, write_target
+from tests.night.toys import toy_target
 from winnow.trace.targets.target_file import load_target
 
 
@@ -102,3 +104,11 @@ def test_every_setting_that_init_leaves_as_a_comment_works(tmp_path: Path) -> No
     target = load_target(path)
     assert all((target.install, target.prepare, target.logs, target.states, target.fuzz_commands))
     assert target.processes and target.openflow.tls
+
+
+def test_check_does_not_say_that_the_invariants_hold_after_a_fault_that_breaks_one(
+    tmp_path: Path,
+) -> None:
+    """The controller crashes 19 s after a port's change, within its `grace` of 20 s."""
+    checked = winnow("check", toy_target(tmp_path / "toy", "late", 20), "-t", "ring:4", "--json")
+    assert json.loads(checked.stdout)["violation_after_faults"]

@@ -6,6 +6,7 @@ import random
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import partial
@@ -14,6 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.bug_line import describe_bug
@@ -50,23 +52,12 @@ class _Night:
     rechecks: list["Recheck"]
     origins: list["Origin"]
     alarms: set[str]  # the bugs for which the night fails
+    # What went wrong with the fuzzing or the replays, so that a lack of bugs proves little.
+    complaints: Sequence[str] = ()
 
     @property
     def runs(self) -> int:
         return self.report.clean_runs + self.report.failing_runs
-
-    @property
-    def complaints(self) -> list[str]:
-        """What went wrong with the fuzzing itself, so that a lack of bugs proves little."""
-        job, main = self.report.job, self.report.coverage.topologies[0]
-        if job.state != "done":
-            return [f"The night is {job.state}: {job.reason}"]
-        unseen = [] if main.runs else [f"No run on {main.topology} came to a verdict."]
-        if main.runs and not self.report.coverage.is_telling:
-            unseen.append("Half of the runs or more came to no verdict.")
-        return unseen + [
-            f"{counted(times, 'campaign')} failed: {why}" for why, times in self.report.setbacks
-        ]
 
 
 @app.command(
@@ -105,11 +96,14 @@ def night(
     last tenth, or 15 minutes if that is less, is kept for minimizing.
 
     The fuzzing runs on the farm, so it goes on if this command is stopped. `winnow cancel` ends it.
-    If you run the command again on the same day with the same build, it follows the same job.
+    If you run the command again on the same day with the same build and options, it follows the
+    same job.
 
-    It exits with 1 if it found a bug that is not muted, and otherwise with 3 if runs failed.
+    It exits with 1 if the build has a bug that is not muted. Otherwise it exits with 3 if too few
+    runs were made, if one could not be finished, or if a known bug could not be judged.
     """
     from winnow.farm.api.shapes import NightRequest
+    from winnow.farm.night_complaints import complaints_about
     from winnow.farm.rechecks.known_bugs import KnownBugs, fails_a_night
     from winnow.night.topologies import with_smaller
     from winnow.trace.topologies.topology_file import load_topology
@@ -119,7 +113,7 @@ def night(
     specs = with_smaller(topology_specs) if smaller else topology_specs
     topologies = {spec[-200:]: load_topology(spec) for spec in specs}
     name = invocation.key = key or date.today().isoformat()
-    asked = (name, target, topologies, events, str(seed), count)
+    asked = (name, target, topologies, events, str(seed), count, hours)
     digest = hashlib.sha256(msgspec.msgpack.encode(asked)).hexdigest()
     seed = random.Random(digest).randrange(10**9) if seed is None else seed
     client = connect()
@@ -128,13 +122,25 @@ def night(
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
     request = NightRequest(target, topologies, left_s, seed, events, count)
     report = _follow(client, client.start_night(request, digest))
-    every, bugs = client.bugs(report.job.submitted_unix_s).bugs, report.bugs
-    origins = known.bisect([bug for bug, _ in bugs], time.monotonic() + RECHECK_WITHIN_S)
-    alarms = {bug.bug for bug, _ in bugs if fails_a_night(bug, every, fail_on == "new")}
-    back = [bug for bug in known.back_in_this_build(every, rechecks) if bug.bug not in alarms]
-    bugs = [*bugs, *((bug, 0) for bug in back)]
-    alarms |= {bug.bug for bug in back}
-    outcome = _Night(report, bugs, rechecks, origins, alarms)
+    every = patiently(partial(client.bugs, report.job.submitted_unix_s)).bugs
+    origins = known.bisect([bug for bug, _ in report.bugs], time.monotonic() + RECHECK_WITHIN_S)
+    fuzzed = {bug.bug for bug, _ in report.bugs}
+    others = (bug for bug in known.in_this_build(every, rechecks) if bug.bug not in fuzzed)
+    unreported = patiently(partial(known.unreported, every, report.job))
+    bugs = [
+        (replace(bug, state="new") if bug.state == "ongoing" and bug.bug in unreported else bug, n)
+        for bug, n in [*report.bugs, *((bug, 0) for bug in others)]
+    ]
+    only_news = fail_on == "new"
+    alarms = {bug.bug for bug, _ in bugs if fails_a_night(bug, every, only_news)}
+    complaints = complaints_about(report, [spec[-200:] for spec in topology_specs])
+    complaints += [
+        f"Whether this build has bug {each.bug.bug} could not be told: {each.reason}"
+        for each in rechecks
+        if each.finding == "inconclusive" and each.bug.bug not in fuzzed
+        if fails_a_night(each.bug, every, only_news) and not (only_news and each.bug.state == "new")
+    ]
+    outcome = _Night(report, bugs, rechecks, origins, alarms, complaints)
 
     seconds = time.monotonic() - began_s
     if junit is not None:
@@ -144,7 +150,7 @@ def night(
         "runs": outcome.runs,
         "clean": report.clean_runs,
         "failing": report.failing_runs,
-        "unfinished": sum(times for _, times in report.setbacks),
+        "unfinished": report.unjudged_runs,
         "unsettled": report.unsettled,
         "complaints": outcome.complaints,
         "coverage": report.coverage,
@@ -201,18 +207,21 @@ def _page_of(bug: Bug) -> str:
 
 
 def _describe(outcome: _Night) -> str:
+    from winnow.farm.night_complaints import remarks_on
+
     bugs = [bug for bug, _ in outcome.bugs if bug.state != "unsorted"]
     states = Counter(bug.state for bug in bugs)
     # The first line names everything for which the command may exit with 1.
     news = f"{states['new']:,} new"
     news += f" and {states['came-back']:,} back after a fix" if states["came-back"] else ""
+    news += f" and {states['fixed']:,} fixed only in another build" if states["fixed"] else ""
     unsorted = [(bug, times) for bug, times in outcome.bugs if bug.state == "unsorted"]
     if unknown := sum(times for bug, times in unsorted if bug.bug in outcome.alarms):
         news += f"; and {counted(unknown, 'failure')} with no result yet, which may be new"
     lines = [
         f"{counted(outcome.runs, 'run')}: {outcome.report.clean_runs:,} clean, "
         f"{outcome.report.failing_runs:,} failing. {counted(len(bugs), 'bug')}, of which {news}.",
-        *outcome.report.coverage.in_words(),
+        *remarks_on(outcome.report),
         f"What it covered: {_address()}/jobs/{outcome.report.job.job}",
     ]
     for bug, times in outcome.bugs:

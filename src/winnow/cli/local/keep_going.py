@@ -17,6 +17,7 @@ from winnow.cli.bug_line import describe_bug
 from winnow.cli.output import Status, finish, note
 from winnow.farm.api.shapes import LONGEST_NIGHT_S, NightRequest
 from winnow.farm.jobs import Job
+from winnow.farm.night_complaints import complaints_about, remarks_on
 from winnow.farm.operate.one_process import OneProcessNight
 from winnow.fuzz.campaign import fuzz
 from winnow.night.topologies import with_smaller
@@ -65,8 +66,8 @@ def keep_going(
     coverage, bugs = report.coverage, night.bugs(report.job.submitted_unix_s)
     traces = {bug.bug: night.file_of(bug.job) for bug in bugs}
     unsettled = sum(job.is_open for job in night.failures.values())
-    lines = coverage.in_words()
-    lines += [f"{counted(times, 'campaign')} failed: {why}" for why, times in report.setbacks]
+    complaints = complaints_about(report)
+    lines = [*remarks_on(report), *complaints]
     for bug in bugs:
         lines += ["", describe_bug(bug), f"  {bug.recent_failures:,} tonight. {traces[bug.bug]}"]
     if unsettled:
@@ -74,6 +75,7 @@ def keep_going(
     result = {
         "bugs": [msgspec.structs.asdict(bug) | {"trace": str(traces[bug.bug])} for bug in bugs],
         "unsettled": unsettled,
+        "complaints": complaints,
         "coverage": coverage,
         "events": coverage.events,
         "inputs": sum(coverage.faults.values()),
@@ -81,8 +83,9 @@ def keep_going(
         "seconds": round(time.monotonic() - began_s, 1),
         "seed": seed,
         "folder": str(folder),
+        "failures": [str(night.original_of(job)) for job in night.failures],
     }
-    status = Status.DONE if coverage.is_telling else Status.NOT_CERTIFIED
+    status = Status.NOT_CERTIFIED if complaints else Status.DONE
     finish("\n".join(lines), result, Status.VIOLATION if bugs else status)
 
 

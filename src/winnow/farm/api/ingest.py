@@ -57,6 +57,7 @@ async def start_campaign(
 @router.post("/nights")
 async def start_night(farm: Farm, token: Submitter, key: Key, wanted: NightRequest, _: Bugs) -> Job:
     """Keep the workers fuzzing a target for so many seconds. Cancel its job to end it sooner."""
+    await farm.frontend.require_bundle(wanted.target)
     now_unix_s = farm.storage.ledger.unix_s()
     return await farm.coordinator.nights.start(wanted, key, token.name, now_unix_s)
 

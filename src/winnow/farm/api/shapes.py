@@ -83,6 +83,10 @@ class NightReport(Struct, frozen=True):
     setbacks: list[tuple[str, int]]  # the commonest reasons why campaigns failed, with counts
     failing_runs: int  # fewer than the failures, if a run was made again and failed again
     clean_runs: int = 0
+    unjudged_runs: int = 0
+    lost_reports: int = 0  # how often a worker's fuzzing was cut off, and its counts were lost
+    missing_failures: int = 0  # failing runs that workers have counted, and that have no job
+    idle_s: float = 0.0  # of its time for fuzzing: when no work was done that has been reported
 
 
 class CampaignReceipt(Struct, frozen=True):

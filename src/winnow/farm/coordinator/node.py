@@ -208,7 +208,7 @@ class Coordinator:
             scheduler = self.dispatcher.scheduler
             with _costing_only("the nights' share of the workers"):
                 scheduler.night_share = self.nights.share_for_fuzzing(scheduler.workers)
-            for night in list(self.nights.open):
+            for night in self.nights.to_tend:
                 present = self._night_homes.candidates(night, self.present())
                 workers = scheduler.workers
                 if self.is_current and present and home_of(night, present) == self.session:

@@ -109,7 +109,7 @@ class Tenure:
             is_first = is_first_of_group(job, self._catalog.held.values())
             census = self._dispatcher.scheduler.census
             run = self._run = (
-                CampaignRun(job, self._catalog.get, census, self._ledger.unix_s)
+                CampaignRun(job, self._catalog, census, self._ledger.unix_s)
                 if job.campaign
                 else await self._resume(job, limits)
             )

@@ -7,25 +7,39 @@ the ledger in an SQLite file, and each blob in a file that is named by its id.
 import asyncio
 import sqlite3
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 import msgspec
 
 from winnow.farm.service import write_private
-from winnow.farm.store.interface import EMPTY, Append, ConflictError, Health, NoSuchBlobError, Page
+from winnow.farm.store.interface import (
+    EMPTY,
+    Append,
+    ConflictError,
+    Health,
+    NoSuchBlobError,
+    Page,
+    UnavailableError,
+)
 from winnow.trace import hashing
 
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
+PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS appends (version INTEGER PRIMARY KEY, log TEXT, entries BLOB);
 CREATE INDEX IF NOT EXISTS by_log ON appends (log, version);
 """
 
 
+# Turns an error of the disk, within a `with` block, into a refusal by the storage.
+Writing = Callable[[], AbstractContextManager[None]]
+
+
 class FolderLedger:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, writing: Writing) -> None:
+        self._writing = writing
         self.database = sqlite3.connect(path, isolation_level=None)
         self.database.executescript(_SCHEMA)
 
@@ -59,18 +73,22 @@ class FolderLedger:
         if (self.database.execute(query, [log]).fetchone()[0] or EMPTY) != after:
             raise ConflictError(f"the log {log} is no longer at version {after}")
         row = [log, msgspec.msgpack.encode(entries)]
-        return self.database.execute("INSERT INTO appends VALUES (NULL, ?, ?)", row).lastrowid or 0
+        with self._writing():
+            written = self.database.execute("INSERT INTO appends VALUES (NULL, ?, ?)", row)
+        return written.lastrowid or 0
 
 
 class FolderBlobs:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, writing: Writing) -> None:
         folder.mkdir(exist_ok=True)
+        self._writing = writing
         self.folder = folder
 
     async def put(self, source: bytes | Path, generation: int = 0) -> str:
         data = source.read_bytes() if isinstance(source, Path) else source
         blob_id = hashing.blob_id(data)
-        write_private(self.folder / blob_id, data)
+        with self._writing():
+            write_private(self.folder / blob_id, data)
         return blob_id
 
     async def get(self, blob_id: str) -> bytes:
@@ -114,15 +132,25 @@ class InProcessBus:
 
 class FolderStorage:
     def __init__(self, folder: Path) -> None:
-        self.ledger = FolderLedger(folder / "ledger.sqlite")
-        self.blobs = FolderBlobs(folder / "blobs")
+        self.trouble = ""  # why a write has failed, if one has. Nothing is written after that
+        self.ledger = FolderLedger(folder / "ledger.sqlite", self.writing)
+        self.blobs = FolderBlobs(folder / "blobs", self.writing)
         self.bus = InProcessBus()
 
+    @contextmanager
+    def writing(self) -> Iterator[None]:
+        """Wraps each write. Once one has failed all are refused, so that no job is blamed."""
+        if not self.trouble:
+            try:
+                yield
+                return
+            except (OSError, sqlite3.Error) as error:
+                self.trouble = str(error)
+        raise UnavailableError(self.trouble)
+
     def health(self) -> Health:
-        return Health(refusal=None)
+        return Health(refusal=self.trouble or None)
 
     async def require_writable(self) -> None:
-        """Does nothing, since storage in one folder has no quorum to lose.
-
-        A full disk shows at a write.
-        """
+        if self.trouble:
+            raise UnavailableError(self.trouble)

@@ -8,17 +8,19 @@ Controllers run in the workers' child processes, as on a farm, but without a san
     DIR/failures/JOB.trace          each failing run, as a link to its blob
     DIR/results/JOB.trace           the certified result of each failure that was minimized
 
-A later session in the same folder finishes the jobs that this one leaves open.
+A later session in the same folder finishes the jobs that this one leaves open. It lists only
+the failures of its own build, since those of another say nothing about this one.
 """
 
 import asyncio
 import fcntl
 import os
+import sqlite3
 import sys
 import tempfile
 import uuid
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -28,11 +30,13 @@ from winnow.farm.config import JobLimits
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
 from winnow.farm.operate.folder_storage import FolderStorage
+from winnow.farm.store.interface import StoreError
 from winnow.farm.triage.records import Bug
 from winnow.farm.worker.__main__ import work
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import Build, build_of
 
 POLL_S = 0.25
 
@@ -66,21 +70,27 @@ class OneProcessNight:
                 (folder / name).mkdir(parents=True, exist_ok=True)
             self._lock = (folder / "lock").open("w")
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self._storage = FolderStorage(folder)
         except BlockingIOError:
             raise BadInputError(f"{folder}: another night is using this folder") from None
-        except OSError as error:
+        except (OSError, sqlite3.Error) as error:
             raise BadInputError(f"{folder}: cannot keep a night there: {error}") from error
         self._folder = folder
         self._on_failure = on_failure
-        self._storage = FolderStorage(folder)
         # The name never changes, so this coordinator takes up an earlier night's jobs at once.
         self.coordinator = Coordinator("local", self._storage, 0.0, Limits(), True)
-        self.failures: dict[str, Job] = {}  # found tonight, or left open by an earlier night
+        # Those of this build that were found tonight, or that an earlier night left unreported.
+        self.failures: dict[str, Job] = {}
+        self._build: Build | None = None
+        self._open: set[str] = set()  # the failures of any build whose jobs have not ended
 
     def file_of(self, job: str) -> Path:
         """The path of a job's minimized trace, or of its original failing trace if it has none."""
         result = self._folder / "results" / f"{job}.trace"
-        return result if result.exists() else self._folder / "failures" / result.name
+        return result if result.exists() else self.original_of(job)
+
+    def original_of(self, job: str) -> Path:
+        return self._folder / "failures" / f"{job}.trace"
 
     def bugs(self, since_unix_s: float) -> list[Bug]:
         """The bugs that this session's failures belong to.
@@ -105,11 +115,14 @@ class OneProcessNight:
         """
         catalog = self.coordinator.catalog
         await catalog.refresh()
+        self._build, killed = build_of(request.target), self.coordinator.nights.open
         for job in catalog.jobs(kind="minimize"):
             self._link_files(job)  # in case the earlier command was killed before it could
-            if job.is_open:
+            self._open.update([job.job] if job.is_open else [])
+            if job.build == self._build and (job.is_open or job.part_of in killed):
                 self.failures[job.job] = job
         catalog.on_read.append(self._take_job)
+        report = None
         with (
             self._lock,
             closing(self._storage.ledger.database),
@@ -124,9 +137,15 @@ class OneProcessNight:
                     nodes.append(
                         tasks.create_task(work(self._storage, sandbox, name, "local", True))
                     )
-                report = await self._follow(request, should_stop)
+                with suppress(StoreError):
+                    report = await self._follow(request, should_stop)
                 for node in nodes:
                     node.cancel()
+        if report is None:
+            raise BadInputError(
+                f"{self._folder}: cannot keep a night there: {self._storage.trouble} "
+                "(mend that, and the same command carries on)"
+            )
         return report
 
     async def _follow(
@@ -139,6 +158,7 @@ class OneProcessNight:
         job = await nights.start(request, uuid.uuid4().hex, "this machine", now_unix_s)
         while job.is_open:
             await asyncio.sleep(POLL_S)
+            await self._storage.require_writable()
             job = await self.coordinator.frontend.status(job.job)
             if should_stop(job):
                 await catalog.update(job.job, _out_of_time)
@@ -147,17 +167,21 @@ class OneProcessNight:
     def _take_job(self, job: Job) -> None:
         if job.kind != "minimize":
             return
-        before, self.failures[job.job] = self.failures.get(job.job), job
+        if job.build == self._build:
+            self.failures[job.job] = job
         self._link_files(job)
-        if before is None or before.is_open != job.is_open:
+        if job.is_open != (job.job in self._open):
+            self._open ^= {job.job}
             self._on_failure(job)
 
     def _link_files(self, job: Job) -> None:
         for name, blob in (("failures", job.trace), ("results", job.result)):
             if blob is not None:
                 link = self._folder / name / f"{job.job}.trace"
-                link.unlink(missing_ok=True)
-                link.symlink_to(Path("..", "blobs", blob))
+                # The storage remembers an error, and `_follow` then ends the night.
+                with suppress(StoreError), self._storage.writing():
+                    link.unlink(missing_ok=True)
+                    link.symlink_to(Path("..", "blobs", blob))
 
 
 def _out_of_time(job: Job) -> Job:

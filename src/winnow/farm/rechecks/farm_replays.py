@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from winnow.farm.client import Client, FarmError
+from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
@@ -153,8 +153,11 @@ class FarmReplays:
             if time.monotonic() > self._deadline_s:
                 return self._client.cancel(job.job)
             time.sleep(LOOK_EVERY_S if job.state == "running" else LOOK_EVERY_S / 5)
-            with suppress(FarmError):
+            try:
                 job = self._client.status(job.job)
+            except FarmError as error:
+                if isinstance(error, TokenError):
+                    raise
         return job
 
     def _attempts_of(self, job: Job, times: int) -> list[Attempt]:

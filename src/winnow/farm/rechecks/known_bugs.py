@@ -6,10 +6,11 @@
     fixed             still there                    it has come back
     fixed             fixed                          nothing: the build that fixed it stays the same
 
-Every request has an idempotency key that is made from the command's own, so the same command run
-again finds its jobs and verdicts already there.
+Every job has an idempotency key that is made from the command's own, so the same command run again
+finds its replays already made.
 """
 
+import math
 import time
 from collections.abc import Callable, Sequence
 from multiprocessing.pool import ThreadPool
@@ -17,7 +18,8 @@ from typing import Literal, TypeVar
 
 from msgspec import Struct
 
-from winnow.farm.client import Client, FarmError
+from winnow.farm.client import Client, FarmError, TokenError
+from winnow.farm.jobs import Job
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import is_gone_by_its_own_road, sort_leftovers
@@ -56,7 +58,8 @@ class KnownBugs:
         self._client = client
         self._target = target
         self._key = key
-        self._stored = client.store_build(target, "night", key)
+        # Not under the night's key: another build may have been current since its first command.
+        self._stored = client.store_build(target, "night")
 
     def recheck(self, deadline_s: float) -> list[Recheck]:
         """Replays every known bug of this controller on the new build, and records which are fixed
@@ -64,9 +67,14 @@ class KnownBugs:
         """
         listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
         bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
-        return _for_each(
-            bugs, lambda bug: self._recheck(bug, self._site(bug, deadline_s)), deadline_s
-        )
+
+        def recheck(bug: Bug) -> Recheck:
+            try:
+                return self._recheck(bug, self._site(bug, deadline_s))
+            except BadInputError as error:  # such as a trace that is gone
+                return Recheck(bug, "inconclusive", str(error))
+
+        return _for_each(bugs, recheck, deadline_s)
 
     def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
         """Finds which stored build brought in each bug that was first seen in this build."""
@@ -82,19 +90,31 @@ class KnownBugs:
         new = [bug for bug in bugs if bug.shape and bug.first_build == self._stored.build]
         return _for_each(new, origin_of, deadline_s) if len(builds) > 1 else []
 
-    def back_in_this_build(self, bugs: Sequence[Bug], rechecks: Sequence[Recheck]) -> list[Bug]:
-        """The bugs that were once fixed and are in this build again.
+    def in_this_build(self, bugs: Sequence[Bug], rechecks: Sequence[Recheck]) -> list[Bug]:
+        """Those of the bugs that this build is known to have, whether or not fuzzing found them.
 
-        That includes those which only a replay of their old traces has shown, and fuzzing did not
-        find.
+        It mostly does not, since it steers round known bugs. Either a replay has just shown them,
+        or they were not replayed because they had already been seen in this very build.
         """
         seen = {each.bug.bug for each in rechecks if each.finding in ("back", "still-there")}
         return [
             bug
             for bug in bugs
-            if bug.state == "came-back"
-            and (bug.bug in seen or bug.last_build == self._stored.build)
+            if bug.bug in seen or (bug.state != "unsorted" and not self._is_in_doubt(bug))
         ]
+
+    def unreported(self, bugs: Sequence[Bug], tonight: Job) -> set[str]:
+        """The ids of the bugs that were still unsorted failures when the night before ended.
+
+        That night could not tell that they were new, so this one must.
+        """
+        ends = (
+            job.ended_unix_s
+            for job in self._client.jobs(kind="night")
+            if job.target == tonight.target and job.state == "done"
+        )
+        end = next((it for it in ends if it and it <= tonight.submitted_unix_s), -math.inf)
+        return {bug.bug for bug in bugs if bug.first_unix_s <= end < (bug.listed_unix_s or 0)}
 
     def _is_in_doubt(self, bug: Bug) -> bool:
         """Whether a known bug needs replaying on this build.
@@ -123,7 +143,8 @@ class KnownBugs:
             return Recheck(bug, "still-fixed", reason)
         build = self._stored.build
         check = FixCheck(verdict, build.label, reason[:1000], build.digest)
-        bug = self._client.note_check(bug.bug, check, f"{self._key} {verdict}")
+        # The same verdict is news again if another check has come in between.
+        bug = self._client.note_check(bug.bug, check, f"{self._key} {verdict} {bug.checked_unix_s}")
         if verdict == "inconclusive":
             return Recheck(bug, "inconclusive", reason)
         if verdict == "fixed":
@@ -184,6 +205,8 @@ def _for_each(
         while time.monotonic() < deadline_s:
             try:
                 return work(bug)
+            except TokenError:
+                raise
             except FarmError:
                 time.sleep(RETRY_S)
         return work(bug)
@@ -194,15 +217,16 @@ def _for_each(
 
 
 def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
-    """Whether a bug that tonight's fuzzing found should make `winnow night` exit with 1.
+    """Whether a bug that tonight's build has should make `winnow night` exit with 1.
 
     With `only_news`, it must be new or have come back. In `bug` and in all the `known` bugs, the
     state `new` must mean first seen since the night began.
     """
-    if bug.state in ("muted", "fixed"):
+    if bug.muted or bug.state == "muted":
         return False
     if bug.state == "unsorted" and only_news:
         # A failure with no result may be any bug. It counts as new if no old bug looks like it.
         old = ("ongoing", "muted")
         return not any(each.group == bug.group and each.state in old for each in known)
-    return not only_news or bug.state in ("new", "came-back")
+    # A bug may be fixed in another build, such as a branch, and is then still news in this one.
+    return not only_news or bug.state in ("new", "came-back", "fixed")

@@ -135,6 +135,11 @@ class Sorter:
     def bug_of(self, job: str) -> str | None:
         return self.resolve(self._pile_of[job]) if job in self._members else None
 
+    def searched_among(self, jobs: Iterable[str]) -> list[str]:
+        """Leaves out the failures that ended with no replay, which are most of a night's."""
+        members = filter(None, map(self._members.get, jobs))
+        return [each.failure.job for each in members if not each.failure.is_unexamined]
+
     def bugs(self, since_unix_s: float) -> list[Bug]:
         """Lists all bugs, with those that need attention first, and among those the most varied.
 

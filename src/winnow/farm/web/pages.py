@@ -10,6 +10,7 @@ from fastapi import APIRouter, Query, Request, Response
 from winnow.farm.api.common import Bugs, Farm, Id, IdFilter, NamedJob
 from winnow.farm.api.reading import download, view_of
 from winnow.farm.jobs import CAMPAIGNS, Job, State
+from winnow.farm.night_complaints import complaints_about
 from winnow.farm.run_tally import tally_since
 from winnow.farm.triage.records import BugEdit, BugFilter, BugState
 from winnow.farm.web.drawings import explanation_of, search_of
@@ -145,7 +146,16 @@ async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) ->
     coordinator, now_unix_s = farm.coordinator, farm.storage.ledger.unix_s()
     if found.night is not None:
         report = await coordinator.nights.report(found)
-        return page("coverage.html", visitor=visitor, report=report, now_unix_s=now_unix_s)
+        complaints = (
+            [why for why, _ in report.setbacks] if found.is_open else complaints_about(report)
+        )
+        return page(
+            "coverage.html",
+            visitor=visitor,
+            report=report,
+            complaints=complaints,
+            now_unix_s=now_unix_s,
+        )
     bug = triage.sorter.bug_of(found.job)
     has_search = found.kind == "minimize" and found.state != "queued"
     return page(

@@ -52,6 +52,7 @@ from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
 from winnow.night.book import pack
+from winnow.night.shift import ShiftCounts
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
@@ -275,9 +276,13 @@ class SandboxedPerformer:
                     break
                 answer = await self._ask(task, child_requests.NextRun())
         except asyncio.CancelledError:
-            if work.is_one_run or not (answer.lesson and answer.lesson.runs):
+            if work.is_one_run or not (answer.lesson and answer.lesson.is_worth_telling):
                 raise
             was_stopped = True
+        except ChildFailedError as error:
+            self._sandbox.require_room()
+            if answer.lesson is not None:  # the run that was under way must not vanish
+                answer.lesson.add(ShiftCounts.of_unjudged(1, str(error)))
         counts = answer.lesson
         if counts is None:
             raise ChildFailedError("it did not say what it had done")
@@ -288,6 +293,7 @@ class SandboxedPerformer:
             first_failure or Fuzzed(0, unjudged=unjudged),
             events=counts.events,
             clean_runs=max(counts.runs - counts.knowledge.failures, 0),
+            unjudged_runs=counts.unjudged,
         )
         outcome = await self._with_log(outcome, answer)
         with suppress(StoreError, TimeoutError):

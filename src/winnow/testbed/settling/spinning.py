@@ -24,6 +24,13 @@ class SpinWatch:
         self.doubt = ""
         self._busy_since: tuple[float, Hashable] | None = None
 
+    def was_a_passing_spell(self, unjudged: str) -> bool:
+        """Whether `unjudged` only tells of a replica that was busy for a while, and is so no more.
+
+        One that waits for a stalled disk looks just the same, so that is not held against it.
+        """
+        return bool(self.doubt) and unjudged.endswith(self.doubt) and not self._spinning
+
     def note_started(self) -> None:
         self._has_started, self._is_habit = True, bool(self._spinning)
 

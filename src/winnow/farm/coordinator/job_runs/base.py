@@ -149,6 +149,8 @@ class JobProgress(Struct, frozen=True):
     lesson: str | None = None
     set_aside: str | None = None
     clean_runs: int | None = None
+    unjudged_runs: int | None = None
+    lost_reports: int | None = None
 
 
 class JobRun(ABC):

@@ -23,6 +23,7 @@ from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, Jo
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Audit, Audited, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
 from winnow.farm.nights import shift_seconds
+from winnow.farm.records.catalog import Catalog
 
 logger = logging.getLogger(__name__)
 
@@ -39,16 +40,13 @@ class CampaignRun(JobRun):
     def __init__(
         self,
         job: Job,
-        look_up: Callable[[str], Job | None],
+        catalog: Catalog,
         census: Census,
         farm_time: Callable[[], float],
     ) -> None:
-        """`look_up` finds a job by its id.
-
-        It is used for the overnight job that this one is part of.
-        """
         super().__init__(job, census)
-        self._look_up = look_up
+        self._catalog = catalog
+        self._lost_reports = job.tenure - 1 if self.has_begun else 0
         self._farm_time = farm_time
         self._maker: Place | None = None
         self._rejected_runs = 0
@@ -71,7 +69,7 @@ class CampaignRun(JobRun):
         campaign, self._maker = self.job.campaign, place
         assert campaign is not None
         # The night is looked up only now, since it may have learned more while this job waited.
-        night = self._look_up(self.job.part_of) if self.job.part_of else None
+        night = self._catalog.get(self.job.part_of) if self.job.part_of else None
         if night and night.night:
             seconds = shift_seconds(night, self._farm_time())
             is_one_run = night.night.most_campaigns is not None
@@ -123,15 +121,27 @@ class CampaignRun(JobRun):
             self.failure = f"no verdict: {reason}"
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
-        """Does nothing, since a fuzzing job with no worker and no outcome asks for a
-        worker anyway.
-        """
+        """Only counts it, since a fuzzing job with no outcome asks for a worker anyway."""
+        self._lost_reports += 1
 
     def _progress(self) -> JobProgress:
         outcome = self._outcome
         if outcome is None:
             return JobProgress(self._open_state())
-        ended = partial(JobProgress, lesson=outcome.lesson, clean_runs=outcome.clean_runs)
+        ended = partial(
+            JobProgress,
+            lesson=outcome.lesson,
+            clean_runs=outcome.clean_runs,
+            unjudged_runs=outcome.unjudged_runs,
+            lost_reports=self._lost_reports,
+        )
+        # An earlier worker may have handed a failure in, and died before it could answer.
+        earlier = self._catalog.jobs(submitted_by=f"campaign {self.job.job}")
+        if outcome.receipt is None and (found := next(earlier, None)):
+            reason = f"{found.invariant} was violated before the job had to be begun again"
+            return ended(
+                "done", reason, trace=found.trace, invariant=found.invariant, found_job=found.job
+            )
         if outcome.receipt is None and outcome.unjudged:
             return ended("failed", f"no verdict: {outcome.unjudged}")
         if outcome.receipt is None:

@@ -1,0 +1,167 @@
+"""`winnow night` on a real farm exits with 0 only if the night was made and found nothing."""
+
+import asyncio
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+from subprocess import PIPE
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from bench.farm.rig import wait_until
+from tests.cli.test_commands import WINNOW, as_json
+from tests.farm.triage.failures import failure, save
+from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
+from winnow.farm.client import Client
+from winnow.farm.jobs import Job
+from winnow.farm.operate.local import LocalFarm
+from winnow.farm.store.client import connect
+from winnow.farm.triage.records import FixCheck
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target_file import load_target
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.usefixtures("farm")
+
+NO_FUZZING = ("--count", "1", "--events", "0")
+
+
+def _command(target: Path, *more: str) -> list[str]:
+    return [WINNOW, "night", str(target), "-t", "ring:4", "--json", *more]
+
+
+def _night(target: Path, *more: str, status: int = 0) -> Any:
+    return as_json("night", target, "-t", "ring:4", *more, status=status)
+
+
+def _jobs(kind: str) -> list[Job]:
+    return list(Client.from_environment().jobs(kind=kind))
+
+
+def _known_bug(target: Path) -> str:
+    return bug_of(record_cuts(target, target.with_suffix(".trace"), (1, 2)))
+
+
+def _signal_workers(farm: LocalFarm, number: signal.Signals) -> None:
+    for node in farm.nodes():
+        if node.role == "worker":
+            node.signal(number)
+
+
+def test_a_night_whose_workers_all_die_after_its_first_run_is_not_called_clean(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    command = _command(toy_target(tmp_path / "sound"), "--hours", "0.006", "--events", "100")
+    with subprocess.Popen([*command, "--count", "500"], stdout=PIPE) as night:
+        wait_until(lambda: any(not job.is_open for job in _jobs("campaign")), 120)
+        _signal_workers(farm, signal.SIGKILL)
+        said = json.loads(night.communicate()[0])
+    assert night.returncode == 3 and said["complaints"]
+
+
+def test_a_short_trial_does_not_stand_in_for_the_same_days_long_night(tmp_path: Path) -> None:
+    target = toy_target(tmp_path / "sound")
+    trial, long, again = (_night(target, *NO_FUZZING, "--hours", it) for it in ("0.1", "8", "8"))
+    assert trial["job"] != long["job"] == again["job"]
+
+
+def test_a_night_whose_replays_reproduce_an_open_bug_does_not_pass(tmp_path: Path) -> None:
+    """Its fuzzing misses the bug, as runs that steer round known bugs mostly do."""
+    bug = _known_bug(toy_target(tmp_path / "monday", "crash"))
+    tuesday = toy_target(tmp_path / "tuesday", "crash")
+    said = _night(tuesday, *NO_FUZZING, status=1)
+    assert [(it["bug"]["bug"], it["finding"]) for it in said["known"]] == [(bug, "still-there")]
+    # The same command does not replay it again, and must give the same answer.
+    assert [each["bug"] for each in _night(tuesday, *NO_FUZZING, status=1)["bugs"]] == [bug]
+    _night(tuesday, *NO_FUZZING, "--fail-on", "new")
+
+
+def test_a_night_with_failing_runs_fails_though_a_branch_is_checked_meanwhile(
+    tmp_path: Path,
+) -> None:
+    """A developer finds the bug fixed in a branch, while the night fuzzes the main one."""
+    main, client = toy_target(tmp_path / "main", "crash"), Client.from_environment()
+    bug = _known_bug(main)
+    with subprocess.Popen(_command(main, "--count", "1", "--hours", "0.1"), stdout=PIPE) as night:
+        wait_until(lambda: _jobs("night"), 120)
+        night.send_signal(signal.SIGSTOP)  # so that it reports only after the check
+        try:
+            wait_until(lambda: not _jobs("night")[0].is_open, 400)
+            for each in client.bugs().bugs:
+                if each.state != "unsorted":
+                    client.note_check(
+                        each.bug, FixCheck("fixed", "branch", "it is mended", "b" * 64)
+                    )
+            assert client.bug(bug).bug.state == "fixed"
+        finally:
+            night.send_signal(signal.SIGCONT)
+        said = json.loads(night.communicate()[0])
+    assert (night.returncode, said["failing"] > 0) == (1, True)
+
+
+def test_a_second_night_on_a_build_fails_for_a_bug_that_was_fixed_in_between(
+    tmp_path: Path,
+) -> None:
+    """All on one day: v3 fixes the bug, and is then taken back, so that v2 is current again."""
+    bug, client = _known_bug(toy_target(tmp_path / "v1", "crash")), Client.from_environment()
+    second = toy_target(tmp_path / "v2", "crash")
+    assert _night(second, *NO_FUZZING, status=1)["known"][0]["finding"] == "still-there"
+    for name in ("v3", "v4"):
+        # This is what a night on the mended build records, without its hundreds of replays.
+        mended = client.store_build(load_target(toy_target(tmp_path / name)), "night").build
+        assert client.note_check(bug, FixCheck("fixed", name, "", mended.digest)).state == "fixed"
+        assert _night(second, *NO_FUZZING, status=1)["known"][0]["finding"] == "back"
+        assert client.bug(bug).bug.state == "came-back"
+
+
+def test_a_night_that_could_not_judge_a_known_bug_is_not_clean(tmp_path: Path) -> None:
+    bug = _known_bug(toy_target(tmp_path / "old", "crash"))
+    other = toy_target(tmp_path / "new") / "target.toml"
+    other.write_text(f"replicas = 2\n{other.read_text()}")
+    (complaint,) = _night(other, *NO_FUZZING, status=3)["complaints"]
+    assert bug in complaint
+
+
+def test_a_bug_that_had_no_result_when_its_night_ended_is_new_in_the_next(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """The failure's job is put straight into the ledger, so that it ends only when we say."""
+    target = toy_target(tmp_path / "toy")
+    found = failure("found", None, time.time(), target="toy", build=build_of(load_target(target)))
+    waiting = replace(found, state="cancelled")
+
+    async def put(job: Job) -> None:
+        async with connect(farm.config().coordinator.access, farm.folder.parent) as storage:
+            await save(storage.ledger, job)
+
+    asyncio.run(put(waiting))
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "monday")
+    done = replace(found, state="done", version=2, shape="link A down", ended_unix_s=time.time())
+    asyncio.run(put(replace(done, inputs=1)))
+    said = _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "tuesday", status=1)
+    assert [each["state"] for each in said["bugs"]] == ["new"]
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "wednesday")
+
+
+@pytest.mark.parametrize("command", ["night", "status --wait"])
+def test_a_command_whose_token_is_revoked_while_it_waits_exits_with_3(
+    command: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    admin, target = Client.from_environment(), toy_target(tmp_path / "sound")
+    monkeypatch.setenv("WINNOW_TOKEN", as_json("token", "make", "ci", "--right", "submit")["token"])
+    words = _command(target, "--hours", "1")
+    if command != "night":
+        campaign = as_json("campaign", target, "-t", "ring:4", "--events", "10000000")
+        words = [WINNOW, "status", campaign["jobs"][0], "--wait"]
+    with subprocess.Popen(words, stdout=PIPE, stderr=PIPE, text=True) as waiting:
+        assert waiting.stderr is not None and waiting.stderr.readline()
+        admin.revoke_token("ci")
+        try:
+            assert waiting.wait(timeout=70) == 3
+        finally:
+            waiting.kill()

@@ -1,0 +1,131 @@
+"""`winnow fuzz --keep-going` gives a true verdict, and loses no failure when it is killed."""
+
+import json
+import os
+import re
+import sqlite3
+import subprocess
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+from subprocess import DEVNULL, PIPE
+from typing import Any
+
+import msgspec
+import pytest
+
+from bench.farm.rig import wait_until
+from tests.cli.test_commands import WINNOW, winnow
+from tests.night.toys import toy_target
+
+
+def _words(target: Path, folder: Path, topology: str = "ring:4") -> list[str]:
+    return ["fuzz", str(target), "-t", topology, "--keep-going", "-j1", "-o", str(folder), "--json"]
+
+
+def _night(target: Path, topology: str, folder: Path, seconds: int, *more: str) -> tuple[int, Any]:
+    done = winnow(*_words(target, folder, topology), "--seconds", str(seconds), *more)
+    return done.returncode, json.loads(done.stdout)
+
+
+def test_a_night_is_not_clean_if_the_controller_never_started_on_the_topology_that_was_asked_for(
+    tmp_path: Path,
+) -> None:
+    target = toy_target(tmp_path / "toy", "small-only")
+    status, said = _night(target, "ring:10", tmp_path / "night", 15, "--seed", "1")
+    assert status == 4 and said["complaints"]
+
+
+def test_runs_that_the_controller_flooded_do_not_vanish_from_a_night(tmp_path: Path) -> None:
+    """Its first run is sound. In every later one, a port's change sets off an endless flood."""
+    target = toy_target(tmp_path / "toy", "flood")
+    status, said = _night(target, "ring:4", tmp_path / "night", 20, "--seed=1", "--events=100")
+    assert status == 4 and said["complaints"]
+
+
+def test_a_night_raises_no_alarm_on_a_kind_of_network_that_nobody_asked_for(tmp_path: Path) -> None:
+    """The controller is a router. It is sound wherever the topology has subnets."""
+    target = toy_target(tmp_path / "toy", "router")
+    status, said = _night(target, "ring:9,routed", tmp_path / "night", 30, "--events=2000")
+    assert (status, said["bugs"]) == (0, [])
+    assert all(each["topology"].endswith(",routed") for each in said["coverage"]["topologies"])
+
+
+def _latest_records(folder: Path) -> dict[str, Any]:
+    with closing(sqlite3.connect(folder / "ledger.sqlite")) as ledger:
+        rows = ledger.execute("SELECT entries FROM appends WHERE log GLOB 'job.*' ORDER BY version")
+        jobs = (json.loads(msgspec.msgpack.decode(entries)[-1]) for (entries,) in rows)
+        return {job["job"]: job for job in jobs}
+
+
+def _descendants_marked_by(mark: str) -> list[str]:
+    found = []
+    for environment in Path("/proc").glob("[0-9]*/environ"):
+        with suppress(OSError):
+            found += [environment.parent.name] if mark.encode() in environment.read_bytes() else []
+    return found
+
+
+@pytest.fixture
+def killed(tmp_path: Path) -> tuple[Path, Path, str]:
+    """The target, the folder and the first failure of a night that got SIGKILL in its search."""
+    target, folder = toy_target(tmp_path / "toy", "crash", grace_s=2), tmp_path / "night"
+    command, env = [WINNOW, *_words(target, folder)], os.environ | {"TMPDIR": str(tmp_path)}
+    env["KILLED_NIGHT"] = str(folder)
+    with subprocess.Popen(command, stdout=DEVNULL, stderr=PIPE, text=True, env=env) as night:
+        try:
+            assert night.stderr is not None
+            first = next(filter(None, (re.match(r"Failure (\w+):", it) for it in night.stderr)))[1]
+            (job,) = (each for each in _latest_records(folder) if each.startswith(first))
+            wait_until(lambda: _latest_records(folder)[job]["state"] != "queued", 120)
+        finally:
+            night.kill()
+    return target, folder, job
+
+
+def test_a_night_that_was_killed_leaves_no_process_behind(killed: tuple[Path, Path, str]) -> None:
+    wait_until(lambda: not _descendants_marked_by(f"KILLED_NIGHT={killed[1]}"), 45)
+
+
+def test_the_same_command_settles_the_failure_that_a_killed_night_was_minimizing(
+    killed: tuple[Path, Path, str],
+) -> None:
+    target, folder, job = killed
+    with subprocess.Popen([WINNOW, *_words(target, folder)], stdout=PIPE, stderr=DEVNULL) as night:
+        try:
+            wait_until(lambda: _latest_records(folder)[job]["ended_unix_s"], 300)
+        finally:
+            night.terminate()
+        said = json.loads(night.communicate()[0])
+    assert _latest_records(folder)[job]["state"] in ("done", "duplicate")
+    assert night.returncode == 1 and any(job in each for each in said["failures"])
+
+
+@pytest.mark.parametrize("name", ["another", "toy"])
+def test_a_night_does_not_blame_a_controller_for_the_failure_of_another(
+    killed: tuple[Path, Path, str], tmp_path: Path, name: str
+) -> None:
+    """Both use one folder, as they do when -o is left out. The second may be a mended build."""
+    status, said = _night(toy_target(tmp_path / "sound", name=name), "ring:4", killed[1], 5)
+    assert status != 1 and not said["bugs"]
+
+
+@pytest.fixture
+def small_disk(tmp_path: Path) -> Iterator[Path]:
+    if os.geteuid():
+        pytest.skip("only root can mount a small file system")
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300k", "tmpfs", disk], check=True)
+    yield disk
+    subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def test_a_night_whose_disk_fills_up_says_so_and_gives_no_failure_up(
+    small_disk: Path, tmp_path: Path
+) -> None:
+    command = [WINNOW, *_words(toy_target(tmp_path / "toy", "crash"), small_disk / "night")]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
+    assert (done.returncode, "the same command carries on" in done.stderr) == (2, True), done.stderr
+    subprocess.run(["mount", "-o", "remount,size=10m", small_disk], check=True)
+    assert all(job["state"] != "failed" for job in _latest_records(small_disk / "night").values())

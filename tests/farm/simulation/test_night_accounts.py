@@ -1,0 +1,190 @@
+"""A night uses the farm, and says truly what it did, whatever fails. In simulated time."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer
+from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.test_flood import UNLIKE
+from tests.farm.simulation.test_night import _find, _jobs, _report, world  # noqa: F401 (a fixture)
+from tests.farm.simulation.world import World
+from winnow.farm.api.shapes import NightReport, NightRequest
+from winnow.farm.frontend import KeyInUseError
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.night_complaints import complaints_about, remarks_on
+from winnow.farm.store.interface import UnavailableError
+from winnow.farm.worker.node import Permit
+
+# ruff: noqa: F811
+
+REQUEST = NightRequest(TARGET, {"only": TOPOLOGY}, 600, seed=1)
+
+
+async def _start(world: World, request: NightRequest = REQUEST, key: str = "key") -> str:
+    return (await world.ask(lambda each: each.nights.start(request, key, "cron", world.now_s))).job
+
+
+async def _ended(world: World, night: str) -> NightReport:
+    await world.until(lambda: not world.job(night).is_open, within_s=1000)
+    return await _report(world, night)
+
+
+def test_the_seventh_night_keeps_as_many_workers_busy_as_the_first(world: World) -> None:
+    async def story() -> None:
+        await world.start(coordinators=3, workers=30)
+        for day in range(7):
+            night = await _start(world, replace(REQUEST, seconds=200), f"day {day}")
+            report = await _ended(world, night)
+            assert report.coverage.fuzzing_s > 0.75 * 30 * 0.9 * 200, day
+            assert not complaints_about(report)
+            await asyncio.sleep(10)
+
+    world.run(story())
+
+
+def test_a_timed_night_that_loses_every_worker_half_way_is_not_called_clean(world: World) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start(world)
+        await asyncio.sleep(300)
+        for worker in world.workers:
+            worker.machine.is_dead = True
+        report = await _ended(world, night)
+        assert report.clean_runs and "No worker reported any work" in complaints_about(report)[0]
+
+    world.run(story())
+
+
+def test_a_shift_whose_report_was_lost_is_counted_and_shown(world: World) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start(world)
+        await asyncio.sleep(10)
+        world.workers[0].machine.is_dead = True
+        report = await _ended(world, night)
+        assert report.lost_reports == 1 and "cut off" in remarks_on(report)[-1]
+        assert not complaints_about(report)
+
+    world.run(story())
+
+
+def test_runs_are_counted_though_the_blobs_with_their_counts_are_lost(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def perform(_self: StandinPerformer, task: Task, _permit: Permit) -> Outcome:
+        assert isinstance(task.work, Fuzz)
+        await asyncio.sleep(task.work.seconds)
+        return Fuzzed(0, lesson="0" * 64, clean_runs=5, unjudged_runs=1)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        report = await _ended(world, await _start(world, replace(REQUEST, seconds=100)))
+        assert report.coverage.runs == report.clean_runs == 5 * report.unjudged_runs > 0
+        assert "could not be finished" in complaints_about(report)[0]
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_one_worker_whose_runs_have_no_verdict_does_not_end_the_night_of_thirty(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each run takes a minute. On one sick machine it ends after two seconds, unjudged."""
+    honest = StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not isinstance(task.work, Fuzz):
+            return await honest(self, task, permit)
+        if current_machine() is world.workers[0].machine:
+            await asyncio.sleep(2)
+            return Fuzzed(0, unjudged="the machine is overloaded")
+        return await honest(self, replace(task, work=replace(task.work, seconds=60)), permit)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=30)
+        report = await _ended(world, await _start(world, replace(REQUEST, count=100)))
+        assert report.clean_runs >= 58 and report.clean_runs + report.unjudged_runs == 100
+        assert not any(job.state == "cancelled" for job in _jobs(world, "campaign"))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_a_campaign_whose_failure_the_farm_holds_does_not_say_no_violation(world: World) -> None:
+    """Its worker hands a failure in, and dies before it answers. The run is made again, cleanly."""
+    world.campaign_s = 30
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        plan = CampaignPlan(TARGET, TOPOLOGY)
+        (campaign,) = await world.ask(
+            lambda each: each.frontend.start_campaign(plan, range(1), 1000, "key", "ci")
+        )
+        await asyncio.sleep(10)
+        found, _ = await _find(world, UNLIKE)
+        world.workers[0].machine.is_dead = True
+        world.workers += [world.new_worker() for _ in range(3)]
+        await world.until(lambda: not world.job(campaign).is_open, within_s=600)
+        job = world.job(campaign)
+        assert (job.found_job, job.trace) == (found, world.job(found).trace)
+        assert "no violation" not in job.reason
+
+    world.run(story())
+
+
+def test_a_night_books_its_last_run_before_it_ends(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each night has one clean run. The ledger is up to 0.2 s away in each direction."""
+    whole = StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Fuzz):
+            task = replace(task, work=replace(task.work, seconds=world.chance.uniform(1, 2)))
+        return await whole(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        world.coordinators[0].faults.max_delay_s = 0.2
+        for number in range(200):
+            night = await _start(world, replace(REQUEST, count=1), f"k{number}")
+            assert (await _ended(world, night)).job.reason == ""
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_a_night_starts_shifts_and_ends_though_one_report_is_out_of_reach(world: World) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        night = await _start(world)
+        coordinator = world.coordinators[0].coordinator
+        assert coordinator is not None
+        blobs, get = coordinator.storage.blobs, coordinator.storage.blobs.get
+
+        async def refuse_the_first_report(blob_id: str) -> bytes:
+            if blob_id == world.job(first).lesson:
+                raise UnavailableError("no store within reach has that blob")
+            return await get(blob_id)
+
+        await world.until(lambda: bool(_jobs(world, "campaign")), within_s=60)
+        first = _jobs(world, "campaign")[0].job
+        blobs.get = refuse_the_first_report  # type: ignore[method-assign]
+        assert (await _ended(world, night)).coverage.fuzzing_s > 0.7 * 4 * 540
+
+    world.run(story())
+
+
+def test_the_key_of_a_night_is_refused_for_a_night_of_another_controller(world: World) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=0)
+        first = await _start(world)
+        assert await _start(world, replace(REQUEST, seconds=500)) == first
+        for change in ({"target": replace(TARGET, name="another")}, {"seed": 2}, {"count": 1}):
+            with pytest.raises(KeyInUseError):
+                await _start(world, replace(REQUEST, **change))
+
+    world.run(story())
