@@ -240,6 +240,7 @@ PLOTS = {
     "back-up-among-faults": Plot(backups.back_up_among_faults),
     "back-up-beside-deletions": Plot(backups.back_up_beside_deletions),
     "pause-stores-in-turns": Plot(routes.pause_stores_in_turns),
+    "pause-nats-in-turns": Plot(routes.pause_nats_in_turns),
     "deaden-a-ledger-route": Plot(routes.deaden_a_ledger_route, has_tls=False),
     "deaden-a-bus-route": Plot(routes.deaden_a_bus_route, has_tls=False),
     "reset-logins": Plot(routes.reset_logins, needs_root=True),

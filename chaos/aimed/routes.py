@@ -5,13 +5,14 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 
 from chaos import network
 from chaos.machine import Machine
-from chaos.stage import TWO_LOST_S, Stage
+from chaos.stage import TWO_LOST_S, Machines, Stage
 
 _TURNS = 8
 # Longer than the 3 s after which NATS gives up a silent route, or one that is half made.
@@ -32,10 +33,21 @@ def pause_stores_in_turns(stage: Stage) -> None:
 
     Two are lost a moment after the last turn. The other three need every route between them.
     """
+    _pause_in_turns(stage, stage.paused)
+
+
+def pause_nats_in_turns(stage: Stage) -> None:
+    """The same for the stores' NATS servers alone, so that no launcher notices a pause."""
+    _pause_in_turns(stage, partial(stage.partly_paused, part="nats"))
+
+
+def _pause_in_turns(
+    stage: Stage, paused: Callable[[Machines], AbstractContextManager[None]]
+) -> None:
     stores = stage.rng.sample(stage.stores, 5)
     frozen, awake = stores[:2], stores[2:]
     for _ in range(_TURNS):
-        with stage.paused(frozen):
+        with paused(frozen):
             time.sleep(_TURN_S)
         frozen, awake = awake, frozen
     stage.wait(0.5, 0.5)
@@ -128,7 +140,7 @@ def _dead_route(stage: Stage, holder: Machine, peer: Machine, account: str) -> I
                 route.sendall(b"PONG\r\n")
 
     with ThreadPoolExecutor() as pool, ExitStack() as opened:
-        with stage.paused([peer]):
+        with stage.partly_paused([peer], "nats"):
             time.sleep(_TURN_S + 1)
             route = opened.enter_context(stage.lab.connect(holder.address, port, timeout_s=30))
             route.sendall(f"CONNECT {json.dumps(login)}\r\nINFO {json.dumps(info)}\r\n".encode())
