@@ -14,7 +14,7 @@ from pathlib import Path
 from chaos.edits import EARLY_RESULTS, SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
-from chaos.load import FLOOD, FULL, LIGHT
+from chaos.load import FLOOD, FULL, HALF, LIGHT
 from chaos.nemesis import random_rounds, share_of_the_rounds
 from chaos.plots import PLOTS
 from chaos.run import run
@@ -36,6 +36,7 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument("--no-plots", action="store_true", help="twice as many faults a minute")
     load = parser.add_mutually_exclusive_group()
     load.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
+    load.add_argument("--half", action="store_true", help="for six cores; judges all")
     load.add_argument(
         "--flood", action="store_true", help="more look-alikes than there is room for"
     )
@@ -64,7 +65,8 @@ def main() -> int:
     default = Path("out/chaos", f"{arguments.seed}-{time.strftime('%H%M%S')}")
     folder = (arguments.folder or default).resolve()
     print(f"seed {arguments.seed}, in {folder}", flush=True)
-    mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
+    mixes = {"light": LIGHT, "half": HALF, "flood": FLOOD}
+    mix = next((each for name, each in mixes.items() if getattr(arguments, name)), FULL)
     lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket, arguments.tls)
     if edits := SHORT_TURNS * arguments.short_turns + EARLY_RESULTS * arguments.early_results:
         edited_copy(edits, folder / "src")

@@ -63,6 +63,8 @@ LIGHT = Mix(
     workers=3,
     may_starve=True,
 )
+# The full load starves its workers on fewer than eight cores. This one is judged as strictly.
+HALF = FULL._replace(jobs=12, readers=20, uploaders=4, uploads_per_s=12, workers=6)
 # A farm of this size has room for 64 jobs. The rest are probed, moved up and set aside.
 FLOOD = FULL._replace(jobs=100, has_kestrel=False, is_flood=True)
 
