@@ -155,3 +155,17 @@ def test_an_old_certificate_that_was_earned_on_a_faster_clock_does_not_claim_rea
     old = replace(CLAIM, original=replace(CLAIM.original, speed=10))
     told = (json.decode(json.encode(_fields_of(each))) for each in (CLAIM, old))
     assert [each["certificate"]["clock"] for each in told] == ["real", "faster"]
+
+
+def test_a_replay_that_the_controller_kept_from_a_verdict_is_a_miss_that_passes_its_audit() -> None:
+    """A farm checks the log of each of the five, and that log still says "inconclusive"."""
+    spun = replace(CLAIM.attempts[0].attempt, outcome="inconclusive", is_controllers_doing=True)
+    log = log_of(BUG, KEPT, spun)
+    original = Cover(log.header, replace(log.summary, violation=RECORDED), {})
+    original = replace(original, header=replace(log.header, run_id=CLAIM.original.run_id))
+    counted = for_a_batch(spun)
+    assert counted.outcome == "missed"
+    audit_log(original, KEPT, counted, encode_trace(log))
+    claim = replace(CLAIM, attempts=(NumberedAttempt(0, counted), *CLAIM.attempts[1:]))
+    assert verify(build_result(claim, LOGS | {0: encode_trace(log)})).reproduced == 3
+    assert for_a_batch(replace(spun, is_controllers_doing=False)).outcome == "inconclusive"

@@ -155,6 +155,23 @@ def test_what_another_trace_left_in_the_folder_is_not_used(tmp_path: Path) -> No
         assert folder.entries == []
 
 
+def test_a_file_of_the_users_that_is_named_like_the_log_is_left_alone(tmp_path: Path) -> None:
+    (tmp_path / "entries.jsonl").write_bytes(b'{"name": "Ada"}\n')
+    with pytest.raises(BadInputError, match="not the log of a search"):
+        WorkFolder(tmp_path, "planted")
+    assert (tmp_path / "entries.jsonl").read_bytes() == b'{"name": "Ada"}\n'
+
+
+def test_a_folder_with_its_logs_where_earlier_versions_kept_them_carries_on(tmp_path: Path) -> None:
+    replays, logs = minimize(tmp_path).replays, tmp_path / "work" / "search-logs"
+    for log in logs.iterdir():
+        log.rename(logs.parent / log.name)
+    logs.rmdir()
+    (tmp_path / "out.trace").unlink()
+    assert minimize(tmp_path).replays == replays
+    assert result_inputs(tmp_path) == CAUSE
+
+
 def test_a_second_search_in_the_same_folder_is_refused(tmp_path: Path) -> None:
     def is_refused() -> None:
         with pytest.raises(BadInputError, match="another `winnow minimize`"):

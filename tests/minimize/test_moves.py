@@ -6,7 +6,7 @@ from winnow.minimize.clues.moves import origins_of, to_free_ports
 from winnow.minimize.entries import Original
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort, Host, HostStart, Topology
 from winnow.trace.violation import Violation, Witness
 
@@ -91,3 +91,11 @@ def test_a_cut_never_starts_a_host_that_moves_on_a_switch_that_is_gone() -> None
     candidates = candidates_of(move("h1", 3, 2), move("h1", 1, 1))
     cut = candidates.tidied(Subsequence((1,), switches=(1, 2)))
     assert cut.starts == (HostStart("h1", 2, 2),)
+
+
+def test_a_rewritten_move_does_not_keep_what_the_recorded_one_waited_for() -> None:
+    moves = [(0, Line("host-move", host="h1", switch=3, port=2, after=Selector(switch=3)))]
+    [line] = to_free_ports(
+        moves, origins_of(moves, TOPOLOGY), TOPOLOGY, lambda at: at != 3
+    ).values()
+    assert (line.switch, line.after) == (2, None)

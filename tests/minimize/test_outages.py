@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.minimize.planted import Bug, Run
-from winnow.minimize.entries import Lost, Started
+from winnow.minimize.entries import Lost, Rate, Started
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
 
@@ -88,3 +88,15 @@ def test_an_input_without_which_no_replay_is_judged_is_not_called_needed(slots: 
 
 def test_replays_that_flood_count_against_a_batch_though_they_are_replaced() -> None:
     assert SeldomHitting(BUG, 1, 1, trouble=FLOODED).until().ledger.best is None
+
+
+def test_a_stated_rate_leaves_out_starved_hits_as_it_does_starved_misses() -> None:
+    class StarvedButForItsBatch(Run):
+        def attempt(self, started: Started) -> Attempt:
+            attempt = super().attempt(started)
+            is_starved = attempt.outcome == "reproduced" and not started.in_batch
+            return replace(attempt, was_starved=is_starved)
+
+    best = StarvedButForItsBatch(BUG, 1).until().ledger.best
+    assert best is not None
+    assert best.rate == Rate(5, 5)

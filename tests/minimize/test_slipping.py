@@ -154,3 +154,24 @@ def test_a_race_that_the_scene_loses_is_aimed_at_each_window_of_the_controllers_
         hit = Attempt("reproduced", scene.identity(), diagnosis=BY_A_RACE)
         guard.record(scene, hit if is_hit else Attempt("missed", scene.identity(), history=history))
     assert guard.is_another_bug(Attempt("reproduced", lead.identity()))
+
+
+@pytest.mark.parametrize("hits", [1, 2])
+def test_a_result_that_its_scene_contradicts_states_its_doubt(hits: int) -> None:
+    """Its batch may have begun before the scene was replayed, and it is then reported anyway."""
+    outline = replace(outline_with(*STEPS), diagnosis=replace(HIDDEN, history=(3, 4)))
+    guard, lead = SlipGuard(outline, lambda scene: scene), Subsequence((0, 4))
+    guard.record(lead, Attempt("reproduced", lead.identity(), diagnosis=BY_A_RACE))
+    scene = guard.experiment(lead)
+    assert scene is not None
+    assert not guard.doubt(lead)
+    for _ in range(hits):
+        guard.record(scene, Attempt("reproduced", scene.identity(), diagnosis=BY_A_TIMER))
+    assert "may be another bug" in guard.doubt(lead)
+
+
+@pytest.mark.xfail(reason="nothing that is seen from outside tells the two bugs apart", strict=True)
+def test_a_search_does_not_slip_in_silence_to_a_bug_with_the_same_diagnosis() -> None:
+    bug = Flapping(60, (TIMER, RACE), mistakes=(BY_A_TIMER, BY_A_TIMER), recorded=BY_A_TIMER)
+    best = result_of(Run(bug, 1))
+    assert best.subsequence.inputs == FLAPS or best.doubt

@@ -49,3 +49,11 @@ def test_a_message_within_a_replica_is_not_from_it_to_itself() -> None:
     assert orderings_in_words(run) == [
         "link 1-3 goes down while a message within replica 2 is in flight"
     ]
+
+
+def test_an_input_is_not_said_to_follow_a_message_that_never_came() -> None:
+    """As when an earlier move was rewritten to another switch, and the recorded one stays quiet."""
+    edge = Edge("aim", 1, first=VOTE)
+    runs = run_of(UP, peer("vote"), DOWN), run_of(UP, peer("ack"), DOWN)
+    told = [orderings_in_words(planned(run, edge))[0] for run in runs]
+    assert ["not so in the run that is shown" in each for each in told] == [False, True]

@@ -212,7 +212,9 @@ def _lengths_s(trial: Trial) -> tuple[float, float]:
 
 def _rate_on_one_clock(trials: Iterable[Trial], is_skipping: bool) -> Rate:
     later = (it for each in trials if each.hits for it in each.attempts[each.tries_to_first_hit :])
-    outcomes = [each.outcome for each in later if bool(each.skipped_s) == is_skipping]
+    # A starved replay that misses is thrown away, so one that hits must not count either.
+    fair = (each for each in later if not each.was_starved)
+    outcomes = [each.outcome for each in fair if bool(each.skipped_s) == is_skipping]
     return Rate(outcomes.count("reproduced"), len(outcomes))
 
 

@@ -114,10 +114,12 @@ class SlipGuard:
         if recorded is None or seen is None:
             return ""
         reason = difference(recorded, seen)
-        of_the_scene = {each.course for each in self._like_the_recording(self._scenes[:1])}
-        is_new_timer = seen.course == "undone" and "undone" not in of_the_scene
+        scene_hits = self._like_the_recording(self._scenes[:1])
+        is_new_timer = seen.course == "undone" and all(it.course != "undone" for it in scene_hits)
         if not reason and self._is_unsure(seen) and is_new_timer and recorded.races:
             reason = "here a timer brings the harm, and in the recording a race may have"
+        if not reason and (self._is_refuted(seen) or self._against(seen) > len(scene_hits) / 2):
+            reason = "the recording's last changes, replayed at their own pace, fail in another way"
         return reason and (
             f"This may be another bug than the recorded one: {reason}. "
             "Once it is fixed, replay the original trace too."
@@ -143,12 +145,16 @@ class SlipGuard:
         return [hit for hit in hits if not self._difference(hit)]
 
     def _is_refuted(self, seen: Diagnosis) -> bool:
+        return self._against(seen) >= _HITS_TO_BE_SURE
+
+    def _against(self, seen: Diagnosis) -> int:
+        """How many replays that speak for the recording have shown another mistake than this."""
         if self._difference(seen):
             against = self._like_the_recording([*self._hits])
         else:
             of_the_scene = self._like_the_recording(self._scenes[: self._is_unsure(seen)])
             against = [each for each in of_the_scene if each.timing != seen.timing]
-        return sum(bool(difference(each, seen)) for each in against) >= _HITS_TO_BE_SURE
+        return sum(bool(difference(each, seen)) for each in against)
 
 
 def _aimed_at_each_window(scene: Subsequence, run: History, last: int) -> list[Subsequence]:

@@ -103,6 +103,8 @@ def _mark(
         return OrderingMark(words, start, line)
     first = _find(edge.first, records, start or 0) if edge.first else line
     then = _find(edge.then, records, start or 0) if edge.then else line
+    if first is None and then is not None:  # it waited in vain, and then went on
+        return OrderingMark(words + _NOT_KEPT, first, then, is_kept=False)
     if first is None or then is None:
         return OrderingMark(words, first, then)
     # An input waits only for a message to be sent. Between two messages, their arrival counts.

@@ -122,7 +122,7 @@ def rate_in_words(certificate: Certificate) -> list[str]:
         "It missed with its orderings kept, and no other order made it dependable. So it is random "
         "inside the controller, or rests on a race that does not show from outside."
     )
-    return [" ".join(told), *[by_chance] * certificate.is_random] if told else []
+    return [*filter(None, [" ".join(told)]), *[by_chance] * certificate.is_random]
 
 
 def _without_orderings(result: Trace) -> str:

@@ -103,7 +103,8 @@ def to_free_ports(
             )
             stand_ins[recorded] = port
         if port != recorded:
-            rewritten[number] = replace(line, switch=port[0], port=port[1])
+            # What it waited for in the recording may be a message of the switch that it now avoids.
+            rewritten[number] = replace(line, switch=port[0], port=port[1], after=None)
         taken.remove(port_of[line.host])
         taken.add(port)
         last_recorded[line.host] = origins.get(number), recorded

@@ -1,0 +1,13 @@
+# A search can slip to another bug without saying so
+
+This bug is mended in part, and **is still open.**
+
+**How it showed.** Of 273 results of failures that the fuzzer had found, four were of another bug by the controller's own notes, and three of those stated no doubt.
+
+**Cause.** There are two. A trace whose batch had begun was reported even if replays of the recording's last changes had since contradicted it, and its doubt looked only at the recording's own diagnosis.
+And two bugs may have one witness and one diagnosis, so that nothing which Winnow sees of a run tells them apart.
+
+**Fix.** For the first, a result states its doubt whenever those replays contradict it. For the second we have none. We considered doubting a result whose last input comes before the recording's last burst, since the
+recording was still sound there. But a slip to a bug with the same witness ends with the very input that made the witness, so the rule would not see it. `winnow fixed` replays the original trace too, which is where such a bug shows again.
+
+**Test.** `test_a_result_that_its_scene_contradicts_states_its_doubt` in `tests/minimize/test_slipping.py`, and `test_a_search_does_not_slip_in_silence_to_a_bug_with_the_same_diagnosis`, which is expected to fail.
