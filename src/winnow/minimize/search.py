@@ -31,6 +31,7 @@ from winnow.minimize.entries import (
     BATCH_SIZE,
     Entry,
     Finished,
+    Lost,
     Rate,
     Sealed,
     SearchProgress,
@@ -80,6 +81,8 @@ class Search:
         self._certifying = Certifying(self._bench, self.ledger, LONE_REPLAYS * limits.is_local)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._spent_at_last_batch_s = 0.0
+        self._unwanted: set[int] = set()  # the replays that it has asked to stop
+        self._stopped = 0  # those are lost by its own choice, and so count towards its budget
         self._reason_to_wrap_up: str | None = None
         self.was_hindered = False  # it has finished only because replays were inconclusive
         self._left_s, self._slots = math.inf, 1
@@ -88,6 +91,7 @@ class Search:
     def record(self, entry: Entry) -> None:
         self.ledger.record(entry)
         self._bench.record(entry)
+        self._stopped += isinstance(entry, Lost) and entry.number in self._unwanted
         if isinstance(entry, Started) and entry.in_batch:
             standing = self.ledger.running[entry.number]
             self._unsealed[standing.identity] = standing
@@ -121,7 +125,9 @@ class Search:
             entries = self._finish(reason or "", lead)
         if entries:
             return SearchPlan(entries=entries)
-        return SearchPlan(start=scheduler.asks, stop=self._overtaken(lead))
+        stop = self._overtaken(lead)
+        self._unwanted.update(stop)
+        return SearchPlan(start=scheduler.asks, stop=stop)
 
     def progress(self) -> SearchProgress:
         """What the search was doing when `plan` was last called, and the size of its best trace
@@ -184,7 +190,8 @@ class Search:
 
     @property
     def _replays(self) -> int:
-        return self.ledger.replays - (0 if self._limits.is_local else self.ledger.wasted)
+        wasted = 0 if self._limits.is_local else self.ledger.wasted - self._stopped
+        return self.ledger.replays - wasted
 
     def _test_the_machine(self, lead: Trial, scheduler: ReplayScheduler) -> None:
         """After spoilt replays of a trace that has never hit, asks for a replay with no inputs.
