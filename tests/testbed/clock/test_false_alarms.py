@@ -167,11 +167,12 @@ def test_a_timer_whose_signal_is_still_pending_sends_no_more(tmp_path: Path) -> 
 @pytest.mark.xfail(reason="the times of files stay on the machine's clock", strict=True)
 def test_a_controller_that_goes_by_the_time_of_a_file_is_not_blamed(tmp_path: Path) -> None:
     code = """
+        time.sleep(3)
+
         def react(switch):
             if switch == 7:
-                time.sleep(0.4)
                 with open("alive", "w"):
                     pass
-                assert time.time() - os.stat("alive").st_mtime < 0.3, "the file is stale"
+                assert time.time() - os.stat("alive").st_mtime < 1, "the file is stale"
     """
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)

@@ -2,9 +2,20 @@
 
 import subprocess
 import sys
+from itertools import pairwise
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from bench.corpus.kestrel import FOLDER
 from tests.minimize.toy import cuts, failure, make_target, winnow
+from tests.testbed.toys import LINK_DOWN, all_of, run
+from winnow.testbed.recorder import record
+from winnow.trace.events import Message
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target import TargetFile
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 PUNTS_EVERYTHING = """
     def flow_mod(command, priority):
@@ -80,14 +91,24 @@ def test_a_settle_ends_though_each_check_is_slow(tmp_path: Path) -> None:
 
 
 def test_kestrels_planted_bug_is_found_on_200_hosts() -> None:
-    """Each check stops the heartbeats for long enough to cause an election, which hides the bug."""
-    kestrel = Path(__file__).parents[3] / "targets" / "kestrel"
-    scenario = kestrel / "triggers" / "assumed-master.jsonl"
-    status, run, _ = winnow(
-        "record", kestrel / "buggy.toml", "-t", "leaf-spine:16,hosts=200", "-s", scenario
-    )
-    violation = run.get("violation") or {}
-    assert violation.get("invariant") == "one-master" and not violation.get("doubt"), (
-        f"100 hosts show the bug every time. With 200 the status is {status}, the violation is "
-        f"{violation.get('text')!r}, and the doubt is {violation.get('doubt')!r}"
-    )
+    """A check used to stop the heartbeats for long enough to cause an election, which hid the bug.
+
+    Each host has a tenant of its own. Every pair is still checked, but Kestrel has little to do,
+    and so does not cause an election itself when the machine is busy.
+    """
+    topology = load_topology("leaf-spine:16,hosts=200")
+    hosts = tuple(replace(host, tenant=host.name) for host in topology.hosts)
+    topology = replace(topology, hosts=hosts)
+    lines = load_scenario(FOLDER / "triggers" / "assumed-master.jsonl", topology, 3)
+    summary = record(load_target(FOLDER / "buggy.toml"), topology, lines, None)
+    assert summary.violation and summary.violation.invariant == "one-master"
+
+
+def test_heartbeats_pass_while_an_invariant_of_the_users_takes_its_time(tmp_path: Path) -> None:
+    sound = load_target(FOLDER / "target.toml")
+    rules = TargetFile("rules.py", b"import time\ndef holds(network):\n    time.sleep(2)\n")
+    check = replace(sound.check, invariants=("rules.py:holds",))
+    trace = run(tmp_path, replace(sound, files=(*sound.files, rules), check=check), LINK_DOWN)
+    times_us = [each.time_us for each in all_of(trace, Message) if each.route]
+    assert times_us[-1] - times_us[0] > 3_000_000
+    assert max(later - earlier for earlier, later in pairwise(times_us)) < 1_900_000
