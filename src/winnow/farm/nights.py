@@ -221,6 +221,7 @@ class Nights:
             clean_runs=tally.clean,
             unjudged_runs=tally.unjudged,
             lost_reports=sum(lost) if is_timed else 0,
+            unlike_any=tuple(sorted(self._sorter.unlike_any_result(found))),
             missing_failures=max(book.total.knowledge.failures - len(found), 0),
             idle_s=_idle_s(
                 job.submitted_unix_s, job.night.fuzz_until_unix_s, [*reported, *searches]

@@ -200,3 +200,14 @@ def test_undoing_a_merge_takes_back_the_ticket_that_came_with_it() -> None:
     assert sorted_from(*steps, Merged(CRASH, FLAP)).bug(FLAP, 0).ticket == "NET-1"
     sorter = sorted_from(*steps, Merged(CRASH, FLAP), Unmerged(FLAP))
     assert [sorter.bug(each, 0).ticket for each in (FLAP, CRASH)] == ["", "NET-1"]
+
+
+def test_a_failure_with_no_result_is_known_only_if_some_result_looked_like_it() -> None:
+    by_a_timer = replace(diagnosis("takeover"), course="undone")
+    like, unlike = (
+        failure(job, None, state="not-certified", first_guess=guess)
+        for job, guess in (("b", diagnosis("role-lost")), ("c", by_a_timer))
+    )
+    sorter = sorted_from(_result("a", "takeover"), like, unlike)
+    assert sorter.unlike_any_result("ab") == set()
+    assert sorter.unlike_any_result("abc") == {"dead-link"}

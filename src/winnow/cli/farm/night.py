@@ -133,6 +133,7 @@ def night(
     ]
     only_news = fail_on == "new"
     alarms = {bug.bug for bug, _ in bugs if fails_a_night(bug, every, only_news)}
+    alarms |= {bug.bug for bug, _ in bugs if bug.state == "unsorted"} & {*report.unlike_any}
     complaints = complaints_about(report, [spec[-200:] for spec in topology_specs])
     complaints += [
         f"Whether this build has bug {each.bug.bug} could not be told: {each.reason}"

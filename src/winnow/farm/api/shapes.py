@@ -87,6 +87,8 @@ class NightReport(Struct, frozen=True):
     lost_reports: int = 0  # how often a worker's fuzzing was cut off, and its counts were lost
     missing_failures: int = 0  # failing runs that workers have counted, and that have no job
     idle_s: float = 0.0  # of its time for fuzzing: when no work was done that has been reported
+    # Those of `bugs` that are unsorted, and hold a failure of tonight's that is like no result.
+    unlike_any: tuple[str, ...] = ()
 
 
 class CampaignReceipt(Struct, frozen=True):

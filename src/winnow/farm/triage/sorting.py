@@ -80,6 +80,7 @@ class Sorter:
         self._explanations = Explanations()
         self._minimized_by: dict[str, str] = {}  # the job that has a result, by trace
         self._ended: dict[LookAlikes, list[str]] = defaultdict(list)  # results and duplicates
+        self._known_looks: set[tuple[str, str]] = set()  # the targets and signatures of results
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
 
@@ -98,6 +99,7 @@ class Sorter:
             self._file([job.job])
             return
         self._explanations.take_job(job)
+        self._known_looks.add((member.target, member.look_alikes.signature))
         self._minimized_by.setdefault(member.trace, job.job)
         self._file([job.job, *self._ended[member.look_alikes]])
 
@@ -139,6 +141,17 @@ class Sorter:
         """Leaves out the failures that ended with no replay, which are most of a night's."""
         members = filter(None, map(self._members.get, jobs))
         return [each.failure.job for each in members if not each.failure.is_unexamined]
+
+    def unlike_any_result(self, jobs: Iterable[str]) -> set[str]:
+        """The entries of those failures whose first guess no minimized failure of any build had.
+
+        Many bugs share one kind of violation, so that alone does not make a failure a known one.
+        """
+        return {
+            self.resolve(self._pile_of[each.failure.job])
+            for each in filter(None, map(self._members.get, jobs))
+            if (each.target, each.look_alikes.signature) not in self._known_looks
+        }
 
     def bugs(self, since_unix_s: float) -> list[Bug]:
         """Lists all bugs, with those that need attention first, and among those the most varied.
