@@ -9,7 +9,7 @@ An independent check also showed that two complaints of one invariant of the use
 **Fix.** A result in doubt gets a pattern of its own, which also holds the recorded mistake, and its entry says that it is in doubt. The rule for lone results is gone. A crash with no stack is listed by its inputs too, and takes two results to file a duplicate.
 Complaints were already part of a pattern, and are now part of the group. Patterns are kept in the jobs' records, so listed bugs keep their ids.
 
-A slip that nothing in the trace gives away cannot be listed apart at once. But a fix tells: when a bug is found fixed, the originals of all its failures are replayed on that build, and those that still fail become a bug of their own, which is noted as still there.
+A slip that nothing in the trace gives away cannot be listed apart at once. But a fix tells: when a bug is found fixed, the originals of all its failures are replayed on that build, and those that still fail become a bug of their own, which is noted as still there. If only such roads had failed, the old bug is not noted as seen in that build, since no later check of it could then close it.
 A trace that the retention has deleted is counted and named there, where it used to stop the command.
 
 **Test.** `test_a_failure_whose_search_slipped_to_a_known_bug_is_listed_apart_and_in_doubt`, `test_a_bug_that_was_seen_once_is_listed_though_it_looks_like_a_known_one` (which replaces the test of the rule that is gone),

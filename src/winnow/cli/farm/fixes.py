@@ -198,9 +198,16 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:
     check = FixCheck(finding.verdict, build.label, finding.reason[:1000], build.digest)
     try:
         client = connect()
-        checked = client.note_check(bug, check)
-        if is_gone_by_its_own_road(finding) and checked.failures > 1 and client.farm().workers:
-            note("The farm is replaying the bug's other failures on this build.")
-            note(sort_leftovers(client, checked, target, FarmReplays(client)) or "None fails.")
+        known = client.bug(bug).bug
+        try:
+            if is_gone_by_its_own_road(finding) and known.failures > 1 and client.farm().workers:
+                note("The farm is replaying the bug's other failures on this build.")
+                note(sort_leftovers(client, known, target, FarmReplays(client)) or "None fails.")
+                # What failed is then another bug's. To note it here would keep this one open.
+                if check.verdict == "still-there" and client.bug(bug).bug.shapes < known.shapes:
+                    reason = "only roads that have now been split off still failed"
+                    check = FixCheck("inconclusive", build.label, reason, build.digest)
+        finally:
+            client.note_check(bug, check)
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
