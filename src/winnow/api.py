@@ -6,7 +6,7 @@
     if run.summary.violation:
         result = api.minimize("failure.trace", out="minimal.trace")
         print(*api.inputs_of(result), sep="\\n")
-        assert not api.replay(result, times=5, target="mended/target.toml").reproduced
+        assert api.replay(result, times=5, target="mended/target.toml").counts.clean == 5
 
 The names in `__all__` are the supported ones. Every function runs on this machine and returns when
 it is done. A mistake in a file or an argument raises BadInputError, whose text says how to mend it.
@@ -26,6 +26,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.fixes.counts import Counts, count
+from winnow.fixes.evidence import unless_blind
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
 from winnow.fuzz import campaign
 from winnow.replay.attempt import Attempt
@@ -92,6 +93,9 @@ class ReplaySummary(Struct, frozen=True):
 
     @property
     def reproduced(self) -> int:
+        """Raises BadInputError if no replay could be judged, since 0 would read as a pass."""
+        if self.attempts and not self.counts.conclusive:
+            raise BadInputError(f"no replay could be judged: {self.counts.complaint}")
         return self.counts.reproduced
 
 
@@ -160,7 +164,7 @@ def replay(
 
     Another build is judged by the trace's invariants and its `grace`, the time that the controller
     gets to mend a violation, and not by those in the build's own target file. Otherwise it could
-    pass merely by checking less.
+    pass merely by checking less. Raises BadInputError if the controller never starts.
     """
     if isinstance(trace, Trace):
         failing = FailingTrace("the trace", file.encode_trace(trace))
@@ -168,6 +172,9 @@ def replay(
         failing = FailingTrace(os.fspath(trace), file.read_trace_bytes(Path(trace)))
     order = ReplayOrder(failing, None if target is None else _target(target))
     attempts = LocalReplays(jobs).run([order] * times)
+    if attempts and not any(each.has_run for each in attempts):
+        raise BadInputError(attempts[-1].reason)
+    attempts = [unless_blind(each, failing.violation.invariant) for each in attempts]
     return ReplaySummary(attempts, count(attempts))
 
 

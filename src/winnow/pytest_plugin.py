@@ -109,11 +109,14 @@ class ScenarioTest(_WinnowTest):
         summary = api.record(_target(self.config), self._topology(), self.path).summary
         for replica, tail in enumerate(summary.log_tails):
             self.add_report_section("call", f"output of replica {replica}", tail)
+        self.add_report_section("call", "warnings", "\n".join(summary.warnings))
         if violation := summary.violation:
             lines = [describe_violation(violation), *describe_evidence(violation.witnesses[0])]
             pytest.fail("\n".join(lines), pytrace=False)
         if summary.unjudged:
             pytest.fail(f"It could not be judged: {summary.unjudged}", pytrace=False)
+        for name in summary.idle_invariants:
+            pytest.fail(f'It could not be judged: "{name}" judged nothing', pytrace=False)
 
     def _topology(self) -> str | Path:
         name = self.path.name.removesuffix(_SCENARIO).removesuffix(".jsonl")

@@ -1,12 +1,13 @@
 import random
 from collections import Counter
+from itertools import cycle
 
 import pytest
 
-from tests.fixes.builds import RECORDED, FakeBuild, checked
+from tests.fixes.builds import CRASH, RECORDED, FakeBuild, checked
 from winnow.diagnosis.record import Course, Diagnosis
 from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
-from winnow.replay.attempt import Attempt
+from winnow.replay.attempt import Attempt, Tally
 
 BAD, GOOD = FakeBuild(1.0), FakeBuild()
 
@@ -132,3 +133,34 @@ def test_a_neighbours_hit_is_another_bug_only_if_it_is_unlike_the_result_and_the
         for trial, is_old in wanted:
             (trial.old if is_old else trial.new).append(outcomes[trial][not is_old])
     assert check.report().verdict == verdict
+
+
+HIT, CLEAN = Attempt("reproduced", ""), Attempt("missed", "")
+SPUN = Attempt("inconclusive", "", reason="it spun", is_controllers_doing=True)
+CRASHED = Attempt("missed", "", violation=CRASH)
+
+
+def in_turn(old: list[Attempt], new: list[Attempt]) -> FixReport:
+    """Checks a result whose replays on each build end in these ways, over and over."""
+    outcomes = {True: cycle(old), False: cycle(new)}
+    check = BugCheck([PairedReplays("result", RECORDED, is_minimal=True)], Assurance())
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            (trial.old if is_old else trial.new).append(next(outcomes[is_old]))
+    return check.report()
+
+
+@pytest.mark.parametrize("spoilt", [SPUN, CRASHED])
+def test_the_new_build_may_go_wrong_only_as_the_old_one_does_and_no_more_often(
+    spoilt: Attempt,
+) -> None:
+    assert in_turn([HIT], [spoilt, *[CLEAN] * 99]).verdict == "inconclusive"
+    assert in_turn([spoilt, *[HIT] * 99], [spoilt] * 3 + [CLEAN]).verdict == "inconclusive"
+    found = in_turn([spoilt, HIT], [spoilt, CLEAN])
+    assert (found.verdict, found.counts.clean, found.counts.replays) == ("fixed", 7, 14)
+
+
+def test_each_ordering_of_a_result_must_meet_its_message() -> None:
+    hit = Attempt("reproduced", "", tally=Tally(matched=1, orderings_met=("1.after", "2.0")))
+    clean = Attempt("missed", "", tally=Tally(matched=1, orderings_met=("1.after",)))
+    assert "race was not set up" in in_turn([hit], [clean]).reason

@@ -9,6 +9,7 @@ import pytest
 
 from tests.cli.test_commands import as_json
 from tests.fixes.builds import FakeBuild
+from tests.fixes.scripted import DOWN, UP, build, record
 from tests.fixes.toy_builds import crash_trace, toy_build
 from tests.report.examples import trace_of
 from winnow.fixes.checking import Assurance
@@ -94,3 +95,18 @@ def test_a_folder_of_results_needs_no_farm(tmp_path: Path) -> None:
     as_json("regress", toy_build(tmp_path / "broken", "broken"), folder, status=4)
     (folder / "other.trace").write_text("version https://git-lfs.github.com/spec/v1")
     assert "other.trace" in as_json("regress", good, folder, status=2)["error"]
+
+
+def test_regress_does_not_pass_over_a_linked_folder_of_results(tmp_path: Path) -> None:
+    bugs, shared = tmp_path / "fixed-bugs", tmp_path / "shared-bugs"
+    bugs.mkdir()
+    shared.mkdir()
+    (bugs / "shared").symlink_to(shared)
+    (shared / "circle").symlink_to(bugs)
+    record(build(tmp_path / "older", "crash('KeyError: link')"), DOWN, out=bugs / "key.trace")
+    # The bug of port.trace is back, and key.trace does not meet it.
+    back = build(tmp_path / "new", "if len(changed_at) == 2:\n    crash()")
+    record(back, DOWN, UP, out=shared / "port.trace")
+    assert as_json("regress", back, bugs, "--confidence", "0.75", status=1)["back"] == 1
+    shared.rename(tmp_path / "elsewhere")
+    assert "leads nowhere" in as_json("regress", back, bugs, status=2)["error"]

@@ -20,28 +20,34 @@ moved, and each is replayed so often that a bug with the result's rate would sho
 may meet another bug with the very same violation. Its hit is put down to that only if its diagnosis
 is unlike the result's, and the old build fails in that other way there too.
 
+A replay counts only if the bug had its *chance* in it: it was judged, and no other violation cut it
+short. Any other is replaced. But if it was spoilt by the new build's own doing, in a way that the
+old build does not share, the bug may only have changed its guise, and the check is inconclusive.
+
 Two kinds of neighbour only search for a place to which the bug may have moved, so the old build
 replays them only when something has gone wrong on the new one:
 
 - Many delays between the inputs, close to each other, look for a race whose window has moved.
+  They are closer still if the old build's window is narrow.
 - Ever longer endings look for a timer that fires later. Each is tried if the one before it was
   quick, which it is when the controller is idle and the clock skips that time.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice, pairwise
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import difference
+from winnow.fixes import evidence
 from winnow.fixes.counts import Counts, count
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
-from winnow.trace.sameness import has_only_other_causes, same_violation
+from winnow.trace.sameness import has_only_other_causes
 from winnow.trace.violation import Violation
 from winnow.trace.words import counted
 
@@ -56,13 +62,15 @@ _PATIENCE = 6
 _RAREST_ONE_IN = _PATIENCE - 1
 # After two replays that could not even start, a third tells no more.
 _MOST_FALSE_STARTS = 2
-# A result must meet all of its few messages. A long trace has hundreds, and some come by chance.
-_LEAST_SHARE_MET = 0.85
+# When the new build goes wrong in some other way, the old one gets so many replays to do so too.
+_SECOND_LOOK = 12
 # A neighbour that only searches gets one in so many of the replays that it takes to see the bug.
 # Four of the delays fall in the window of most races, and the longer endings are dear.
 _SEARCHERS_SHARE = 4
 # A longer ending is tried if each replay of the one before it took fewer real seconds than this.
 _QUICK_S = 12
+# It is given up once the machine has spoilt replays of it that took this long in all.
+_WASTED_S = 40
 
 
 class Assurance(Struct, frozen=True):
@@ -114,6 +122,8 @@ class PairedReplays:
     # It lacks the seeds that make the result dependable, so the result's rate says nothing of it.
     has_other_seeds: bool = False
     kind: NeighbourKind = "paired"
+    is_minimal: bool = False  # it is a certified result, or the neighbour of one
+    is_original: bool = False  # the result was cut from it, and it may have ended in two bugs
     old: list[Attempt] = field(default_factory=list)
     new: list[Attempt] = field(default_factory=list)
 
@@ -123,44 +133,83 @@ class PairedReplays:
         return self.result is None or self.has_other_seeds
 
     @property
-    def on_old(self) -> Counts:
-        """Counts the old build's replays.
+    def of_old(self) -> list[Attempt]:
+        """Lists the old build's replays as they count.
 
-        Any replay that was short of CPU is left out, whatever its outcome, since keeping only the
+        Any that was short of CPU is inconclusive, whatever its outcome, since keeping only the
         failing ones would inflate the bug's rate.
         """
         starved = Attempt("inconclusive", "", reason="the machine is overloaded")
-        return count([starved if each.was_starved else each for each in self.old])
+        return [starved if each.was_starved else self._as_counted(each) for each in self.old]
 
     @property
-    def on_new(self) -> Counts:
-        return count([*map(self._less_known_bugs, self.new)])
+    def of_new(self) -> list[Attempt]:
+        """Lists the new build's replays as they count."""
+        return [*map(self._as_counted, self.new)]
 
     @property
     def hits(self) -> list[Attempt]:
         """Lists the replays in which the new build reproduced the bug."""
-        return [
-            each for each in map(self._less_known_bugs, self.new) if each.outcome == "reproduced"
-        ]
+        return _hits_among(self.of_new)
 
     @property
     def needs_old_build(self) -> bool:
-        return self.kind == "paired" or self.on_new.clean < len(self.new) or bool(self.old)
+        return self.kind == "paired" or count(self.of_new).clean < len(self.new) or bool(self.old)
 
     @property
     def was_set_up(self) -> bool:
-        """Says whether the new build sent the messages that the replay waits for, as the old build
-        did whenever it failed.
-
-        If one of them has been renamed, the replay cannot set up the race, and a clean replay then
-        says nothing about the bug.
+        """Whether the new build sent the messages that set the race up. If one has been renamed, a
+        clean replay says nothing. Most of an original's drops have no bearing on its bug.
         """
-        hits = [each for each in self.old if each.outcome == "reproduced"]
-        of_old, of_new = (
-            [each.tally.matched + each.tally.caught for each in attempts]
-            for attempts in (hits, self.new)
+        hits = _hits_among(self.old)
+        return evidence.met_as_many(hits, self.new) and (
+            self.is_original or evidence.met_each(hits, self.new, self.is_minimal)
         )
-        return bool(hits) and max(of_new, default=-1) >= _LEAST_SHARE_MET * min(of_old)
+
+    def chances_in(self, attempts: list[Attempt]) -> int:
+        """Counts the replays in which the bug had its chance to show."""
+        return sum(map(self._was_a_chance, attempts))
+
+    def _was_a_chance(self, attempt: Attempt) -> bool:
+        seen = attempt.violation
+        if attempt.outcome != "missed" or seen is None or not self.is_measured:
+            return attempt.outcome != "inconclusive"
+        return attempt.is_played_out or self._is_second_bug(seen)
+
+    def _is_second_bug(self, seen: Violation) -> bool:
+        return self.is_original and has_only_other_causes(self.violation, seen)
+
+    @property
+    def new_troubles(self) -> list[Attempt]:
+        """Lists the replays in which the new build went wrong as the old one never did here, and
+        in a way that may be the same bug in another guise.
+        """
+        old = self.of_old
+        suspects = filter(self._is_suspect, self.of_new)
+        troubles = [each for each in suspects if not evidence.is_known(each, old)]
+        # Among hundreds of replays with odd timing, one may go unjudged by chance. It is replaced.
+        is_chance = not self.is_measured and len(troubles) == 1 and not troubles[0].violation
+        return [] if is_chance else troubles
+
+    def _is_suspect(self, attempt: Attempt) -> bool:
+        seen = attempt.violation
+        if attempt.outcome != "missed" or seen is None:
+            return attempt.outcome == "inconclusive" and attempt.is_controllers_doing
+        if self.is_original:  # a long run passes close to many bugs
+            return not self._was_a_chance(attempt)
+        return self.result is None or seen.invariant == self.violation.invariant
+
+    @property
+    def has_more_troubles(self) -> bool:
+        """Whether the new build spoils its replays more often than the old one does."""
+
+        def spoilt_and_all(attempts: list[Attempt]) -> tuple[int, int]:
+            own = sum(
+                each.outcome != "inconclusive" or each.is_controllers_doing for each in attempts
+            )
+            return own - self.chances_in(attempts), own
+
+        return evidence.is_commoner(*spoilt_and_all(self.of_new), *spoilt_and_all(self.of_old))
 
     def is_unlike_the_result(self, attempt: Attempt) -> bool:
         """Says whether this replay, of a minimized trace with its timing varied, shows a mistake
@@ -168,37 +217,35 @@ class PairedReplays:
         """
         return self.result is not None and _is_unlike(self.result.old, attempt)
 
-    def _less_known_bugs(self, attempt: Attempt) -> Attempt:
-        """Counts a replay that ended in another bug as clean, but only if the old build has that
-        other bug too. Otherwise it may be the same bug, showing in a new way.
-        """
+    def _as_counted(self, attempt: Attempt) -> Attempt:
+        # A neighbour's hit is put down to another bug only if the old build has that one there too.
+        # Otherwise it may be the same bug, showing in a new way.
         if self.is_unlike_the_result(attempt):
             others = [*filter(self.is_unlike_the_result, self.old)]
-            is_known = others and not _is_unlike(others, attempt)
-            return replace(attempt, outcome="missed") if is_known else attempt
-        seen = attempt.violation
-        if attempt.outcome != "missed" or seen is None or self.result:
-            return attempt
-        known = (each.violation for each in self.old if each.outcome == "missed")
-        if any(each and same_violation(each, seen) for each in known):
-            return replace(attempt, violation=None)
-        if has_only_other_causes(self.violation, seen):  # the trace ended in two bugs at once
-            return replace(attempt, violation=None)
-        return attempt
+            if others and not _is_unlike(others, attempt):
+                return replace(attempt, outcome="missed")
+        return evidence.unless_blind(attempt, self.violation.invariant)
 
     def replays_to_have(self, times: int) -> list[tuple["PairedReplays", bool]]:
-        """Lists the replays that are still needed for each build to have had `times` conclusive
-        ones. The two builds take turns, so that they meet the same load.
+        """Lists the replays that are still needed for the bug to have had `times` chances on each
+        build. The two builds take turns, so that they meet the same load.
         """
         lacking = {}
-        for is_old, made, counts in ((False, self.new, self.on_new), (True, self.old, self.on_old)):
-            false_starts = sum(not each.has_run for each in made)
-            if false_starts >= _MOST_FALSE_STARTS or _is_futile(counts.replays, counts.conclusive):
+        for is_old, made in ((False, self.of_new), (True, self.of_old)):
+            false_starts, chances = sum(not each.has_run for each in made), self.chances_in(made)
+            if false_starts >= _MOST_FALSE_STARTS or _is_futile(len(made), chances):
                 return []
-            lacking[is_old] = times - counts.conclusive
+            lacking[is_old] = times - chances
         if not self.needs_old_build:
             del lacking[True]
-        return [(self, side) for turn in range(times) for side in lacking if turn < lacking[side]]
+        if self.new_troubles:  # see whether the old build has them too
+            lacking[True] = max(lacking[True], _SECOND_LOOK - len(self.old))
+        turns = range(max(lacking.values()))
+        return [(self, side) for turn in turns for side in lacking if turn < lacking[side]]
+
+
+def _hits_among(attempts: list[Attempt]) -> list[Attempt]:
+    return [each for each in attempts if each.outcome == "reproduced"]
 
 
 def _is_unlike(hits: list[Attempt], hit: Attempt) -> bool:
@@ -216,10 +263,11 @@ class BugCheck:
     Run the replays that `wanted()` asks for until it asks for none, and then call `report()`.
     """
 
-    def __init__(self, trials: Iterable[PairedReplays], assurance: Assurance) -> None:
+    def __init__(self, trials: Iterable[PairedReplays | None], assurance: Assurance) -> None:
         """Each of `trials` collects the replays of one trace of the bug, the minimized trace first.
 
-        The others are read only if the new build does not fail on that one.
+        The others are read only if the new build does not fail on that one. Those after a None are
+        read only once it has passed all before, so they may depend on those outcomes.
         """
         self._untaken = iter(trials)
         self._trials: list[PairedReplays] = []
@@ -227,11 +275,14 @@ class BugCheck:
         self._assurance = assurance
         self._take(1)
 
-    def _take(self, most: int | None) -> None:
+    def _take(self, most: int | None = None) -> bool:
+        """Reads the trials up to the next None, and says whether there were any."""
+        before = len(self._trials)
         try:
-            self._trials += islice(self._untaken, most)
+            self._trials += islice(iter(lambda: next(self._untaken, None), None), most)
         except BadInputError as error:  # a trace cannot be read, or not be compared with the build
             self._obstacle = str(error)
+        return len(self._trials) > before
 
     @property
     def _result(self) -> PairedReplays:
@@ -250,26 +301,37 @@ class BugCheck:
         hits = ((trial, each) for trial in self._trials for each in trial.hits)
         if not self._trials or any(not trial.is_unlike_the_result(each) for trial, each in hits):
             return []
-        result, old = self._result, self._result.on_old
+        result, old = self._result, self._result.of_old
         if not result.new:
             return [(result, False)]  # a bug that is still there mostly needs no more
-        if not _is_futile(old.conclusive, old.reproduced):
-            times = max(self._pairs_needed(result), self._assurance.least_clean)
-            if wanted := result.replays_to_have(times):
-                return wanted
-        if any(each.has_run for each in result.new):
-            self._take(None)
-        return [order for each in self._others for order in each.replays_to_have(self._times(each))]
+        is_hopeless = _is_futile(result.chances_in(old), count(old).reproduced)
+        if not is_hopeless and (wanted := result.replays_to_have(self._times(result))):
+            return wanted
+        if not self._others and any(each.has_run for each in result.new):
+            self._take()
+        wishes = {each: each.replays_to_have(self._times(each)) for each in self._others}
+        settled = (each for each in self._others if each.new and not wishes[each])
+        if self._doubt_about_result() or any(map(self._doubt_about, settled)):
+            # It can no longer pass. One replay of each other trace may still show the bug itself.
+            for each in self._others:
+                if not each.hits:
+                    wishes[each] = [] if each.new else wishes[each][:1]
+        elif not any(wishes.values()) and self._take():
+            return self.wanted()
+        return [order for orders in wishes.values() for order in orders]
 
     def report(self) -> FixReport:
         verdict, reason = self._judge()
         made = [each for each in self._trials if each.new]
-        compared = [each for each in made if each.needs_old_build]
         return FixReport(
             verdict,
             reason,
-            [BuildComparison(each.name, each.on_old, each.on_new) for each in compared],
-            count([attempt for each in made for attempt in each.new]),
+            [
+                BuildComparison(each.name, count(each.of_old), count(each.of_new))
+                for each in made
+                if each.needs_old_build
+            ],
+            count([attempt for each in made for attempt in each.of_new]),
             round(sum(attempt.seconds for each in made for attempt in (*each.old, *each.new)), 3),
         )
 
@@ -281,34 +343,33 @@ class BugCheck:
                 return f"the {trial.name} reproduced in {len(hits)} of {replays} ({seen})"
         return ""
 
-    def _pairs_needed(self, trial: PairedReplays) -> int:
-        """Says after how many pairs of replays the old build may have failed often enough."""
-        old = trial.on_old
-        return old.conclusive + max(self._assurance.hits_needed - old.reproduced, 0)
-
     def _times(self, trial: PairedReplays) -> int:
         """Says how many replays of this trace the new build must pass, before the bug counts as
         gone.
-
-        For a neighbour that follows from how often the old build fails on the minimized trace, or
-        on the neighbour if that is less often.
         """
+        assurance, old = self._assurance, trial.of_old
         if trial.hits:  # they are unlike the result's, so see whether the old build has such too
-            return 2 * _PATIENCE
+            return _SECOND_LOOK
+        if trial.is_measured:
+            pairs = trial.chances_in(old) + max(assurance.hits_needed - count(old).reproduced, 0)
+            if trial is not self._result:
+                pairs = min(pairs, assurance.replays_to_see(1 / _PATIENCE))
+            return max(pairs, assurance.least_clean)
         if trial.kind == "longer-ending":
             shorter = self._trials[self._trials.index(trial) - 1]
-            if not shorter.on_new.clean or max(each.seconds for each in shorter.new) > _QUICK_S:
+            if not _has_survived(shorter) or max(each.seconds for each in shorter.new) > _QUICK_S:
                 return 0
-        result, own = self._result.on_old, trial.on_old
-        if trial.is_measured and result.reproduced >= self._assurance.hits_needed:
-            most = self._assurance.replays_to_see(1 / _PATIENCE)
-            return max(min(self._pairs_needed(trial), most), self._assurance.least_clean)
-        measured = [result] if result.reproduced else []
+            # On a crowded machine it may never count. The verdict then names a shorter ending.
+            spoilt = (each for each in trial.new if each.outcome == "inconclusive")
+            if sum(each.seconds for each in spoilt if not each.is_controllers_doing) > _WASTED_S:
+                return 0
+        result, own = count(self._result.of_old), count(old)
+        known = [result] if result.reproduced else []
         if 0 < own.reproduced < own.conclusive:
-            measured.append(own)
+            known.append(own)
         # Half a miss is added, since a few hits in a row do not show that it never misses.
-        rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in measured]
-        times = self._assurance.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
+        rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in known]
+        times = assurance.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
         return times if trial.kind == "paired" else math.ceil(times / _SEARCHERS_SHARE)
 
     def _judge(self) -> tuple[Verdict, str]:
@@ -320,60 +381,90 @@ class BugCheck:
             return "inconclusive", self._obstacle
         if self.wanted():
             return "inconclusive", "the time ran out before it had had enough replays"
-        for doubt in (self._doubt_about_result(), *map(self._doubt_about_other, self._others)):
-            if doubt:
-                return "inconclusive", doubt
-        old, new = self._result.on_old, self._result.on_new
-        telling = sum(each.on_old.reproduced > 0 for each in self._others)
-        reason = (
+        if doubt := next(filter(None, self._doubts()), ""):
+            return "inconclusive", doubt
+        old, new = count(self._result.of_old), self._result.chances_in(self._result.of_new)
+        telling = sum(bool(_hits_among(each.of_old)) for each in self._others)
+        grounds = (
             f"the {self._result.name} reproduced in {old.reproduced} of {old.conclusive} replays "
-            f"on the old build, and in none of {new.clean} on the new one, which also survives "
+            f"on the old build, and in none of {new} on the new one, which also survives "
             f"{counted(telling, 'related run')} in which the old one fails "
             f"({100 * self._assurance.confidence:g}% confidence)"
         )
+        return "fixed", "; ".join([grounds, *self._limits()])
+
+    def _limits(self) -> Iterator[str]:
+        """Says what a verdict of "fixed" does not cover."""
         measured = [each for each in self._trials if each.is_measured]
-        rate = self._assurance.rate_seen_in(min(each.on_new.conclusive for each in measured))
-        reason += f"; a bug that now comes in under {math.ceil(100 * rate)}% of replays may be left"
-        hits_needed = self._assurance.hits_needed
-        if rare := [each.name for each in measured if each.on_old.reproduced < hits_needed]:
-            reason += (
-                f", and so may one that always came less than once in {_RAREST_ONE_IN} replays of "
-                f"the {' or the '.join(rare)}"
+        rate = self._assurance.rate_seen_in(min(each.chances_in(each.of_new) for each in measured))
+        yield f"a bug that now comes in under {math.ceil(100 * rate)}% of replays may be left"
+        needed = self._assurance.hits_needed
+        if rare := [each.name for each in measured if count(each.of_old).reproduced < needed]:
+            yield (
+                f"so may one that always came less than once in {_RAREST_ONE_IN} replays of the "
+                f"{' or the '.join(rare)}"
             )
-        longer = [
-            each for each in self._others if each.kind == "longer-ending" and each.on_new.clean
-        ]
-        if longer:
-            reason += f"; the longest run that it survives is the {longer[-1].name}"
-        if other := next((each for each in self._others if each.on_new.other_violations), None):
-            reason += f"; but the {other.name} meets another bug ({other.on_new.complaint})"
-        return "fixed", reason
+        if delays := sum(each.kind == "one-of-many-delays" for each in self._others):
+            yield f"so may a race that lies between the {delays} delays tried, or beyond a second"
+        # The first of the endings comes just before the longer ones.
+        pairs = (pair for pair in pairwise(self._others) if pair[1].kind == "longer-ending")
+        if survived := [*filter(_has_survived, chain.from_iterable(pairs))]:
+            yield f"the longest run that it survives is the {survived[-1].name}"
+        every = count([attempt for each in self._trials for attempt in each.of_new])
+        if every.inconclusive:
+            yield f"{counted(every.inconclusive, 'replay')} of it could not be judged"
+        for trial in self._trials:
+            if others := [
+                each for each in trial.of_new if each.outcome == "missed" and each.violation
+            ]:
+                yield f"but the {trial.name} meets another bug ({count(others).complaint})"
+                break
+
+    def _doubts(self) -> Iterator[str]:
+        """Yields each reason for which the new build cannot pass, or "", the weightiest first."""
+        result = self._result
+        yield self._doubt_about_result()
+        # A slower build may be set up only where it is given longer, and that is as good.
+        if not any(each.was_set_up for each in self._trials if each is result or each.result):
+            yield "the new build never sends what the trace needs, so its race was not set up"
+        # Once one trace is in doubt the others are cut short, so that one is the reason.
+        is_done = {each: not each.replays_to_have(self._times(each)) for each in self._others}
+        yield from map(self._doubt_about, sorted(self._others, key=lambda each: not is_done[each]))
 
     def _doubt_about_result(self) -> str:
-        old, new = self._result.on_old, self._result.on_new
-        if new.other_violations:
-            return f"the new build breaks in another way ({new.complaint})"
-        has_too_few = new.clean < max(old.conclusive, self._assurance.least_clean)
-        if new.inconclusive > new.clean and has_too_few:
-            return f"only {new.clean} replays on the new build were conclusive ({new.complaint})"
-        if old.reproduced < self._assurance.hits_needed or has_too_few:
-            why = f" ({old.complaint})" if old.inconclusive > old.conclusive else ""
+        result = self._result
+        old, passed = count(result.of_old), result.chances_in(result.of_new)
+        is_too_rare = old.reproduced < self._assurance.hits_needed
+        doubt = self._doubt_about(result)
+        if is_too_rare and (not doubt or 2 * passed >= len(result.new)):
+            why = f" ({old.complaint})" if old.replays > 2 * (old.reproduced + old.clean) else ""
             return (
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"
-                f"{why}, so {new.clean} clean ones on the new build may be luck"
+                f"{why}, so {passed} clean ones on the new build may be luck"
             )
-        # A slower build may be set up only where it is given longer, and that is as good.
-        if not any(each.was_set_up for each in self._trials if each is self._result or each.result):
-            return "the new build never sends what the trace needs, so its race was not set up"
+        return doubt
+
+    def _doubt_about(self, trial: PairedReplays) -> str:
+        old, new, times = trial.of_old, trial.of_new, self._times(trial)
+        if troubles := trial.new_troubles:
+            complaint = count(troubles).complaint
+            return f"the new build breaks in another way in the {trial.name} ({complaint})"
+        hits, passed = _hits_among(old), trial.chances_in(new)
+        if not (hits or trial.is_measured) and trial.chances_in(old) >= times:
+            return ""  # it says nothing of this bug
+        why = count(new).complaint or count(old).complaint
+        if passed < times:
+            return f"only {passed} replays of the {trial.name} were conclusive ({why})"
+        if trial.is_measured and trial.has_more_troubles:
+            return f"the new build spoils the {trial.name} more often than the old one ({why})"
+        if trial.result is None and (lack := evidence.lack_of_delivery(hits, new)):
+            return f"the new build does too little in the {trial.name}: {lack}"
+        if trial is not self._result and trial.result is None and hits and not trial.was_set_up:
+            return f"the new build never sends what the {trial.name} needs"
         return ""
 
-    def _doubt_about_other(self, trial: PairedReplays) -> str:
-        old, new, times = trial.on_old, trial.on_new, self._times(trial)
-        if not (old.reproduced or trial.is_measured) and old.conclusive >= times:
-            return ""  # it says nothing of this bug
-        if new.conclusive < times:
-            why = new.complaint or old.complaint
-            return f"only {new.conclusive} replays of the {trial.name} were conclusive ({why})"
-        if not (new.clean or trial.result) and old.reproduced:
-            return f"the {trial.name} never ran clean on the new build ({new.complaint})"
-        return ""
+
+def _has_survived(trial: PairedReplays) -> bool:
+    """Whether the new build got to the end of some replay of this trace without the bug."""
+    missed = (each for each in trial.of_new if each.outcome == "missed")
+    return any(each.is_played_out or not each.violation for each in missed)

@@ -14,7 +14,14 @@ from msgspec.structs import replace
 
 from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
 from winnow.fixes.comparable import control_for
-from winnow.fixes.neighbourhood import neighbours_of
+from winnow.fixes.counts import count
+from winnow.fixes.neighbourhood import (
+    WIDEST_STEP_S,
+    Neighbour,
+    finer_delays,
+    neighbours_of,
+    with_delays,
+)
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN
@@ -41,8 +48,12 @@ def check_bugs(
     deadline_s = time.monotonic() + budget_s
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
 
-    def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
-        for trace, trial in _with_neighbours(iter(traces)):
+    def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays | None]:
+        for each in _with_neighbours(iter(traces)):
+            if each is None:
+                yield None
+                continue
+            trace, trial = each
             control = control_for(trace.cover.header.target, build)
             orders[trial, True] = ReplayOrder(trace, control, is_control=True)
             orders[trial, False] = ReplayOrder(trace, build)
@@ -68,21 +79,39 @@ def check_build(
 
 def _with_neighbours(
     traces: Iterator[FailingTrace],
-) -> Iterator[tuple[FailingTrace, PairedReplays]]:
+) -> Iterator[tuple[FailingTrace, PairedReplays] | None]:
     """Yields the traces that a fix must pass: the bug's minimized trace, copies of it with slightly
-    different timing, and then the bug's other traces.
+    different timing, and then the bug's other traces. After a None it is asked for more only once
+    all before have been replayed.
 
     Each copy is a whole trace file with another replay plan in it, so a farm replays it like any
     trace.
     """
     result = next(traces)
-    yield result, (of_result := PairedReplays(result.name, result.violation))
+    of_result = PairedReplays(result.name, result.violation, is_minimal=result.is_minimal)
+    yield result, of_result
     trace = parse_trace(result.data, result.name)
     own_plan = Replayer(trace).whole_plan()
-    for words, (plan, kind) in neighbours_of(own_plan).items():
-        name = f"{result.name} {words}"
-        data = encode_trace(replace(trace, attachments={PLAN: msgpack.encode(plan)}))
-        has_other_seeds = plan.seeds != own_plan.seeds
-        replays = PairedReplays(name, result.violation, of_result, has_other_seeds, kind)
-        yield FailingTrace(name, data), replays
-    yield from ((each, PairedReplays(each.name, each.violation)) for each in traces)
+
+    def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[FailingTrace, PairedReplays]]:
+        for words, (plan, kind) in neighbours.items():
+            name = f"{result.name} {words}"
+            data = encode_trace(replace(trace, attachments={PLAN: msgpack.encode(plan)}))
+            has_other_seeds = plan.seeds != own_plan.seeds
+            replays = PairedReplays(
+                name, result.violation, of_result, has_other_seeds, kind, result.is_minimal
+            )
+            yield FailingTrace(name, data), replays
+
+    yield from copies(neighbours_of(own_plan))
+    for each in traces:
+        replays = PairedReplays(
+            each.name, each.violation, is_minimal=each.is_minimal, is_original=not each.is_minimal
+        )
+        yield each, replays
+    # A narrow race may have moved to between two of the delays. The old build shows if it is one.
+    for probe, replays in copies(with_delays(own_plan, [WIDEST_STEP_S], "paired")):
+        yield probe, replays
+        yield None
+        if not count(replays.of_old).reproduced:
+            yield from copies(with_delays(own_plan, finer_delays(), "one-of-many-delays"))

@@ -14,7 +14,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import fill_in
-from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Target
+from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, StatePattern, Target
 
 # The share of the smaller build's lines that the other must have too. A kindred name lowers it,
 # though not to nothing, since a target file is often begun as a copy of another controller's.
@@ -41,9 +41,6 @@ def comparable_build(recorded: Target, build: Target) -> Target:
         warmup_s=max(old.warmup_s, new.warmup_s),
         quiet_s=old.quiet_s and max(old.quiet_s, new.quiet_s or 0.0),
     )
-    # A race may be set up by waiting for one of these.
-    named = {state.name for state in build.states}
-    states = build.states + tuple(each for each in recorded.states if each.name not in named)
     files = build.files
     if set(recorded.check.invariants) - set(INVARIANTS) or recorded.check.declared:
         # Beside the build's files and not over them: an invariant may share its file with the fix.
@@ -51,9 +48,9 @@ def comparable_build(recorded: Target, build: Target) -> Target:
             replace(file, path=f"{RECORDED_FILES}/{file.path}") for file in recorded.files
         )
     return replace(
-        build,
+        _with_seeds_drawn(recorded, build),
         check=check,
-        states=states,
+        states=_states(recorded, build),
         files=files,
         inputs=recorded.inputs,
         switches=recorded.switches,
@@ -73,6 +70,42 @@ def control_for(recorded: Target, build: Target) -> Target | None:
     check = replace(recorded.check, startup_s=new.startup_s, warmup_s=new.warmup_s)
     control = replace(recorded, check=replace(check, quiet_s=new.quiet_s))
     return None if control == recorded else control
+
+
+def _with_seeds_drawn(recorded: Target, build: Target) -> Target:
+    """Has Winnow give the new build each random seed that it gave the old one. A build that pinned
+    one, or no longer listed it, would never get the value that the trace names.
+    """
+
+    def unpinned(env: dict[str, str], old_env: dict[str, str]) -> dict[str, str]:
+        drawn = set(recorded.drawn_seeds) - set(old_env)
+        return {name: value for name, value in env.items() if name not in drawn}
+
+    old_envs = {each.name: each.env for each in recorded.processes}
+    return replace(
+        build,
+        env=unpinned(build.env, recorded.env),
+        seeds=tuple(dict.fromkeys(build.seeds + recorded.seeds)),
+        processes=tuple(
+            replace(each, env=unpinned(each.env, old_envs.get(each.name, {})))
+            for each in build.processes
+        ),
+    )
+
+
+def _states(recorded: Target, build: Target) -> tuple[StatePattern, ...]:
+    """Lists the patterns by which to read the new build's log, which may have been reworded.
+
+    A recorded one is added if the new build lacks that state, since a race may wait for it. It is
+    also added if an invariant rests on it, and comes last so that it has the last word on a line.
+    """
+    judged = {each.state for each in recorded.check.declared}
+    named = {state.name for state in build.states}
+    return build.states + tuple(
+        each
+        for each in recorded.states
+        if each.name not in named or (each.name in judged and each not in build.states)
+    )
 
 
 def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvariant, ...]:
@@ -126,10 +159,14 @@ def _groups_of(state: str, target: Target) -> set[frozenset[str]]:
     return {frozenset(re.compile(pattern).groupindex) for pattern in patterns}
 
 
+def are_kindred(name: str, other: str) -> bool:
+    """Whether two targets' names begin with one word, as "faucet-1.9.51" and "faucet-mended" do."""
+    words, other_words = (re.findall(r"[^\W\d_]+", each.lower()) for each in (name, other))
+    return words[:1] == other_words[:1]
+
+
 def is_one_controller(recorded: Target, build: Target) -> bool:
-    names = [re.findall(r"[^\W\d_]+", each.name.lower()) for each in (recorded, build)]
-    # "faucet-1.9.51", "faucet-1.10.12" and "faucet-mended" are kindred; "faucet-a" and "-b" too.
-    is_kindred = names[0][:1] == names[1][:1]
+    is_kindred = are_kindred(recorded.name, build.name)
     old_lines, new_lines = _source_lines(recorded), _source_lines(build)
     if not (old_lines and new_lines):
         program_of = attrgetter("command", "processes", "files")

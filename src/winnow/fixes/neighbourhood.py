@@ -15,8 +15,10 @@ quiet at the same points. That keeps it away from most races of other bugs, whic
 very same violation.
 """
 
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -28,11 +30,16 @@ from winnow.trace.scenarios.lines import Line, Ordering
 
 # The long ending lasts this many times the longer of `grace` and the result's own longest wait.
 _ENDING_FACTOR = 30
-# Longer endings follow, each so many times the first, for as long as skipping makes them cheap.
-_LONGER_ENDINGS = (5, 25, 125)
+# Longer endings follow, each so many times the last, for as long as skipping makes them cheap.
+_LONGER_BY = 5
+_LONGEST_ENDING_S = 3700.0  # the last is at least this, which outlasts a timer of an hour
 _STRETCHES = (0.25, 2, 4, 16)
 # From 5 ms to a second. One of them falls in any window that opens at t and lasts for a tenth of t.
 _DELAYS_S = tuple(round(0.005 * 1.1**step, 4) for step in range(57))
+# The widest step between those. If this much delay saves the old build, its race is a narrow one,
+# and further delays are tried so that no step is longer than the finest.
+WIDEST_STEP_S = 0.096
+_FINEST_STEP_S = 0.004
 # No neighbour waits for longer than this in all, since a controller may have to run in real time.
 _MOST_WAITING_S = 600.0
 # A trace with more inputs has not been minimized. It has hundreds of orderings and no one race.
@@ -58,27 +65,52 @@ def neighbours_of(plan: ReplayPlan) -> dict[str, Neighbour]:
     lines, grace_s = [cue.line for cue in plan.cues], plan.habits.grace_s
     ending_s = min(_ENDING_FACTOR * max(grace_s, *map(_wait_of, lines)), _MOST_WAITING_S)
     neighbours = {}
-    for factor in (1, *_LONGER_ENDINGS):
-        ending = replace(lines[-1], wait_s=lines[-1].wait_s + factor * ending_s)
-        neighbours[f"with {factor * ending_s:,.0f} s more at its end"] = Neighbour(
-            _playing(plan, [*lines[:-1], ending]), "paired" if factor == 1 else "longer-ending"
+    endings_s = [ending_s]
+    while endings_s[-1] < _LONGEST_ENDING_S:
+        endings_s.append(_LONGER_BY * endings_s[-1])
+    for each_s in endings_s:
+        ending = replace(lines[-1], wait_s=lines[-1].wait_s + each_s)
+        neighbours[f"with {each_s:,.0f} s more at its end"] = Neighbour(
+            _playing(plan, [*lines[:-1], ending]),
+            "paired" if each_s == ending_s else "longer-ending",
         )
-    if sum(cue.number is not None for cue in plan.cues) <= _MOST_INPUTS:
+    if _is_short(plan):
         seen = [lines]
         for words, scenario in (*_other_waits(plan), *_other_orders(plan.cues)):
             if scenario not in seen and sum(map(_wait_of, scenario)) <= _MOST_WAITING_S:
                 seen.append(scenario)
                 neighbours[words] = Neighbour(_playing(plan, scenario))
-        for delay_s in _DELAYS_S:
-            spread = _with_inputs_after(
-                plan.cues, partial(_delayed, delay_s=delay_s), settles=False
-            )
-            if spread != lines:
-                words = f"with {1000 * delay_s:g} ms more between the inputs of a burst"
-                neighbours[words] = Neighbour(_playing(plan, spread), "one-of-many-delays")
+    neighbours |= with_delays(plan, _DELAYS_S, "one-of-many-delays")
     if plan.seeds:  # the others are drawn afresh in every replay anyway
         neighbours["with other random seeds"] = Neighbour(replace(_playing(plan, lines), seeds=()))
     return neighbours
+
+
+def with_delays(
+    plan: ReplayPlan, delays_s: Iterable[float], kind: NeighbourKind
+) -> dict[str, Neighbour]:
+    """Returns a neighbour for each delay, with that much more time between the inputs of a burst.
+
+    There are none if no burst has two inputs.
+    """
+    lines, neighbours = [cue.line for cue in plan.cues], {}
+    for delay_s in delays_s if _is_short(plan) else ():
+        spread = _with_inputs_after(plan.cues, partial(_delayed, delay_s=delay_s), settles=False)
+        if spread != lines:
+            words = f"with {1000 * delay_s:g} ms more between the inputs of a burst"
+            neighbours[words] = Neighbour(_playing(plan, spread), kind)
+    return neighbours
+
+
+def finer_delays() -> Iterator[float]:
+    """Yields the further delays that it takes for one to fall in any window of 5 ms."""
+    for short_s, long_s in pairwise((0.0, *_DELAYS_S)):
+        steps = math.ceil((long_s - short_s) / _FINEST_STEP_S)
+        yield from (round(short_s + (long_s - short_s) * at / steps, 4) for at in range(1, steps))
+
+
+def _is_short(plan: ReplayPlan) -> bool:
+    return sum(cue.number is not None for cue in plan.cues) <= _MOST_INPUTS
 
 
 def _other_waits(plan: ReplayPlan) -> Iterator[tuple[str, list[Line]]]:

@@ -4,7 +4,7 @@ On a farm, farm/rechecks does that instead.
 """
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -14,7 +14,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from winnow.fixes.comparable import comparable_build
-from winnow.minimize.certificate import read_certificate
+from winnow.minimize.certificate import CERTIFICATE, read_certificate
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
@@ -42,9 +42,33 @@ class FailingTrace:
         return parse_cover(self.data, self.name)
 
     @property
+    def is_minimal(self) -> bool:
+        return CERTIFICATE in self.cover.attachments
+
+    @property
     def violation(self) -> Violation:
         assert self.cover.summary.violation is not None
         return self.cover.summary.violation
+
+
+class TracesOfBug:
+    """A bug's traces, read at once and as far as they can be.
+
+    To go through them raises, at the end, the error that ended the reading.
+    """
+
+    def __init__(self, traces: Iterable[FailingTrace]) -> None:
+        self.found: list[FailingTrace] = []
+        self.error: BadInputError | None = None
+        try:
+            self.found += traces
+        except BadInputError as error:
+            self.error = error
+
+    def __iter__(self) -> Iterator[FailingTrace]:
+        yield from self.found
+        if self.error:
+            raise self.error
 
 
 class ReplayOrder(NamedTuple):

@@ -115,6 +115,10 @@ class Tally(Struct, frozen=True):
     matched: int = 0  # a line waited for it, and it came
     given_up: int = 0
     caught: int = 0  # drops and holds that met a message
+    # The rest is for the check of a fix, and is given only for the replay of a whole trace.
+    traps_sprung: tuple[int, ...] = ()  # the numbers of the first of those drops and holds
+    orderings_met: tuple[str, ...] = ()  # the first that met their events, each as "LINE.PLACE"
+    delivered: int = 0  # the most frames between hosts that the tables delivered at any settle
 
 
 class Phases(Struct, frozen=True):
@@ -158,6 +162,7 @@ class Attempt(Struct, frozen=True):
     # Of a hit on a farm: other machines have tried, and only this one reproduces the bug.
     is_unconfirmed: bool = False
     has_flooded: bool = False  # it was ended for that, and so has no log
+    is_played_out: bool = False  # it met another violation, and yet went on to its end
 
     @property
     def is_spoilt(self) -> bool:

@@ -36,6 +36,8 @@ class ReplayPlayer(Player):
         self._last_master: int | None = None
         self._drift = ""
         self._passed: list[Violation] = []  # other violations, past which the run carried on
+        self._is_played_out = False
+        self._most_delivered = 0
 
     @property
     def has_drifted(self) -> bool:
@@ -50,13 +52,17 @@ class ReplayPlayer(Player):
         run.sought = self._plan.violation
         self._gate.start(self._plan.cues[0].line)
         run.start()
+        self._note_delivery()
         self.started_real_s = self.last_input_real_s = self._testbed.poller.real_s
         self._last_master = self._testbed.network.leading_replica()
         if not run.is_over:
             with meanwhile:
                 self.play(self._plan.cues)
         if self._passed and not run.is_over:
-            run.end_with(self._passed[0])  # it was no clean run
+            # It was no clean run. A break of the sought invariant says the most about the bug.
+            sought = run.sought and run.sought.invariant
+            run.end_with(min(self._passed, key=lambda each: each.invariant != sought))
+            self._is_played_out = all(each.invariant != "crash" for each in self._passed)
 
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
@@ -89,6 +95,11 @@ class ReplayPlayer(Player):
 
     def _settle(self, cue: Cue, line: Line) -> None:
         super()._settle(cue, self._with_its_wait(line) if cue.is_last else line)
+        self._note_delivery()
+
+    def _note_delivery(self) -> None:
+        if not self._run.is_over:
+            self._most_delivered = max(self._most_delivered, self._testbed.network.paths.delivered)
 
     def _carries_on(self) -> bool:
         """Lets the run continue past a violation that is not the recorded one. True if it does.
@@ -139,7 +150,7 @@ class ReplayPlayer(Player):
         ("reproduced"), it did not ("missed"), or the run cannot be trusted ("inconclusive").
         """
         recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
-        tally = Tally(gate.matched, len(gate.lapsed), gate.catches)
+        tally = self._tally()
         idle = self._testbed.idle_invariants
         attempt = replace(attempt, violation=seen, tally=tally, idle_invariants=idle)
         is_unprovoked = seen is not None and seen.after_input is None
@@ -157,7 +168,21 @@ class ReplayPlayer(Player):
         if self._drift:  # a load that is too mild to count as trouble can still cause an election
             is_own = not strain.usage.is_crowded
             return replace(attempt, reason=self._drift, is_controllers_doing=is_own)
-        return replace(attempt, outcome="missed", reason=explain_miss(self._plan, gate, seen))
+        reason = explain_miss(self._plan, gate, seen)
+        return replace(attempt, outcome="missed", reason=reason, is_played_out=self._is_played_out)
+
+    def _tally(self) -> Tally:
+        gate = self._gate
+        tally = Tally(len(gate.matched), len(gate.lapsed), len(gate.catches))
+        if not self._testbed.options.watches_out_grace:  # it is one of a search's many replays
+            return tally
+        met = sorted(gate.met, key=lambda key: (key.line, str(key.place)))[:MAX_LISTED_EDGES]
+        return replace(
+            tally,
+            traps_sprung=tuple(gate.catches[:MAX_LISTED_EDGES]),
+            orderings_met=tuple(f"{line}.{place}" for line, place in met),
+            delivered=self._most_delivered,
+        )
 
     def _as_a_hit(self, attempt: Attempt) -> Attempt:
         seen_s = self._run.violation_seen_s or self._testbed.now_s

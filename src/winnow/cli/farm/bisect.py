@@ -74,9 +74,9 @@ def bisect(
     assurance = Assurance(confidence)
     if not (good or builds):
         found, names = _bisect_stored(bug, assurance)
-        return _finish(found, names, names)
-    traces, _ = fixes.traces_of(bug, with_original=False, other_shapes=0)
-    recorded = traces[0].cover.header.target
+        return _finish(found, names, names, has_good=True)
+    traces, _ = fixes.traces_of(bug, with_original=False, other_shapes=0, to_run_here=True)
+    recorded = traces.found[0].cover.header.target
     check = partial(check_build, traces, site=fixes.replays_here(jobs), assurance=assurance)
     if not good:
         names = [str(each) for each in builds or ()]
@@ -148,8 +148,8 @@ def _bisect_commits(
 def _finish(found: Bisection, names: list[str], words: list[str], has_good: bool = False) -> None:
     """Prints the outcome of a bisection, and ends the command.
 
-    `names` names the builds for `--json`, and `words` for people. `has_good` says that the user
-    called the first build good, so finding the bug already there counts as no answer.
+    `names` names the builds for `--json`, and `words` for people. `has_good` says that the first
+    build has others before it, so finding the bug already there counts as no answer.
     """
     suspects = [names[build] for build in found.suspects]
     is_named = len(suspects) == 1 and not (has_good and found.suspects == [0])
@@ -174,10 +174,13 @@ def _bisect_stored(bug: str, assurance: Assurance) -> tuple[Bisection, list[str]
     found = client.bug(bug).bug
     stored = builds_up_to(client, found.target)
     # Bisection takes the builds to be good and then bad, so it must stop short of a fix.
-    seen = [at for at, each in enumerate(stored) if each.build == found.first_build]
-    stored = stored[: seen[0] + 1] if seen else stored
+    places = {each.build.digest: at for at, each in enumerate(stored)}
+    if found.first_build and found.first_build.digest in places:
+        stored = stored[: places[found.first_build.digest] + 1]
+    elif found.fixed_build and found.fixed_build.digest in places:
+        stored = stored[: places[found.fixed_build.digest]]
     if not stored:
-        raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
+        raise BadInputError(f"the farm has no build of {found.target} to try (nights store theirs)")
     site = FarmReplays(fixes.with_workers(client))
     _, bisection = bisect_stored(client, found, stored, site, assurance)
     return bisection, [str(each.build) for each in stored]

@@ -19,7 +19,7 @@ from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client
-    from winnow.fixes.replaying import FailingTrace, ReplaySite
+    from winnow.fixes.replaying import ReplaySite, TracesOfBug
 
 app = typer.Typer()
 
@@ -85,11 +85,14 @@ def fixed(
 
     began_s = time.monotonic()
     target = options.load_target_with(target_path, env, build)
-    traces, bug_id = traces_of(bug, with_original=not original, other_shapes=MOST_OTHER_SHAPES)
+    traces, bug_id = traces_of(
+        bug, with_original=not original, other_shapes=MOST_OTHER_SHAPES, to_run_here=not on_farm
+    )
+    result_trace = traces.found[0]
     if original is not None:
-        traces.insert(1, original_of(traces[0], read_trace_bytes(original)))
-    recorded, assurance = traces[0].cover.header.target, Assurance(confidence, times)
-    for trace in traces:
+        traces.found.insert(1, original_of(result_trace, read_trace_bytes(original)))
+    recorded, assurance = result_trace.cover.header.target, Assurance(confidence, times)
+    for trace in traces.found:
         comparable_build(trace.cover.header.target, target)  # refuses it before any replay
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
@@ -116,27 +119,32 @@ def with_workers(client: "Client") -> "Client":
 
 
 def traces_of(
-    bug: str, *, with_original: bool, other_shapes: int
-) -> tuple[list["FailingTrace"], str | None]:
+    bug: str, *, with_original: bool, other_shapes: int, to_run_here: bool
+) -> tuple["TracesOfBug", str | None]:
     """Loads the traces to replay for `bug`, which is a file or the id of a bug on the farm.
 
     Returns them with the smallest first, and the bug's whole id if it came from the farm.
     """
-    from winnow.farm.rechecks.bug_traces import traces_of_bug
-    from winnow.fixes.replaying import FailingTrace
-    from winnow.minimize.certificate import CERTIFICATE
+    from winnow.farm.rechecks.bug_traces import fetch_bundles, traces_of_bug
+    from winnow.fixes.replaying import FailingTrace, TracesOfBug
     from winnow.trace.file import read_trace_bytes
 
     if not is_an_id(bug):
         trace = FailingTrace(bug, read_trace_bytes(Path(bug)))
-        name = "minimal trace" if CERTIFICATE in trace.cover.attachments else "trace"
-        return [FailingTrace(name, trace.data)], None
+        name = "minimal trace" if trace.is_minimal else "trace"
+        return TracesOfBug([FailingTrace(name, trace.data)]), None
     client = connect()
     found = client.bug(bug).bug
-    traces = traces_of_bug(
-        client, found, with_original=with_original, other_shapes=other_shapes, warn=note
+    traces = TracesOfBug(
+        traces_of_bug(
+            client, found, with_original=with_original, other_shapes=other_shapes, warn=note
+        )
     )
-    return [*traces], found.bug
+    if traces.error and not traces.found:
+        raise traces.error
+    if to_run_here:
+        fetch_bundles(client, traces.found)
+    return traces, found.bug
 
 
 def replays_here(jobs: int | None) -> "ReplaySite":

@@ -1,6 +1,8 @@
 """`winnow regress`, which checks that a build, such as a pull request, brings no fixed bug back."""
 
+import dataclasses
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -20,7 +22,7 @@ from winnow.trace.words import counted
 if TYPE_CHECKING:
     from winnow.farm.client import Client
     from winnow.farm.triage.records import Bug
-    from winnow.fixes.replaying import FailingTrace, ReplaySite
+    from winnow.fixes.replaying import ReplaySite, TracesOfBug
 
 app = typer.Typer()
 
@@ -64,6 +66,7 @@ def regress(
 
     It exits with 1 if a bug is back, and otherwise with 4 if one could not be judged.
     """
+    from winnow.farm.rechecks.bug_traces import fetch_bundles
     from winnow.fixes.clearing import check_bugs
 
     began_s = time.monotonic()
@@ -75,26 +78,48 @@ def regress(
         site = _farm_site(connect(), target, bool(on_farm), began_s + seconds + _OVERRUN_S)
     if traces and site is None:
         options.install_aloud(target)
+        if not results:
+            fetch_bundles(connect(), (trace for each in traces.values() for trace in each.found))
     site, assurance = site or fixes.replays_here(jobs), Assurance(confidence, times)
     found = check_bugs(traces, target, site, assurance, began_s + seconds - time.monotonic())
     _report(target, found, bugs, time.monotonic() - began_s, junit)
 
 
-def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
-    from winnow.fixes.replaying import FailingTrace
+def _traces_in(paths: list[Path]) -> dict[str, "TracesOfBug"]:
+    from winnow.fixes.replaying import FailingTrace, TracesOfBug
     from winnow.trace.file import is_trace_file, read_trace_bytes
 
     files = []
     for path in paths:
         # A file that is only named like a trace, such as a Git LFS pointer, must cause an error.
-        traces = (
-            each for each in path.rglob("*") if each.suffix == ".trace" or is_trace_file(each)
-        )
-        within = sorted(traces) if path.is_dir() else [path]
+        traces = (it for it in _files_in(path, set()) if it.suffix == ".trace" or is_trace_file(it))
+        within = list(traces) if path.is_dir() else [path]
         if not within:
             raise BadInputError(f"{path}: it holds no trace (`winnow fetch BUG` gives a bug's)")
         files += within
-    return {str(file): [FailingTrace(f"trace {file}", read_trace_bytes(file))] for file in files}
+    return {
+        str(file): TracesOfBug([FailingTrace(f"trace {file}", read_trace_bytes(file))])
+        for file in files
+    }
+
+
+def _files_in(folder: Path, seen: set[Path]) -> Iterator[Path]:
+    """Yields all the files under a folder, and follows links.
+
+    What cannot be looked into is refused, since it may hold a bug that is back.
+    """
+    seen.add(folder.resolve())
+    try:
+        entries = sorted(folder.iterdir())
+    except OSError as error:
+        raise BadInputError(f"{folder}: cannot be read: {error.strerror}") from error
+    for entry in entries:
+        if not entry.exists():
+            raise BadInputError(f"{entry}: this link leads nowhere (mend it or remove it)")
+        if not entry.is_dir():
+            yield entry
+        elif entry.resolve() not in seen:
+            yield from _files_in(entry, seen)
 
 
 def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
@@ -104,23 +129,30 @@ def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
 
 def _traces_of(
     client: "Client", bugs: dict[str, "Bug"], target: Target
-) -> dict[str, list["FailingTrace"]]:
+) -> dict[str, "TracesOfBug"]:
     """Fetches the traces of those bugs that belong to this target's controller.
 
     The target's name may have changed since, as from "faucet-1.9" to "faucet-1.10".
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
-    from winnow.fixes.comparable import is_one_controller
-    from winnow.fixes.replaying import FailingTrace
+    from winnow.fixes.comparable import are_kindred, is_one_controller
+    from winnow.fixes.replaying import TracesOfBug
 
     own, others = {}, set()
     for name, bug in bugs.items():
-        traces = [*traces_of_bug(client, bug, with_original=False, other_shapes=MOST_OTHER_SHAPES)]
+        traces = TracesOfBug(
+            dataclasses.replace(each, name=f"{each.name} of {bug.bug}")
+            for each in traces_of_bug(
+                client, bug, with_original=False, other_shapes=MOST_OTHER_SHAPES, warn=note
+            )
+        )
+        if traces.found:
+            is_own = is_one_controller(traces.found[0].cover.header.target, target)
+        else:
+            is_own = are_kindred(bug.target, target.name)
         # A bug of the same name stays in even if its build cannot be compared: it is inconclusive.
-        if bug.target == target.name or is_one_controller(traces[0].cover.header.target, target):
-            own[name] = [
-                FailingTrace(f"{each.name} of {name}", each.data, each.blob) for each in traces
-            ]
+        if is_own or bug.target == target.name:
+            own[name] = traces
         else:
             others.add(bug.target)
     if others:

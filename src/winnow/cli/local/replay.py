@@ -16,6 +16,7 @@ from winnow.cli.options import RealTimeFlag, install_aloud, interrupted_by_sigte
 from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
+from winnow.fixes.evidence import unless_blind
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
@@ -91,6 +92,7 @@ def replay(
         for name in names:
             check_output(made_folder(logs) / name)
 
+    sought = trace.summary.violation
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []
     with tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch:
@@ -99,8 +101,12 @@ def replay(
         limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds
         replays = [(partial(replayer.attempt, None, path), limit_s) for path in paths]
         in_this_process = enumerate(replay() for replay, _ in replays)
-        for index, attempt in side_by_side(replays, at_once) if at_once > 1 else in_this_process:
-            log = paths[index]
+        ended = side_by_side(replays, at_once) if at_once > 1 else in_this_process
+        for index, attempt_made in ended:
+            log, attempt = (
+                paths[index],
+                unless_blind(attempt_made, sought.invariant if sought else ""),
+            )
             attempts.append(attempt)
             note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
             is_finding = attempt.violation is not None and attempt.outcome != "reproduced"

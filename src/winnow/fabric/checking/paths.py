@@ -71,6 +71,7 @@ class _Journey(Struct, eq=False):
     must_miss: tuple[str, ...]  # only hosts of the sender's tenant: a walk itself notes all others
     steps: "dict[Arrival, _Step]" = {}
     walk: Walk | None = None  # the latest
+    delivered: int = 0  # how many of `must_reach` it reached
 
 
 class _Step(Struct, eq=False):
@@ -105,6 +106,7 @@ class Paths:
         self._restarted_hosts = set(wiring.hosts)
         self._cut_short: set[_Journey] = set()  # whose latest walk stopped at a loop
         self._suspects: dict[_Journey, Walk] = {}  # the walks that may have gone wrong
+        self.delivered = 0  # the frames that reached a host which they must, when last worked out
 
     def note_rules(self, switch: int, rules: list[Rule]) -> None:
         """Notes that these flow entries were added to the switch, removed or modified, so that the
@@ -230,7 +232,10 @@ class Paths:
             self._steps_at[switch].remove(step)
         journey.walk = result
         has_reached = result.reached.__contains__
-        is_lost = result.loss is not None and not all(map(has_reached, journey.must_reach))
+        delivered = sum(map(has_reached, journey.must_reach))
+        self.delivered += delivered - journey.delivered
+        journey.delivered = delivered
+        is_lost = result.loss is not None and delivered < len(journey.must_reach)
         may_leak = bool(result.leaks) or any(map(has_reached, journey.must_miss))
         if result.loop or may_leak or is_lost:
             self._suspects[journey] = result

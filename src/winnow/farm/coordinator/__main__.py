@@ -143,9 +143,10 @@ async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> Non
     retention_s = max(retention_days * DAY_S, LEAST_RETENTION_S)
     while True:
         try:
-            await coordinator.catalog.refresh()  # the farm's time is known only after a read
+            await coordinator.triage.refresh()  # the farm's time is known only after a read
             older_than_unix_s = coordinator.storage.ledger.unix_s() - retention_s
-            if deleted := await coordinator.frontend.registry.sweep(older_than_unix_s):
+            is_kept = coordinator.triage.is_original_of_a_bug
+            if deleted := await coordinator.frontend.registry.sweep(older_than_unix_s, is_kept):
                 logger.info("deleted %d traces that were past the retention", deleted)
         except StoreError as error:
             logger.warning("old traces must wait: %s", error)

@@ -1,6 +1,7 @@
 """Fetches a bug's traces from the farm, so that they can be replayed against another build."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 
 from winnow.farm.client import Client
 from winnow.farm.triage.records import Bug
@@ -24,7 +25,8 @@ def traces_of_bug(
     First comes the bug's smallest minimized trace. Then comes the original recording, if
     `with_original`, and up to `other_shapes` minimized traces that reach the bug by other inputs.
 
-    Raises BadInputError if the first cannot be fetched. For any other it only calls `warn`.
+    If one of them is gone, it raises BadInputError after giving all the others. A check that lacks
+    a trace can still find the bug, but cannot call it fixed.
     """
     if bug.state == "unsorted":
         raise BadInputError(f"{bug.bug} may be several bugs (give it a trace of one, as a file)")
@@ -38,11 +40,24 @@ def traces_of_bug(
         blobs[f"result of job {other}"] = client.status(other).result
     if others[other_shapes:]:
         warn(f"Of its {len(others)} other shapes, {other_shapes} are replayed.")
+    gone = []
     for name, blob in blobs.items():
         try:
             yield from [FailingTrace(name, client.fetch(blob), blob)] if blob else []
         except BadInputError as error:
-            warn(f"Going on without the {name}: {error}")
+            gone.append(f"its {name} cannot be replayed: {error}")
+    if gone:
+        raise BadInputError(f"{gone[0]} (submit it again, or give `winnow fixed` an --original)")
+
+
+def fetch_bundles(client: Client, traces: Iterable[FailingTrace]) -> None:
+    """Downloads the large builds that these traces name, so that they can be replayed here.
+
+    If one is gone, its replays say so.
+    """
+    for trace in traces:
+        with suppress(BadInputError):
+            client.fetch_bundle_of(trace.data)
 
 
 def _latest_of_each_other_shape(client: Client, bug: Bug) -> list[str]:

@@ -27,6 +27,7 @@ from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
+from winnow.fixes.replaying import ReplayOrder
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
@@ -34,6 +35,9 @@ from winnow.trace.targets.target import Target
 # A thread for each bug only waits for the farm, but holds that bug's traces in memory.
 BUGS_AT_ONCE = 32
 RETRY_S = 5.0
+# A bisection's answer is checked on so many builds before the good one, with so many replays each.
+_LOOKED_BEHIND = 5
+_QUICK_REPLAYS = 5
 
 Answer = TypeVar("Answer")
 
@@ -155,16 +159,15 @@ class KnownBugs:
 def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:
     """The builds of one controller that the farm has stored, oldest first and up to `last`.
 
-    A build that is the same as the one before it is left out.
+    Each is listed once, where it first came, since a campaign may be run on an old release.
     """
-    stored = [each for each in client.builds() if each.target == target]
-    if last in stored:
-        del stored[len(stored) - stored[::-1].index(last) :]
-    return [
-        each
-        for at, each in enumerate(stored)
-        if at == 0 or each.build.digest != stored[at - 1].build.digest
-    ]
+    first_of: dict[str, StoredBuild] = {}
+    for each in client.builds():
+        if each.target == target:
+            first_of.setdefault(each.build.digest, each)
+            if last and last.build.digest in first_of:
+                break
+    return list(first_of.values())
 
 
 def bisect_stored(
@@ -181,7 +184,17 @@ def bisect_stored(
     def check(at: int) -> FixReport:
         return check_build(traces, site.fetch(builds[at]), site, assurance)
 
+    def shows_it(at: int) -> bool:
+        attempts = site.run([ReplayOrder(traces[0], site.fetch(builds[at]))] * _QUICK_REPLAYS)
+        return any(each.outcome == "reproduced" for each in attempts)
+
     found = bisect(len(builds), check)
+    # The good build before the suspects may be an old release, first stored by a later campaign.
+    while found.suspects:
+        earlier = range(found.suspects[0] - 1)[::-1][:_LOOKED_BEHIND]
+        if (bad := next(filter(shows_it, earlier), None)) is None:
+            break
+        found = bisect(bad + 1, check)
     if not found.suspects:
         reason = f"the newest stored build does not show it: {found.probes[0].reason}"
         return Origin(bug.bug, [], reason), found

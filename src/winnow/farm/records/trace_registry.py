@@ -15,6 +15,7 @@ never deleted.
 """
 
 import contextlib
+from collections.abc import Callable
 
 import msgspec
 from msgspec import Struct
@@ -106,15 +107,18 @@ class TraceRegistry:
                 await self._mark(trace, young, version)
                 return True
 
-    async def sweep(self, older_than_unix_s: float) -> int:
-        """Deletes the traces last submitted before `older_than_unix_s` that no job needs.
+    async def sweep(
+        self, older_than_unix_s: float, is_kept: Callable[[str], bool] = lambda trace: False
+    ) -> int:
+        """Deletes the traces last submitted before `older_than_unix_s` that no job needs, but for
+        those of which `is_kept` is true.
 
         Returns how many.
         """
         deleted, has_more = 0, True
         while has_more:
             await self._read_cursor()
-            count, has_more = await self._sweep_a_page(older_than_unix_s)
+            count, has_more = await self._sweep_a_page(older_than_unix_s, is_kept)
             deleted += count
             await self._save_cursor()
         return deleted
@@ -136,7 +140,9 @@ class TraceRegistry:
             with contextlib.suppress(ConflictError):
                 await self._storage.ledger.append(CURSOR_LOG, [entry], after, keep_up_to=EMPTY)
 
-    async def _sweep_a_page(self, older_than_unix_s: float) -> tuple[int, bool]:
+    async def _sweep_a_page(
+        self, older_than_unix_s: float, is_kept: Callable[[str], bool]
+    ) -> tuple[int, bool]:
         """Returns how many traces it deleted, and whether the next page may have more."""
         page = await self._storage.ledger.read("trace.*", self._cursor.swept, SWEEP_AT_ONCE)
         await self._catalog.refresh()
@@ -152,7 +158,7 @@ class TraceRegistry:
         in_use, deleted = [], 0
         for log, append in due.items():
             trace = log.removeprefix("trace.")
-            if self._catalog.is_in_use(trace):
+            if self._catalog.is_in_use(trace) or is_kept(trace):
                 in_use.append(append)
             else:
                 deleted += await self._delete(trace, append)

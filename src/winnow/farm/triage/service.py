@@ -137,6 +137,17 @@ class Triage:
             if wanted.passes(bug, sorter.failures(bug.bug) if wanted.build else ())
         ]
 
+    def is_original_of_a_bug(self, trace: str) -> bool:
+        """Whether the check of some bug's fix replays this trace, which must then outlast the
+        retention.
+        """
+        for job in self._catalog.jobs(trace=trace):
+            if bug := self.sorter.bug_of(job.job):
+                found = self.sorter.bug(bug, 0)
+                if found.job == job.job and found.state != "unsorted":
+                    return True
+        return False
+
     def bugs_starting_with(self, short: str) -> list[str]:
         return [*map(self.sorter.resolve, ids.starting_with(short, self.sorter.ids()))]
 

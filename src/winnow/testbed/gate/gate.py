@@ -119,7 +119,7 @@ class Gate:
         self._binding: set[OrderingKey] = set()
         self._lapsed: list[OrderingKey] = []
         self._frozen: list[SentMessage] | None = None  # None unless a line is about to go in
-        self.matched = 0  # events that a line waited for, and that came
+        self.matched: list[OrderingKey] = []  # a line waited for an event, and it came
 
         # These fields describe the line that is to go in next.
         self.next_line = 0
@@ -281,7 +281,7 @@ class Gate:
     def _is_over(self, watch: _Watch) -> bool:
         now, began = self._now, self._watching_since
         if event := watch.find():
-            self.matched += 1
+            self.matched.append(watch.key)
             if watch.key.place == "after":
                 self._trigger = event
             return True
@@ -389,8 +389,15 @@ class Gate:
         return self._lapsed + self._barriers.lapsed + self._elections.lapsed
 
     @property
-    def catches(self) -> int:
-        """How many of the scenario's `drop` and `hold` inputs have found a message to act on."""
+    def met(self) -> list[OrderingKey]:
+        """Those of the scenario's rules about the order of events that found their event: one that
+        a line waited for, or a message to hold back.
+        """
+        return [*self.matched, *self._barriers.binding]
+
+    @property
+    def catches(self) -> list[int]:
+        """The numbers of the `drop` and `hold` inputs that have found a message to act on."""
         return self._traps.catches
 
     @property

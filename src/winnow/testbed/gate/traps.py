@@ -21,7 +21,7 @@ class Traps:
     def __init__(self) -> None:
         self.armed: list[Trap] = []
         self._holding: list[Trap] = []
-        self.catches = 0
+        self.catches: list[int] = []  # the numbers of those that caught a message
         self.missed: list[int] = []  # the numbers of those that ended without a catch
 
     def spring(self, message: SentMessage) -> Trap | None:
@@ -33,7 +33,7 @@ class Traps:
 
     def catch(self, trap: Trap) -> None:
         self.armed.remove(trap)
-        self.catches += 1
+        self.catches.append(trap.number)
         if not trap.is_drop:
             self._holding.append(trap)
 

@@ -1,0 +1,179 @@
+"""`bisect`, `fixed` and `regress` of a farm's bug, with stored builds, bundles and a retention.
+
+Each test starts a real farm with three workers, and uses builds of the toy controller.
+"""
+
+import asyncio
+import json
+import math
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.cli.test_commands import KESTREL, as_json, winnow
+from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
+from winnow.farm.operate import readiness
+from winnow.farm.operate.local import LocalFarm
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.trace_registry import TraceRegistry
+from winnow.farm.store.client import connect
+from winnow.farm.triage.service import Triage
+
+NO_FUZZING = ("-t", "ring:4", "--count", "1", "--events", "0")
+
+
+@pytest.fixture
+def farm(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[LocalFarm]:
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "installs"))
+    farm = LocalFarm(tmp_path / "farm")
+    farm.create_if_new()
+    monkeypatch.setenv("WINNOW_URL", ",".join(farm.config().urls))
+    monkeypatch.setenv("WINNOW_TOKEN", farm.config().token("submit"))
+    try:
+        asyncio.run(readiness.bring_up(farm, farm.plan(3)))
+        yield farm
+    finally:
+        farm.stop()
+
+
+def night(build: Path, label: str) -> Any:
+    done = winnow("night", build, "--build", label, *NO_FUZZING, "--json")
+    assert done.returncode in (0, 1), done.stderr
+    return json.loads(done.stdout)
+
+
+def bug_found_in(build: Path, label: str, inputs: list[Any] = SCENARIO) -> str:
+    scenario, trace = build.parent / "inputs.jsonl", build.parent / "failure.trace"
+    scenario.write_text("".join(f"{json.dumps(line)}\n" for line in inputs))
+    options = ("-t", "ring:4", "--scenario", scenario, "--build", label, "-o", trace)
+    as_json("record", build, *options, status=1)
+    assert as_json("status", as_json("submit", trace)["job"], "--wait")["state"] == "done"
+    (bug,) = as_json("bugs")["bugs"]
+    return str(bug["bug"])
+
+
+def assert_is_brought_in_by_v2(bug: str) -> None:
+    done = winnow("bisect", bug, "--json")
+    named, now = json.loads(done.stdout)["first_bad"], as_json("bugs", bug)["bug"]
+    assert (named or "").startswith("v2"), (
+        f"v2 brought it in, but bisect names {named} and exits with {done.returncode}; the farm "
+        f"now says brought in by {[each['label'] for each in now['brought_in']]}, and first seen "
+        f"in {now['first_build']['label']}"
+    )
+
+
+def test_bisect_is_right_when_the_bug_was_first_seen_under_a_later_label_of_its_build(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """v3 is a commit that changed no file of the controller. v4 fixes it, and v6 has it again."""
+    modes = {"v1": "", "v2": "crash", "v4": "", "v5": "", "v6": "crash"}
+    builds = {name: toy_build(tmp_path / name, mode) for name, mode in modes.items()}
+    builds["v3"] = builds["v2"]
+    for name in ("v1", "v2", "v3"):
+        night(builds[name], name)
+    bug = bug_found_in(builds["v3"], "v3")
+    for name in ("v4", "v5", "v6"):
+        night(builds[name], name)
+    assert_is_brought_in_by_v2(bug)
+
+
+@pytest.mark.parametrize("release", ["v1", "v0"], ids=["a night's build", "never stored before"])
+def test_bisect_is_right_though_a_campaign_was_run_on_an_old_release_in_between(
+    farm: LocalFarm, tmp_path: Path, release: str
+) -> None:
+    modes = {"v0": "", "v1": "", "v2": "crash", "v3": "crash", "v4": "crash"}
+    builds = {name: toy_build(tmp_path / name, mode) for name, mode in modes.items()}
+    night(builds["v1"], "v1")
+    night(builds["v2"], "v2")
+    as_json("campaign", builds[release], "--build", release, *NO_FUZZING)
+    night(builds["v3"], "v3")
+    night(builds["v4"], "v4")
+    assert_is_brought_in_by_v2(bug_found_in(builds["v4"], "v4"))
+
+
+async def sweep(farm: LocalFarm, *, spares_originals: bool) -> None:
+    """Deletes what is past the retention. An earlier version did not spare the bugs' originals."""
+    async with connect(farm.config().coordinator.access, farm.folder.parent) as storage:
+        await asyncio.sleep(2)
+        triage = Triage(storage.ledger, catalog := Catalog(storage.ledger))
+        await triage.refresh()
+        await TraceRegistry(storage, catalog).sweep(
+            math.inf, lambda trace: spares_originals and triage.is_original_of_a_bug(trace)
+        )
+
+
+def build_that_crashes_if(folder: Path, condition: str) -> Path:
+    """`changes` counts those of one switch, and `everywhere` holds those of all."""
+    program = toy_build(folder) / "toy.py"
+    opening = "async def react(writer: asyncio.StreamWriter, changes: int) -> None:\n"
+    added = f"    everywhere.append(1)\n    if {condition}:\n        crash(changes)\n"
+    assert opening in program.read_text()
+    program.write_text(program.read_text().replace(opening, f"everywhere = []\n{opening}{added}"))
+    return folder
+
+
+def test_a_retention_does_not_turn_still_there_into_fixed(farm: LocalFarm, tmp_path: Path) -> None:
+    """The new build is half mended: the result no longer fails on it, and the original does."""
+    old = build_that_crashes_if(tmp_path / "v1", "changes == 2")
+    new = build_that_crashes_if(tmp_path / "v2", "changes == 2 and len(everywhere) >= 5")
+    cut, settle = {"do": "link-down", "a": 1, "b": 2}, {"do": "settle"}
+    inputs = [cut | {"a": 3, "b": 4}, settle, cut, settle, cut | {"do": "link-up"}]
+    bug = bug_found_in(old, "v1", inputs)
+    check = ("fixed", bug, "--target", new, "--build", "v2", "--on-farm")
+    asyncio.run(sweep(farm, spares_originals=True))
+    assert "original" in as_json(*check, status=1)["reason"]
+    asyncio.run(sweep(farm, spares_originals=False))
+    later = build_that_crashes_if(tmp_path / "v3", "changes == 2 and len(everywhere) >= 5")
+    (known,) = night(later, "v3")["known"]
+    done = winnow(*check)
+    assert known["finding"] != "gone" and done.returncode != 0, (
+        f"the code is unchanged, but the night finds the bug {known['finding']} "
+        f"({known['reason']}), and `fixed` exits with {done.returncode}"
+    )
+
+
+def bundled_build(folder: Path, mode: str) -> Path:
+    target = toy_build(folder, mode) / "target.toml"
+    (folder / "dist").mkdir()
+    (folder / "toy.py").rename(folder / "dist" / "toy.py")
+    (folder / "dist" / "VERSION").write_text(folder.name)
+    text = target.read_text().replace('files = ["toy.py"]', 'bundle = "dist"')
+    target.write_text(text.replace("{here}", "{bundle}"))
+    return folder
+
+
+def test_regress_with_a_token_that_may_only_read_passes_a_sound_bundled_build(
+    farm: LocalFarm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As in the CI of a pull request, on a machine that has never had the old build."""
+    old, new = bundled_build(tmp_path / "v1", "crash"), bundled_build(tmp_path / "v2", "")
+    bug = bug_found_in(old, "v1")
+    assert as_json("fixed", bug, "--target", new, "--on-farm")["verdict"] == "fixed"
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "installs-of-another-machine"))
+    monkeypatch.setenv("WINNOW_TOKEN", farm.config().token("read"))
+    done = winnow("regress", new)
+    assert done.returncode == 0, (
+        f"it exits with {done.returncode}: {done.stdout}{done.stderr[-400:]}"
+    )
+
+
+def test_one_fixed_bug_whose_trace_is_past_the_retention_does_not_stop_regress(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """A failure that was split off before it had a result has only its original."""
+    old, new = toy_build(tmp_path / "v1", "crash"), toy_build(tmp_path / "v2")
+    job = as_json("submit", crash_trace(old, tmp_path / "failure.trace"))["job"]
+    assert as_json("cancel", job)["result"] is None
+    (group,) = as_json("bugs")["bugs"]
+    as_json("split", group["bug"], job)
+    (bug,) = as_json("bugs")["bugs"]
+    assert as_json("fixed", bug["bug"], "--target", new, "--on-farm")["verdict"] == "fixed"
+    asyncio.run(sweep(farm, spares_originals=False))
+    (own,) = as_json("regress", new, status=4)["bugs"]
+    assert (own["bug"], own["verdict"]) == (bug["bug"], "inconclusive")
+    done = winnow("regress", KESTREL)
+    assert done.returncode == 0, (
+        f"the check of another controller exits with {done.returncode}: {done.stderr}"
+    )

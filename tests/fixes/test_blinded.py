@@ -1,0 +1,108 @@
+"""A build in which the bug is untouched, and only Winnow's view of it has changed, is not fixed."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.cli.test_commands import winnow
+from tests.fixes.scripted import DOWN, UP, assert_not_fixed, build, check, record
+from winnow import api
+
+ONE_LEADER = r"""
+[[state]]
+name = "leader"
+pattern = 'leader is (?P<leader>\d+)'
+[[invariant]]
+name = "one-leader"
+state = "leader"
+"""
+
+
+def split_brain(folder: Path, words: str = "leader is", tables: str = ONE_LEADER) -> Path:
+    """After a port status, each of two replicas takes itself for the leader."""
+    react, start = f"print('{words}', replica)", f"print('{words} 0')"
+    return build(folder, react, start, replicas=2, tables=tables)
+
+
+def test_rewording_the_log_line_that_an_invariant_rests_on_fixes_nothing(tmp_path: Path) -> None:
+    trace = record(split_brain(tmp_path / "old"), DOWN)
+    new = split_brain(tmp_path / "new", words="the leader is now")
+    assert_not_fixed(trace, new, "the invariant judged nothing on the new build")
+
+
+def test_a_laxer_pattern_in_the_new_target_file_fixes_nothing(tmp_path: Path) -> None:
+    trace = record(split_brain(tmp_path / "old"), DOWN)
+    new = split_brain(tmp_path / "new", tables=ONE_LEADER.replace(r"\d+", "0"))
+    assert_not_fixed(trace, new, "the controller is the same, byte for byte")
+
+
+def test_a_drop_that_catches_nothing_fixes_nothing_however_many_other_events_came(
+    tmp_path: Path,
+) -> None:
+    """It crashes if a probe is not answered. The probe was a barrier, and is now an echo."""
+    probing = """
+        entry = 0, 0, 0, 0, 0, 0, len(changed_at), *[2**32 - 1] * 3, 0, 1, 4
+        send(switch, 14, struct.pack("!QQBBHHHIIIH2xHH4x", *entry))
+        if len(changed_at) == 7:
+            send(switch, PROBE)
+            asyncio.get_running_loop().call_later(0.1, lambda: PROBE + 1 in heard or crash())
+    """
+    old = build(tmp_path / "old", probing.replace("PROBE", "20"))
+    new = build(tmp_path / "new", probing.replace("PROBE", "2"))
+    after = {"after": {"switch": 1, "type": "FLOW_MOD"}}
+    flaps = [DOWN, *[UP | after, DOWN | after] * 3]
+    record(new, {"do": "drop", "switch": 1, "type": "ECHO_REPLY"}, *flaps)  # it has the bug
+    trace = record(old, {"do": "drop", "switch": 1, "type": "BARRIER_REPLY"}, *flaps)
+    assert_not_fixed(trace, new, "the drop caught nothing on the new build")
+
+
+def test_pinning_the_hash_seed_in_the_new_target_file_fixes_nothing(tmp_path: Path) -> None:
+    def parity(seed: str) -> int:
+        words, env = [sys.executable, "-c", "print(hash('ticket') % 2)"], {"PYTHONHASHSEED": seed}
+        return int(subprocess.check_output(words, env=env))
+
+    unlucky, lucky = (next(s for s in range(1, 99) if parity(str(s)) == p) for p in (0, 1))
+    lottery = "if hash('ticket') % 2 == 0:\n    crash()"
+    opening = {"do": "settle", "seeds": [{"name": "PYTHONHASHSEED", "values": [unlucky]}]}
+    trace = record(build(tmp_path / "old", lottery), opening, DOWN)
+    new = build(tmp_path / "new", lottery, env=f'PYTHONHASHSEED = "{lucky}"')
+    assert_not_fixed(trace, new, "the controller is the same, and never got the trace's seed")
+
+
+def test_a_scenario_whose_invariant_judged_nothing_does_not_pass_under_pytest(
+    tmp_path: Path,
+) -> None:
+    new, suite = split_brain(tmp_path / "new", words="the leader is now"), tmp_path / "suite"
+    suite.mkdir()
+    ini = f"[pytest]\nwinnow_target = {new}\nwinnow_topology = ring:4\n"
+    (suite / "pytest.ini").write_text(ini)
+    (suite / "split.scenario.jsonl").write_text(json.dumps(DOWN))
+    words = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider"]
+    done = subprocess.run(words, cwd=suite, capture_output=True, text=True, check=False)
+    assert (done.returncode, "judged nothing" in done.stdout) == (1, True), done.stdout
+
+
+def test_a_fix_may_reword_its_log_if_its_target_file_follows(tmp_path: Path) -> None:
+    trace = record(split_brain(tmp_path / "old"), DOWN)
+    tables = ONE_LEADER.replace("leader is", "led by")
+    new = build(tmp_path / "new", "pass", "print('led by 0')", replicas=2, tables=tables)
+    assert check(trace, new).returncode == 0
+
+
+def test_a_replay_whose_invariant_judged_nothing_is_no_miss(tmp_path: Path) -> None:
+    trace = record(split_brain(tmp_path / "old"), DOWN)
+    new = split_brain(tmp_path / "new", words="the leader is now")
+    assert winnow("replay", trace, "--target", new).returncode == 4
+    summary = api.replay(trace, target=new)
+    with pytest.raises(api.BadInputError, match="judged nothing"):
+        assert not summary.reproduced
+
+
+def test_the_apis_own_example_does_not_pass_a_build_that_cannot_start(tmp_path: Path) -> None:
+    trace = record(build(tmp_path / "old", "crash()"), DOWN)
+    new = build(tmp_path / "new", "crash()", load="sys.exit('no such option: --frobnicate')")
+    with pytest.raises(api.BadInputError, match="frobnicate"):
+        api.replay(trace, times=5, target=new)

@@ -1,0 +1,98 @@
+"""A change that only moves a timer or a race, or makes the bug rarer, is no fix."""
+
+import json
+import math
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from tests.cli.test_commands import winnow
+from tests.fixes.scripted import DOWN, UP, assert_not_fixed, build, record
+from tests.testbed.toys import toy
+from winnow import api
+from winnow.fixes.checking import Assurance, FixReport
+from winnow.fixes.clearing import check_build
+from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.replay.attempt import Attempt
+from winnow.replay.plan import stored_plan
+from winnow.trace.file import encode_trace, parse_trace
+
+
+def test_a_timer_that_has_gone_from_a_second_and_a_half_to_a_hundred_is_not_fixed(
+    tmp_path: Path,
+) -> None:
+    old = build(tmp_path / "old", "await asyncio.sleep(1.5)\ncrash()", grace=2)
+    new = build(tmp_path / "new", "await asyncio.sleep(100)\ncrash()", grace=2)
+    assert_not_fixed(record(old, DOWN), new, "the new build crashes 100 s after the same input")
+
+
+def test_a_race_of_30_ms_that_now_opens_after_200_is_not_fixed(tmp_path: Path) -> None:
+    race = "if len(changed_at) == 2 and {} <= changed_at[1] - changed_at[0] <= {}:\n    crash()"
+    old = build(tmp_path / "old", race.format(0, 0.03))
+    new = build(tmp_path / "new", race.format(0.2, 0.23))
+    assert_not_fixed(record(old, DOWN, UP), new, "the new build has a window of the same 30 ms")
+
+
+def test_a_bug_that_now_comes_once_in_forty_runs_is_found_or_the_verdict_owns_up(
+    tmp_path: Path,
+) -> None:
+    """No number of replays rules out every rate. So "fixed" must say which rates it rules out."""
+    rarely = "every_other_time()\nif os.path.getsize(os.environ['COIN']) % 40 == 0:\n    crash()"
+    trace = record(build(tmp_path / "old", "crash()"), DOWN)
+    done = winnow("fixed", trace, "--target", build(tmp_path / "new", rarely), "-j", "1", "--json")
+    reason = json.loads(done.stdout)["reason"]
+    names_a_rate = re.search(r"\d%(?! confidence)|\b(1|one|once) in \w+", reason)
+    assert done.returncode != 0 or names_a_rate, f"fixed, with no word of a rarer bug: {reason}"
+
+
+@pytest.fixture(scope="module")
+def flap() -> FailingTrace:
+    recorded = api.record(toy(grace_s=0.3, MODE="window", WINDOW="0 99"), "ring:4", [DOWN, UP])
+    return FailingTrace("trace", encode_trace(recorded))
+
+
+class Timed:
+    """Builds that fail if one of a plan's waits is in a window. No load can change their answer."""
+
+    at_once = 100
+
+    def __init__(self, cue: int, old: tuple[float, float], new: tuple[float, float]) -> None:
+        self._cue, self._old, self._new = cue, old, new
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        return [*map(self._attempt, orders)]
+
+    def _attempt(self, order: ReplayOrder) -> Attempt:
+        plan = stored_plan(parse_trace(order.trace.data))
+        wait_s = plan.cues[self._cue].line.wait_s if plan else 0.0
+        least_s, most_s = self._old if order.is_control else self._new
+        return Attempt("reproduced" if least_s <= wait_s <= most_s else "missed", "")
+
+
+def _checked(trace: FailingTrace, site: Timed) -> FixReport:
+    return check_build([trace], trace.cover.header.target, site, Assurance())
+
+
+def test_a_timer_of_an_hour_is_not_fixed(flap: FailingTrace) -> None:
+    found = _checked(flap, Timed(-1, old=(0, math.inf), new=(3600, math.inf)))
+    assert (found.verdict, "more at its end" in found.reason) == ("still-there", True)
+
+
+@pytest.mark.parametrize("width_s", [0.005, 0.03])
+@pytest.mark.parametrize("opens_s", [0.1, 0.2, 0.437, 0.8, 0.99])
+def test_a_narrow_race_that_has_moved_is_not_fixed(
+    flap: FailingTrace, opens_s: float, width_s: float
+) -> None:
+    site = Timed(1, old=(0, width_s), new=(opens_s, opens_s + 0.005))
+    assert _checked(flap, site).verdict == "still-there"
+
+
+def test_a_wide_race_costs_no_further_delays_and_the_verdict_says_what_was_tried(
+    flap: FailingTrace,
+) -> None:
+    found = _checked(flap, Timed(1, old=(0, 0.3), new=(-1, -1)))
+    assert (found.verdict, found.counts.replays < 100) == ("fixed", True)
+    assert "the 57 delays tried" in found.reason
+    assert "s more at its end" in found.reason
