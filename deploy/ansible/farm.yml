@@ -5,6 +5,22 @@
 # After `winnow configure --rotate-secrets`, and for a release that cannot work with the one that
 # runs, add `-e all_at_once=true`.
 
+- name: Check the inventory against the configuration
+  hosts: stores:coordinators:workers
+  gather_facts: false
+  any_errors_fatal: true
+  tags: inventory
+  tasks:
+    - name: See that every store's machine is in it, since each restart waits for all of them
+      vars:
+        settings: "{{ lookup('file', winnow_config ~ '/coordinator.json') | from_json }}"
+        left_out: "{{ settings.access.stores | map(attribute='host') | difference(groups['stores']) }}"
+      ansible.builtin.assert:
+        that: left_out | length == 0
+        fail_msg: "Add {{ left_out | join(', ') }} to [stores] in the inventory."
+        quiet: true
+      run_once: true
+
 - name: Install Winnow beside the version that runs
   hosts: stores:coordinators:workers
   become: true
@@ -56,6 +72,16 @@
       ansible.builtin.user:
         { name: "winnow-{{ item }}", system: true, create_home: false, shell: /usr/sbin/nologin }
       loop: "{{ roles_here }}"
+
+    - name: See that a worker's user may make the namespaces of its sandbox
+      ansible.builtin.shell: |
+        as_worker() { runuser -u winnow-worker -- "$@"; }
+        as_worker bwrap --unshare-all --ro-bind / / true || as_worker unshare --map-root-user --net --mount true || {
+          echo "No worker could run here: allow user namespaces. On Ubuntu, give /usr/bin/bwrap an AppArmor profile with userns." >&2
+          exit 1
+        }
+      when: "'worker' in roles_here and (lookup('file', winnow_config ~ '/worker.json') | from_json).sandbox in ['auto', 'bubblewrap', 'unshare']"
+      changed_when: false
 
     - name: Give each role its own secrets, and no others
       ansible.builtin.copy:

@@ -13,6 +13,7 @@ import pytest
 
 from tests.docs.guides import mistakes_in
 from winnow.cli.demo import _sample
+from winnow.farm.operate.configure import new_farm
 
 TOP = Path(__file__).parents[2]
 DEPLOY = TOP / "deploy"
@@ -86,3 +87,15 @@ def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
     shown = json.loads(done.stdout)
     assert shown["bugs"]
     assert all("<html" in Path(page).read_text() for page in shown["pages"])
+
+
+def test_the_playbook_stops_at_once_for_a_store_that_its_inventory_lacks(tmp_path: Path) -> None:
+    new_farm([f"s{number}" for number in range(1, 7)], ["s1"]).save(tmp_path)
+    command = ["ansible-playbook", "-i", str(tmp_path / "hosts"), "-t", "inventory", "-c", "local"]
+    command += ["-e", f"winnow_config={tmp_path}", "-e", "ansible_become=false", "--limit", "s1"]
+    for last in (5, 6):
+        (tmp_path / "hosts").write_text(f"[stores]\ns[1:{last}]\n[coordinators]\n[workers]\n")
+        done = subprocess.run(
+            [*command, DEPLOY / "ansible/farm.yml"], stdin=subprocess.DEVNULL, capture_output=True
+        )
+        assert (done.returncode != 0, b"Add s6 to [stores]" in done.stdout) == (last == 5,) * 2

@@ -54,6 +54,17 @@ class Access(Struct, forbid_unknown_fields=True):
         """
         return self.stores[:REPLICAS]
 
+    @property
+    def crowded_host(self) -> str | None:
+        """A machine with two stores, in a farm that was meant to survive the loss of any two.
+
+        Copies are placed by store, so that machine would hold two of some blobs' three.
+        """
+        hosts = [store.host.lower().rstrip(".") for store in self.stores]
+        if len({*hosts[:REPLICAS]}) < REPLICAS:
+            return None
+        return next((host for host in hosts if hosts.count(host) > 1), None)
+
 
 class BucketConfig(Section, frozen=True):
     """An S3 bucket for traces, logs and builds. Empty fields come from the usual AWS_ variables."""
@@ -115,6 +126,8 @@ class CoordinatorConfig(Struct, forbid_unknown_fields=True):
     webhook: Webhook | None = None
     # While fewer than three machines have workers, go on with those, and do not wait for more.
     trust_one_machine: bool = False
+    # `--rotate-secrets` changes this. A token that was made by command under another value is void.
+    rotation: str = ""
 
     def __post_init__(self) -> None:
         if len({token.secret for token in self.tokens}) < len(self.tokens):

@@ -207,6 +207,18 @@ async def test_a_sixth_store_takes_its_share(rig: BlobRig) -> None:
     )
 
 
+async def test_a_node_that_has_not_heard_of_a_new_store_is_not_told_that_a_blob_is_absent(
+    rig: BlobRig,
+) -> None:
+    """The new store may have the only copy, if the two other holders were wiped."""
+    async with rig.client() as behind:
+        rig.add_store()
+        rig.kill(*STORES)
+        await rig.start(*STORES)
+        with pytest.raises(UnavailableError, match="a store that was added"):
+            await behind.get(blob_id(LARGE))
+
+
 async def test_full_disks_refuse_and_lose_nothing(rig: BlobRig) -> None:
     async with rig.client() as blobs:
         name = await blobs.put(LARGE)

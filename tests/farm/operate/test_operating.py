@@ -172,7 +172,7 @@ def test_new_secrets_and_the_operators_certificates_lock_out_the_old_and_lose_no
         _winnow(rig, *configure, *own)
         _winnow(rig, *configure, "--rotate-secrets")
         _restart(rig, "store", "coordinator", "worker")
-        client = Client(before.urls, before.token("admin"), str(authority))
+        client = Client(before.urls, rig.farm.config().token("admin"), str(authority))
         assert client.fetch(saved) == _trace(1)
         wait_until(lambda: client.farm().workers == 1, 60)
 

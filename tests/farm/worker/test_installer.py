@@ -2,9 +2,11 @@ import asyncio
 import socket
 import subprocess
 from pathlib import Path
+from typing import cast
 
 import pytest
 
+from bench.farm.standin import TARGET
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
@@ -56,3 +58,14 @@ def test_a_worker_that_may_not_install_says_what_to_do(sandbox: Sandbox) -> None
         asyncio.run(
             Installer(sandbox, MemoryStorage().blobs, may_install=False).provide(installing("true"))
         )
+
+
+def test_a_workers_advice_names_the_folder_to_install_in(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its user may have no home, and its unit may set a folder that a shell does not."""
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path))
+    monkeypatch.setattr("winnow.farm.worker.installer.is_installed", lambda _: False)
+    installer = Installer(cast(Sandbox, None), MemoryStorage().blobs, may_install=False)
+    with pytest.raises(ChildFailedError, match=f"WINNOW_INSTALLS={tmp_path.resolve()}"):
+        asyncio.run(installer.provide(TARGET))

@@ -26,6 +26,7 @@ from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.config import BucketConfig
+    from winnow.farm.operate.configure import Farm
     from winnow.farm.operate.local import LocalFarm
 
 app = typer.Typer()
@@ -33,6 +34,11 @@ app = typer.Typer()
 _ON_A_WORKER = (
     "Copy worker.json to each workers' machine, with its own machines/HOST.key as machine.key, and"
     " run: winnow worker --each-core --config worker.json --dir DIR"
+)
+
+_AFTER_A_ROTATION = (
+    "Every token is void then, those of `winnow token make` too: make them anew. If the farm has a"
+    " webhook or a bucket, change the webhook's secret and the bucket's keys yourself."
 )
 
 FarmFolder = Annotated[Path, typer.Option("--dir", metavar="DIR", help="The farm's folder.")]
@@ -68,9 +74,12 @@ def up(
     from winnow.farm.operate.local import LocalFarm
     from winnow.farm.operate.readiness import NotReadyError, bring_up
 
+    if bucket_endpoint and not bucket:
+        raise BadInputError("--bucket-endpoint needs --bucket")
     farm = LocalFarm(folder)
     farm.create_if_new(bucket=_bucket(bucket, bucket_endpoint) if bucket else None)
-    if bucket and bucket != getattr(farm.config().store.bucket, "url", None):
+    kept = farm.config().store.bucket
+    if bucket and (not kept or bucket != kept.url or bucket_endpoint not in (None, kept.endpoint)):
         raise BadInputError(f"the farm in {folder} keeps its blobs elsewhere: choose a new folder")
     wanted = farm.plan(workers)
     names = {node.name for node in wanted}
@@ -115,11 +124,17 @@ def down(folder: FarmFolder) -> None:
 def configure(
     out: Annotated[Path, typer.Option("-o", "--out", metavar="DIR", help="Where the files go.")],
     stores: Annotated[
-        str, typer.Option(metavar="HOSTS", help="Five machines or more, separated by commas.")
-    ] = ",".join(["127.0.0.1"] * 5),
+        str | None,
+        typer.Option(
+            metavar="HOSTS", help="Five machines or more, separated by commas. Default: this one."
+        ),
+    ] = None,
     coordinators: Annotated[
-        str, typer.Option(metavar="HOSTS", help="Three machines or more, separated by commas.")
-    ] = ",".join(["127.0.0.1"] * 3),
+        str | None,
+        typer.Option(
+            metavar="HOSTS", help="Three machines or more, separated by commas. Default: this one."
+        ),
+    ] = None,
     workers: Annotated[
         str | None,
         typer.Option(metavar="HOSTS", help="Make a key for each of these workers' machines."),
@@ -133,11 +148,14 @@ def configure(
         typer.Option(metavar="ADDRESS", help="Where nodes listen. Default: at their own hosts."),
     ] = None,
     port: Annotated[
-        int,
+        int | None,
         typer.Option(
-            min=1, max=65000, metavar="N", help="Coordinators use N; stores N+10 to N+13."
+            min=1,
+            max=65000,
+            metavar="N",
+            help="Coordinators use N, by default 9640; stores N+10 to N+13.",
         ),
-    ] = 9640,
+    ] = None,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS, with new certificates.")] = False,
     add_stores: Annotated[
         str | None,
@@ -146,7 +164,8 @@ def configure(
     rotate_secrets: Annotated[
         bool,
         typer.Option(
-            "--rotate-secrets", help="Give the farm in DIR new passwords, keys and certificates."
+            "--rotate-secrets",
+            help="Give the farm in DIR new passwords, keys, tokens and certificates.",
         ),
     ] = False,
     certificate: Annotated[
@@ -178,13 +197,27 @@ def configure(
         raise BadInputError("--store-certificate and --authority go together")
     if not (is_new or needs_restart or workers):
         raise BadInputError(f"{out} holds a farm's secrets already: choose another folder")
+    if bucket_endpoint and not bucket:
+        raise BadInputError("--bucket-endpoint needs --bucket")
     if is_new:
-        farm = files.new_farm(_hosts(stores), _hosts(coordinators), port, tls)
+        store_hosts = [files.LOOPBACK] * 5 if stores is None else _hosts(stores)
+        hosts = [files.LOOPBACK] * 3 if coordinators is None else _hosts(coordinators)
+        farm = files.new_farm(store_hosts, hosts, port or files.FIRST_PORT, tls)
         farm.store.listen = farm.coordinator.listen = listen
         if bucket is not None:
             farm.use_bucket(_bucket(bucket, bucket_endpoint))
     else:
         farm = files.load_farm(out)
+        wanted: dict[str, object] = {
+            "--stores": None if stores is None else _hosts(stores),
+            "--coordinators": None if coordinators is None else _hosts(coordinators),
+            "--listen": listen,
+            "--port": port,
+            "--tls": tls or None,
+            "--bucket": bucket,
+            "--bucket-endpoint": bucket_endpoint,
+        }
+        _require_as_it_is(farm, wanted)
     old_stores = () if is_new else farm.store.access.stores
     if add_stores:
         farm.add_stores(_hosts(add_stores))
@@ -207,13 +240,14 @@ def configure(
     new_nodes = nodes[len(old_stores) :]
     nodes += [("coordinator", each.name, each.host) for each in farm.coordinator.coordinators]
     steps = []
-    if rotate_secrets:
-        steps.append(f"Stop every node, give it its new file from {out}, and start them all again.")
-    elif needs_restart and not is_new:
-        steps.append(f"First restart every node, in turn, with its new file from {out}.")
     for role, name, host in nodes if is_new else new_nodes:
         command = f"winnow {role} --config {role}.json --name {name} --dir DIR"
         steps.append(f"Copy {role}.json to {host}, and run: {command}")
+    if rotate_secrets:
+        steps.append(f"Stop every node, give it its new file from {out}, and start them all again.")
+        steps.append(_AFTER_A_ROTATION)
+    elif needs_restart and not is_new:
+        steps.append(f"Restart every node in turn, stores first, with its new file from {out}.")
     if is_new or workers:
         steps.append(_ON_A_WORKER)
     if len(farm.machine_keys) < 3 and not farm.coordinator.trust_one_machine:
@@ -226,6 +260,25 @@ def configure(
         "nodes": [{"name": name, "role": role, "host": host} for role, name, host in nodes],
     }
     finish("\n".join(steps), result)
+
+
+def _require_as_it_is(farm: "Farm", wanted: dict[str, object]) -> None:
+    """Refuses any option that only a new farm can follow, unless this farm is that way already."""
+    store, coordinators = farm.store, farm.coordinator.coordinators
+    actual = {
+        "--stores": [each.host for each in store.access.stores],
+        "--coordinators": [each.host for each in coordinators],
+        "--listen": store.listen,
+        "--port": coordinators[0].port,
+        "--tls": store.access.authority is not None and farm.coordinator.identity is not None,
+        "--bucket": store.bucket and store.bucket.url,
+        "--bucket-endpoint": store.bucket and store.bucket.endpoint,
+    }
+    if refused := [name for name, value in wanted.items() if value not in (None, actual[name])]:
+        raise BadInputError(
+            f"{' and '.join(refused)} cannot be changed in a farm that exists, so nothing was"
+            " changed (configure a new farm in another folder, and restore a backup to it)"
+        )
 
 
 def _bucket(url: str, endpoint: str | None) -> "BucketConfig":

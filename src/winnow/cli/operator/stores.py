@@ -60,7 +60,13 @@ def stores(
     whole = all_whole(access, reports)
     result = {"whole": whole, "stores": [row for _, row in rows]}
     status = Status.DONE if whole else Status.REFUSED
-    finish("\n".join(line for line, _ in rows), result, status)
+    lines = [line for line, _ in rows]
+    if access.crowded_host is not None and not access.has_bucket:
+        lines.append(
+            f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"
+            " move one to another machine (docs/operations.md, Replacing a machine)."
+        )
+    finish("\n".join(lines), result, status)
 
 
 def _access(folder: Path | None, config: Path | None) -> Access:

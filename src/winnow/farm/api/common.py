@@ -38,11 +38,13 @@ Result = TypeVar("Result")
 class Context:
     """What the routes of one coordinator share. A route gets it as its parameter `farm`."""
 
-    def __init__(self, coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes: int):
+    def __init__(
+        self, coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes: int, rotation: str
+    ):
         self.coordinator = coordinator
         self.storage = coordinator.storage
         self.frontend = coordinator.frontend
-        self.tokens = TokenBook(self.storage.ledger, tokens)
+        self.tokens = TokenBook(self.storage.ledger, tokens, rotation)
         self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
         self.intake = Intake()
         # Anyone may post to the sign-in form, and must not take the room that traces need.

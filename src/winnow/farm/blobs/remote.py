@@ -80,6 +80,7 @@ class RemoteStore:
     def __init__(self, access: Access, address: StoreAddress, http: aiohttp.ClientSession) -> None:
         self.name = address.name
         self._http = http
+        self._stores_known = len(access.stores)
         host = f"[{address.host}]" if ":" in address.host else address.host
         # The name is in the path, so that one server at two addresses cannot count as two copies.
         scheme = "https" if access.authority else "http"
@@ -111,7 +112,8 @@ class RemoteStore:
 
         The call fails with the status GONE if the store's copy is damaged.
         """
-        async with self._call("GET", f"blobs/{blob_id}", params={"first": first}) as response:
+        query = {"first": first, "stores": self._stores_known}
+        async with self._call("GET", f"blobs/{blob_id}", params=query) as response:
             yield response.content.iter_any()
 
     async def read_small(self, keys: Sequence[Key]) -> dict[Key, bytes]:

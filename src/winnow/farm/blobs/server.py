@@ -110,8 +110,19 @@ class BlobServer:
         try:
             return await handler(request)
         except tuple(_STATUS_OF) as error:
+            if isinstance(error, NoSuchBlobError) and self._is_behind(request):
+                reason = (
+                    "it may be on a store that was added, of which the caller has not been told"
+                )
+                raise web.HTTPServiceUnavailable(text=reason) from None
             status = next(status for kind, status in _STATUS_OF.items() if isinstance(error, kind))
             return web.Response(status=status, text=str(error))
+
+    def _is_behind(self, request: web.Request) -> bool:
+        """Whether the caller knows of fewer stores than there are, and so cannot ask them all."""
+        known = request.query.get("stores", "")
+        is_fewer = known in map(str, range(len(self._config.access.stores)))
+        return is_fewer and self._config.bucket is None
 
     def _machine_of(self, request: web.Request) -> str | None:
         """Checks the request's password, and gives the worker's machine that it belongs to.

@@ -55,7 +55,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine
         )
         pem = _write_identity(config.identity, folder) if config.identity else None
-        app = make_app(coordinator, config.tokens, config.max_trace_bytes)
+        app = make_app(coordinator, config.tokens, config.max_trace_bytes, config.rotation)
         settings = uvicorn.Config(
             app,
             http=GuardedProtocol,

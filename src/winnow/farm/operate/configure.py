@@ -74,12 +74,21 @@ class Farm(Struct):
         """
         old, authority = self.store.access.stores, self.store.access.authority
         every = _store_addresses([*(store.host for store in old), *hosts], old[0].client_port)
+        _require_a_machine_each(structs.replace(self.store.access, stores=every))
         self._tell_every_role(stores=old + every[len(old) :])
         if authority is not None and self.authority_key is not None:
             self.issue_certificates(Authority(authority, self.authority_key))
 
     def renew_secrets(self) -> None:
-        """Replaces every password and key, and the CA if it is the farm's own. Tokens stay."""
+        """Replaces every password, key and token, and the CA if it is the farm's own.
+
+        The tokens that were made by command become void, since an intruder may have made some.
+        """
+        tokens = (structs.replace(token, secret=_secret()) for token in self.coordinator.tokens)
+        self.coordinator.tokens, self.coordinator.rotation = tuple(tokens), secrets.token_hex(8)
+        self.renew_passwords()
+
+    def renew_passwords(self) -> None:
         store, coordinator = self.store, self.coordinator
         store.access.password = _secret()
         store.access.ledger_secret = coordinator.access.ledger_secret = _secret()
@@ -170,7 +179,8 @@ def new_farm(
         config.CoordinatorConfig(Access(farm_id, stores, "coordinator", ""), coordinators, tokens),
         config.WorkerConfig(Access(farm_id, stores, "worker", "")),
     )
-    farm.renew_secrets()
+    _require_a_machine_each(farm.store.access)
+    farm.renew_passwords()
     if tls:
         farm.issue_certificates(Authority.new())
     return farm
@@ -185,6 +195,14 @@ def load_farm(folder: Path) -> Farm:
         key_path.read_text() if key_path.exists() else None,
         {path.stem: path.read_text().strip() for path in folder.glob(f"{MACHINES_FOLDER}/*.key")},
     )
+
+
+def _require_a_machine_each(access: Access) -> None:
+    if (host := access.crowded_host) is not None:
+        raise BadInputError(
+            f"{host} has a store already. With a second, it would hold two of the three copies of"
+            " some traces (name another machine, or give that store a larger disk)"
+        )
 
 
 def _secret() -> str:

@@ -1,7 +1,8 @@
 """The farm's storage in one folder, for a coordinator and workers that share one process.
 
 It offers what five stores offer (see store/interface.py), but keeps a single copy of everything:
-the ledger in an SQLite file, and each blob in a file that is named by its id.
+the ledger in an SQLite file, and each blob in a file that is named by its id. A write is synced
+before it is confirmed, and a blob is checked against its id whenever it is read.
 """
 
 import asyncio
@@ -13,11 +14,12 @@ from pathlib import Path
 
 import msgspec
 
-from winnow.farm.service import write_private
+from winnow.farm.service import sync_folder, write_private
 from winnow.farm.store.interface import (
     EMPTY,
     Append,
     ConflictError,
+    DamagedError,
     Health,
     NoSuchBlobError,
     Page,
@@ -42,6 +44,7 @@ class FolderLedger:
         self._writing = writing
         self.database = sqlite3.connect(path, isolation_level=None)
         self.database.executescript(_SCHEMA)
+        sync_folder(path.parent)
 
     def unix_s(self) -> float:
         return time.time()
@@ -81,6 +84,7 @@ class FolderLedger:
 class FolderBlobs:
     def __init__(self, folder: Path, writing: Writing) -> None:
         folder.mkdir(exist_ok=True)
+        sync_folder(folder.parent)
         self._writing = writing
         self.folder = folder
 
@@ -93,9 +97,12 @@ class FolderBlobs:
 
     async def get(self, blob_id: str) -> bytes:
         try:
-            return (self.folder / blob_id).read_bytes()
+            data = (self.folder / blob_id).read_bytes()
         except FileNotFoundError:
             raise NoSuchBlobError(f"there is no blob {blob_id} in {self.folder}") from None
+        if hashing.blob_id(data) != blob_id:
+            raise DamagedError(f"{self.folder / blob_id} is damaged")
+        return data
 
     async def stream(self, blob_id: str) -> AsyncIterator[bytes]:
         yield await self.get(blob_id)

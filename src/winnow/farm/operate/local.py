@@ -31,6 +31,9 @@ Role = Literal["store", "coordinator", "worker"]
 STOP_S = 15.0
 
 _MODULES = {"store": "launcher", "coordinator": "coordinator", "worker": "worker"}
+# A node waits for a line on its input, which it gets once its process is on the list. If we are
+# killed before that, it exits. So no node ever runs that `winnow down` does not know of.
+_ONCE_LISTED = ("/bin/sh", "-c", 'read -r _ && exec "$@" </dev/null', "winnow")
 
 
 class Node(Struct, frozen=True):
@@ -142,12 +145,16 @@ class LocalFarm:
         """Starts each of these nodes that is not running. It does not wait until they are ready."""
         with self._locked():
             nodes = {node.name: node for node in self.nodes()}
-            try:
-                for node in wanted:
-                    if node.name not in nodes or not nodes[node.name].alive:
-                        nodes[node.name] = self._spawn(node)
-            finally:
-                self._save(list(nodes.values()))
+            for node in wanted:
+                if node.name not in nodes or not nodes[node.name].alive:
+                    waits_on, go_ahead = os.pipe()
+                    try:
+                        nodes[node.name] = self._spawn(node, waits_on)
+                        self._save(list(nodes.values()))
+                        os.write(go_ahead, b"\n")
+                    finally:
+                        os.close(waits_on)
+                        os.close(go_ahead)
 
     def retire(self, unwanted: Sequence[Node]) -> None:
         """Stops these nodes, and takes them off the list."""
@@ -173,11 +180,12 @@ class LocalFarm:
         for child in self._children:
             child.poll()
 
-    def _spawn(self, node: Node) -> Node:
+    def _spawn(self, node: Node, waits_on: int) -> Node:
         folder, log_path = self.folder_of(node.name), self.log_of(node.name)
         for needed in (folder.parent, folder, log_path.parent):
             needed.mkdir(mode=0o700, exist_ok=True)
         command = [
+            *_ONCE_LISTED,
             *(sys.executable, "-m", f"winnow.farm.{_MODULES[node.role]}"),
             *("--config", str(self.config_folder / f"{node.role}.json")),
             *("--name", node.name, "--dir", str(folder)),
@@ -187,7 +195,7 @@ class LocalFarm:
         with log_path.open("ab") as log:
             child = subprocess.Popen(
                 command,
-                stdin=subprocess.DEVNULL,
+                stdin=waits_on,
                 stdout=log,
                 stderr=log,
                 cwd="/",

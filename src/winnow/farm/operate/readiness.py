@@ -39,10 +39,11 @@ async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
 
 
 def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
-    """Whether every store serves and lacks nothing, and enough of them have room for a trace."""
+    """Whether every store serves and lacks nothing, and a trace can go to three machines."""
     is_each_whole = sum(report.is_whole for report in reports.values()) == len(access.stores)
     with_room = sum(not report.nearly_full for report in reports.values())
-    return is_each_whole and (access.has_bucket or with_room >= COPIES)
+    is_spread = with_room >= COPIES and access.crowded_host is None
+    return is_each_whole and (access.has_bucket or is_spread)
 
 
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:

@@ -16,6 +16,7 @@ from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.farm.config import Right, Token
 from winnow.farm.jobs import NotFoundError
@@ -44,6 +45,7 @@ class TokenHolder(Struct, frozen=True, tag="made"):
     cookie_digest: str  # of the cookie with which its holder is signed in to the pages
     made_by: str = ""  # empty for a token from coordinator.json
     made_unix_s: float = 0.0
+    rotation: str = ""  # of the farm's secrets when it was made. It is void after the next
 
 
 class _Revoked(Struct, frozen=True, tag="revoked"):
@@ -71,8 +73,9 @@ def holder_of(token: Token, made_by: str = "", made_unix_s: float = 0.0) -> Toke
 
 
 class TokenBook:
-    def __init__(self, ledger: Ledger, from_file: Iterable[Token]) -> None:
+    def __init__(self, ledger: Ledger, from_file: Iterable[Token], rotation: str = "") -> None:
         self._ledger = ledger
+        self._rotation = rotation
         # By the hash of the secret, so that the time of a look-up tells an attacker nothing.
         self._holders = {holder.digest: holder for holder in map(holder_of, from_file)}
         self._revoked: set[str] = set()
@@ -105,7 +108,7 @@ class TokenBook:
 
     async def make(self, token: Token, by: str) -> TokenHolder:
         """Adds a token. The request is safe to repeat, since the caller chooses the secret."""
-        made = holder_of(token, by, self._ledger.unix_s())
+        made = replace(holder_of(token, by, self._ledger.unix_s()), rotation=self._rotation)
         while True:
             await self.refresh()
             known = self._holders.get(made.digest)
@@ -135,7 +138,7 @@ class TokenBook:
         began_s = time.monotonic()
         page = await self._ledger.read(LOG, self._version)
         for entry in map(_decoder.decode, page.entries):
-            if isinstance(entry, TokenHolder):
+            if isinstance(entry, TokenHolder) and entry.rotation == self._rotation:
                 self._holders[entry.digest] = entry
             else:
                 self._holders.pop(entry.digest, None)

@@ -47,7 +47,8 @@ class Installer:
         if not self._may_install:
             raise ChildFailedError(
                 f"{target.name} is not installed on this worker's machine (run `winnow install` "
-                "there as the worker's user, or set `may_install` in its configuration)"
+                f"there as the worker's user, with {bundles.INSTALLS_VARIABLE}="
+                f"{bundles.installs_folder()}, or set `may_install` in its configuration)"
             )
         try:
             await asyncio.to_thread(self._install, target)

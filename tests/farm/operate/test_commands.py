@@ -1,0 +1,119 @@
+"""An operator's command does what it was asked, or says that it has not."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from bench.farm.rig import local_farm, wait_until
+from tests.farm.operate.test_backup import WINNOW
+from winnow.farm.operate import readiness
+from winnow.farm.operate.configure import load_farm, new_farm
+from winnow.farm.store.calls import Report
+
+FIVE = "s1,s2,s3,s4,s5"
+
+
+def configure(folder: Path, *options: str, status: int = 0) -> str:
+    done = subprocess.run([WINNOW, "configure", "-o", folder, *options], capture_output=True)
+    assert done.returncode == status, done.stderr
+    return (done.stdout + done.stderr).decode()
+
+
+def processes_of(folder: Path) -> list[int]:
+    found = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"{folder}/nodes/".encode() in (process / "cmdline").read_bytes():
+                found.append(int(process.name))
+    return found
+
+
+@pytest.mark.parametrize(
+    "additions",
+    [
+        pytest.param(["s6", "s6"], id="the same command is run twice"),
+        pytest.param(["S1"], id="a machine gets a second disk"),
+    ],
+)
+def test_every_blob_stays_on_three_machines_when_stores_are_added(
+    tmp_path: Path, additions: list[str]
+) -> None:
+    configure(tmp_path, "--stores", FIVE)
+    for host in additions[:-1]:
+        configure(tmp_path, "--add-stores", host)
+    before = load_farm(tmp_path)
+    assert "has a store already" in configure(tmp_path, "--add-stores", additions[-1], status=2)
+    assert load_farm(tmp_path) == before
+
+
+def test_no_new_farm_has_a_second_store_on_a_machine_and_an_old_one_is_not_whole(
+    tmp_path: Path,
+) -> None:
+    configure(tmp_path, "--stores", f"{FIVE},s1", status=2)
+    access = new_farm([*FIVE.split(","), "s6"]).store.access
+    reports = {each.name: Report(each.name, "serving", is_whole=True) for each in access.stores}
+    assert readiness.all_whole(access, reports)
+    access.stores = (*access.voters, replace(access.stores[5], host="s1"))
+    assert not readiness.all_whole(access, reports)
+
+
+@pytest.mark.parametrize(
+    "option", ["--tls", "--stores=a,b,c,d,e", "--port=1", "--listen=::", "--bucket=s3://traces"]
+)
+def test_configure_either_turns_tls_on_or_says_that_it_does_not(
+    tmp_path: Path, option: str
+) -> None:
+    (before := new_farm(FIVE.split(","))).save(tmp_path)
+    assert option.partition("=")[0] in configure(tmp_path, option, "--rotate-secrets", status=2)
+    assert load_farm(tmp_path) == before
+
+
+def test_configure_takes_an_option_that_the_farm_already_has(tmp_path: Path) -> None:
+    for workers in ("w1", "w1,w2"):
+        configure(tmp_path, "--stores", FIVE, "--tls", "--port", "9000", "--workers", workers)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_down_stops_the_nodes_of_an_up_that_was_terminated_as_it_started_them(
+    tmp_path: Path, number: int
+) -> None:
+    folder = tmp_path.resolve() / "farm"
+    up = subprocess.Popen([WINNOW, "up", "--dir", folder, "--workers", "2", "--detach"])
+    try:
+        while up.poll() is None and not (folder / "logs" / "store3.log").exists():
+            time.sleep(0.0002)
+        up.send_signal(number)
+        up.wait()
+        subprocess.run([WINNOW, "down", "--dir", folder], check=True)
+        wait_until(lambda: not processes_of(folder), 30)
+    finally:
+        for pid in processes_of(folder):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+
+def test_nothing_in_a_stolen_coordinators_file_works_after_the_secrets_are_rotated() -> None:
+    """Nor does a token that the intruder has made with it."""
+    with local_farm(workers=0, coordinators=1) as rig:
+        farm, intruders, users = rig.farm, "i" * 40, "u" * 40
+        stolen = [token.secret for token in farm.config().coordinator.tokens]
+        rig.client.make_token("alice", "admin", intruders)
+        farm.stop()
+        assert "webhook" in configure(farm.config_folder, "--rotate-secrets")
+        asyncio.run(readiness.bring_up(farm, farm.plan(0)))
+        rig.new_client().make_token("alice", "read", users)
+
+        def status_with(secret: str) -> int:
+            url, headers = f"{farm.config().urls[0]}/v1/jobs", {"Authorization": f"Bearer {secret}"}
+            return httpx.get(url, headers=headers, timeout=60).status_code
+
+        wait_until(lambda: status_with(users) == 200, 60)
+        assert not any(status_with(secret) == 200 for secret in (*stolen, intruders))
