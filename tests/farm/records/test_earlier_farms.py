@@ -5,20 +5,25 @@ if a change breaks them, mend the change.
 """
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import msgspec
+import pytest
 import zstandard
 from msgspec import Struct
 
 from tests.farm.simulation.world import World
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.frontend import Frontend
+from winnow.farm.launcher.copy import Copy
 from winnow.farm.nights import Nights
+from winnow.farm.operate.named_blobs import NamedBlobs
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.tokens import TokenBook
+from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY
 from winnow.farm.triage.service import Triage
 from winnow.minimize.entries import Entry
@@ -116,6 +121,38 @@ def test_a_night_keeps_its_totals() -> None:
         assert coverage.fuzzing_s > 0
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="its shifts did not record their clean runs", strict=True)
+def test_a_night_keeps_its_count_of_clean_runs() -> None:
+    async def story() -> None:
+        farm = await farm_of("422eb5c")
+        report = await farm.nights.report(await farm.frontend.status(NIGHT))
+        assert (report.failing_runs, report.clean_runs) == (8, 5)
+
+    asyncio.run(story())
+
+
+@pytest.mark.anyio
+async def test_a_backup_knows_every_kind_of_blob_that_a_farm_needs(tmp_path: Path) -> None:
+    farm, named = await farm_of("422eb5c"), NamedBlobs()
+    with contextlib.closing(Copy(tmp_path / "ledger.sqlite")) as copy:
+        await copy.open()
+        versions: dict[str, int] = {}
+        for each in farm.storage.contents.appends:
+            write = Write(each.log, versions.get(each.log, EMPTY), "id", each.entries, 1)
+            versions[each.log] = copy.apply([[write]])[0].head.version
+    named.read_ledger(copy.path)
+    (archive,) = named.archives
+    (tmp_path / "archive").write_bytes(await farm.storage.blobs.get(archive))
+    named.read_archive(tmp_path / "archive")
+
+    needed: set[str | None] = {archive}
+    for job in farm.catalog.jobs():
+        needed |= {job.trace, job.result, job.explanation}
+        needed |= {job.night.book, *job.night.plans.values()} if job.night else set()
+        needed |= {attempt.log for attempt in (await farm.frontend.history(job)).attempts}
+    assert needed - {None} <= named.all()
 
 
 def test_a_token_stays_valid() -> None:

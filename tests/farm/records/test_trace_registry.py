@@ -171,3 +171,14 @@ def test_the_first_sweeps_after_a_restart_delete_what_is_due(
         assert len(marks) < 50 or not most_in_use
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="nothing removes a blob that no record names", strict=True)
+def test_junk_that_a_worker_has_written_goes_with_the_retention() -> None:
+    async def story() -> None:
+        frontend, storage = _frontend()
+        junk = await storage.blobs.put(b"junk")
+        await frontend.registry.sweep(time.time() + 1)
+        assert junk not in storage.contents.blobs
+
+    asyncio.run(story())

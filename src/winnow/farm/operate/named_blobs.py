@@ -55,7 +55,6 @@ class _JobBlobs(Struct):
 class _HistoryEntry(Struct):
     entry: str
     blob: str | None = None
-    study: str | None = None
     explanation: str | None = None
 
 
@@ -158,7 +157,7 @@ class NamedBlobs:
 
     def _take_history(self, stamped: bytes) -> None:
         _, entry = msgspec.msgpack.decode(stamped, type=tuple[float, _HistoryEntry])
-        self._for_good |= _ids_among([entry.blob, entry.study, entry.explanation])
+        self._for_good |= _ids_among([entry.blob, entry.explanation])
         if entry.entry == "archived":
             self.archives |= _ids_among([entry.blob])
 
