@@ -274,7 +274,7 @@ SABOTAGES = {
     "a-machine-checks-itself": Sabotage(
         "no-machine-checks-itself",
         ("pass-for-several-machines",),
-        (Edit("farm/coordinator/audits.py", "[unchecked.maker], 1, 2,", "[], 1, 2,"),),
+        (Edit("farm/coordinator/audits.py", "full(heard, 1,", "full([], 1,"),),
     ),
     "a-batch-goes-to-whoever-asks": Sabotage(
         "batches-are-spread",

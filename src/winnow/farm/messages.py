@@ -20,12 +20,14 @@ import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
+from winnow.diagnosis.road import MAX_ROAD_LENGTH
 from winnow.farm.jobs import Campaign, Receipt
 from winnow.farm.store.interface import MAX_APPEND_BYTES
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import is_blob_id
 
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
@@ -271,6 +273,28 @@ class Failed(_Tagged, frozen=True):
 
 
 Outcome = Surveyed | Assembled | Audited | Replayed | Fuzzed | Failed
+
+
+def checked(outcome: Outcome, limit_s: float) -> Outcome:
+    """A worker's answer to a task that had `limit_s`, or a failure if it is malformed.
+
+    The coordinator records answers, and passes parts of them on to other workers. One that could
+    not be recorded, or that broke every worker who checked it, would end its job.
+    """
+    files: tuple[str | None, ...] = ()
+    is_sound = True
+    match outcome:
+        case Failed() | Fuzzed():
+            return outcome
+        case Replayed(attempt, log):
+            files, is_sound = (log,), is_well_formed(attempt, limit_s)
+        case Assembled(blob, shape, explanation):
+            files, is_sound = (blob, explanation or None), len(shape) <= MAX_ROAD_LENGTH
+    if timing := outcome.timing:
+        times_s = (timing.began_unix_s, timing.ended_unix_s, *timing.seconds.values())
+        is_sound &= all(map(math.isfinite, times_s))
+    is_sound &= all(file is None or is_blob_id(file) for file in files)
+    return outcome if is_sound else Failed("a worker's answer was malformed", "task")
 
 
 class Call(_Tagged, frozen=True):

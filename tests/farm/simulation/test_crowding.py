@@ -78,6 +78,7 @@ def test_a_job_outlasts_an_hour_of_overload_and_is_certified_only_after_it(
         job = await submit(world, "look")
         await asyncio.sleep(3590 - world.now_s)
         assert (world.job(job).state, world.job(job).result) == ("running", None)
+        assert "the machine is overloaded" in world.job(job).reason
         await world.until(lambda: not world.job(job).is_open, within_s=600)
         assert (world.job(job).state, world.job(job).inputs) == ("done", len(CAUSE))
 

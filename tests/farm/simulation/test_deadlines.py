@@ -77,3 +77,35 @@ def test_a_job_resumes_within_30_s_of_a_loss_that_follows_a_minute_of_load() -> 
         with pytest.MonkeyPatch.context() as monkeypatch:
             waits_s.append(round(standstill_s(seed, monkeypatch)))
     assert max(waits_s) <= 30, f"with three idle machines left, jobs stood still for {waits_s} s"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_job_resumes_within_30_s_after_two_of_five_machines_are_lost(seed: int) -> None:
+    """Each machine has two workers, and one of the two has a coordinator and the leading store.
+
+    The searches are real, so the loss finds them at any stage, also in the midst of a batch.
+    """
+    world = World(seed)
+    world.trusts_one_machine = False
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "aabbccddee")
+        await world.start(coordinators=3, workers=0)
+        jobs = [await submit(world, f"look{number}") for number in range(12)]
+        await asyncio.sleep(world.chance.uniform(20, 200))
+        lost_s, world.is_electing = world.now_s, True
+        for node in (world.coordinators[0], *world.workers[:4]):
+            node.machine.is_dead = True
+        await asyncio.sleep(9)
+        world.is_electing = False
+        ends_s: dict[str, float] = {}
+        while world.now_s < lost_s + 90:
+            ends_s |= {job: world.now_s for job in jobs if world.job(job).is_open}
+            await asyncio.sleep(1)
+        assert ends_s
+        for job, end_s in ends_s.items():
+            starts = (each for each in world.sightings if each.job == job and each.event == "start")
+            starts_s = [each.at_s for each in starts if lost_s < each.at_s < end_s]
+            assert max(later - each for each, later in pairwise([lost_s, *starts_s, end_s])) <= 30
+
+    world.run(story())

@@ -307,13 +307,22 @@ def test_a_machine_that_rejects_the_logs_of_misses_removes_none_from_a_batch(
     assert objections
 
 
-@pytest.mark.parametrize("flaw", ["no witness", "too long", "one run id", "fails", "bad log"])
+@pytest.mark.parametrize(
+    "flaw", ["no witness", "too long", "one run id", "fails", "bad log", "bad id", "floods"]
+)
 def test_no_answer_of_one_machine_fails_a_job(flaw: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def lie(self: StandinPerformer, task: Task, true: Outcome) -> Outcome:
         if not isinstance(true, Replayed):
             return true
         if flaw == "fails":
             return Failed("x" * 3_000_000, "task")
+        if flaw == "floods" and isinstance(task.work, Replay) and task.work.real_time:
+            flood = Attempt("inconclusive", true.attempt.subsequence, has_run=False)
+            return Replayed(replace(flood, is_controllers_doing=True, has_flooded=True))
+        if flaw == "floods":
+            return true
+        if flaw == "bad id":
+            return replace(true, log="no id")
         attempt = {
             "no witness": replace(true.attempt, violation=Violation("loop", ())),
             "too long": replace(true.attempt, reason="x" * 3_000_000),

@@ -2,10 +2,13 @@
 
 import asyncio
 import os
+import sqlite3
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import current_machine
@@ -15,8 +18,9 @@ from tests.farm.store.memory import MemoryBlobs
 from tests.minimize.planted import Bug
 from winnow.farm.api.reading import view_of
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
-from winnow.farm.jobs import job_id_for
-from winnow.farm.messages import Failed, Outcome, Replay, Replayed, Survey, Surveyed, Task
+from winnow.farm.jobs import Job, job_id_for
+from winnow.farm.messages import Audited, Failed, Outcome, Replay, Replayed, Survey, Surveyed, Task
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import UnavailableError
 from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.node import Permit
@@ -195,20 +199,33 @@ def test_a_controller_that_starts_nowhere_still_fails_its_job(
     assert _endings(World(seed=1), jobs=3) == {ending: 3}
 
 
-def test_an_error_that_cannot_be_put_in_a_message_ends_no_worker(
+def test_an_answer_that_cannot_be_put_in_a_message_ends_no_worker(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """It names a file whose name is not UTF-8."""
     honest, name = StandinPerformer.perform, os.fsdecode(b"\xff")
-    errors = [OSError(f"cannot unpack {name}")]
+    answers = [Audited(f"cannot unpack {name}")]
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
-        if errors:
-            raise errors.pop()
+        if answers:
+            return answers.pop()
         return await honest(self, task, permit)
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     assert _endings(World(seed=1), jobs=1) == {"done": 1}
+
+
+def test_an_error_of_a_coordinators_own_disk_fails_no_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    update, errors = Catalog.update, [sqlite3.OperationalError("database or disk is full")]
+
+    async def fail_once(self: Catalog, job_id: str, change: Callable[[Job], Job]) -> Job:
+        job = self.get(job_id)
+        if errors and job and job.state == "running":
+            raise errors.pop()
+        return await update(self, job_id, change)
+
+    monkeypatch.setattr(Catalog, "update", fail_once)
+    assert _endings(World(seed=1), jobs=1) == {"done": 1} and not errors
 
 
 @pytest.mark.parametrize("method", ["_wants", "barred", "_progress"])
@@ -225,3 +242,29 @@ def test_an_error_in_one_job_fails_that_job_alone(
     monkeypatch.setattr(MinimizeRun, method, broken)
     failed, done = _endings(world, jobs=2)
     assert failed.startswith("failed: an error in Winnow itself: OverflowError") and done == "done"
+
+
+def test_a_trace_whose_controller_mostly_floods_in_real_time_is_not_certified(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Every machine sees that, so it is no sickness, and the floods are not just replaced."""
+    world, honest = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome, work = await honest(self, task, permit), task.work
+        if isinstance(work, Replay) and work.real_time and work.number % 5:
+            flood = Attempt("inconclusive", work.subsequence.identity(), has_run=False)
+            return Replayed(replace(flood, is_controllers_doing=True, has_flooded=True))
+        return outcome
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        job = await world.submit(TRACE, "key")
+        await asyncio.sleep(300)
+        told = await world.ask(lambda each: each.frontend.history(world.job(job)))
+        assert {each.verdict for each in told.verdicts} == {"flaky"}
+
+    world.trusts_one_machine = False
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())

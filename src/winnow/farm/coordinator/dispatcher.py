@@ -271,8 +271,9 @@ class Dispatcher:
             if assignment.is_held or assignment.stop_reason is not None or call.resting:
                 self._lose(assignment, assignment.stop_reason or "its worker let go of it", now_s)
         elif call.outcome is not None:
-            self._refund(assignment, _earned_s(call.outcome), now_s)
-            held_job, outcome = self._release(assignment, now_s), call.outcome
+            outcome = messages.checked(call.outcome, assignment.task.limit_s)
+            self._refund(assignment, _earned_s(outcome), now_s)
+            held_job = self._release(assignment, now_s)
             # A broken worker fails every task, so while sound ones exist, it takes the blame.
             is_suspect = call.is_suspect and self.scheduler.sound
             if isinstance(outcome, Failed) and outcome.blame == "task" and is_suspect:

@@ -9,11 +9,11 @@ has the trace loaded, so it would get each replay again, until the search gave u
 setbacks in a row A is a *suspect*. Its further setbacks do not count against the job, and after
 each it is *benched*: it gets none of the job's tasks for a while. One success clears it.
 
-If the job is at fault, every machine soon has three setbacks. Then none is a suspect, and all
-setbacks count again.
+If the job is at fault, every machine soon has setbacks in half of its latest tasks. Then none is a
+suspect, and all setbacks count again.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Literal
 
@@ -27,6 +27,25 @@ BENCHED_FOR_S = 15.0
 Kind = Literal["survey", "replay", "assemble", "audit", "fuzz", "file"]
 
 
+class _RecentTasks:
+    """How the latest tasks of one kind have ended, for each machine or for each worker."""
+
+    def __init__(self) -> None:
+        self._latest: dict[str, deque[bool]] = {}  # True for a setback
+        self.failing: set[str] = set()  # with IN_A_ROW setbacks in a row
+        self.troubled: set[str] = set()  # with as many among twice as many tasks
+
+    def note(self, name: str, is_setback: bool) -> None:
+        latest = self._latest.setdefault(name, deque(maxlen=2 * IN_A_ROW))
+        latest.append(is_setback)
+        self.failing.discard(name)
+        self.troubled.discard(name)
+        if sum(latest) >= IN_A_ROW:
+            self.troubled.add(name)
+        if sum(list(latest)[-IN_A_ROW:]) == IN_A_ROW:
+            self.failing.add(name)
+
+
 class Setbacks:
     """Counts one job's setbacks by machine, since a machine can call under any number of workers'
     names, and by worker too, since one may be sick on a sound machine.
@@ -35,18 +54,19 @@ class Setbacks:
     def __init__(self, has_others_than: Callable[[frozenset[str]], bool]) -> None:
         """`has_others_than` says whether the job has a worker left without those that are named."""
         self._has_others_than = has_others_than
-        self._by_machine: defaultdict[Kind, Counter[str]] = defaultdict(Counter)
-        self._by_worker: defaultdict[Kind, Counter[str]] = defaultdict(Counter)
+        self._by_machine: defaultdict[Kind, _RecentTasks] = defaultdict(_RecentTasks)
+        self._by_worker: defaultdict[Kind, _RecentTasks] = defaultdict(_RecentTasks)
         self._latest_s: dict[str, float] = {}  # by the name of a machine or a worker
 
     def note_setback(self, kind: Kind, place: Place, now_s: float) -> None:
-        self._by_machine[kind][place.machine] += 1
-        self._by_worker[kind][place.worker] += 1
+        self._by_machine[kind].note(place.machine, is_setback=True)
+        self._by_worker[kind].note(place.worker, is_setback=True)
         self._latest_s[place.machine] = self._latest_s[place.worker] = now_s
 
     def note_success(self, kind: Kind, place: Place) -> None:
         if kind in self._by_machine:
-            del self._by_machine[kind][place.machine], self._by_worker[kind][place.worker]
+            self._by_machine[kind].note(place.machine, is_setback=False)
+            self._by_worker[kind].note(place.worker, is_setback=False)
 
     def suspects(self) -> frozenset[str]:
         """The machines and workers whose tasks keep coming to nothing, while others are left."""
@@ -59,11 +79,10 @@ class Setbacks:
         return frozenset(it for it in self.suspects() if now_s - self._latest_s[it] < BENCHED_FOR_S)
 
     def _suspects_of(self, kind: Kind) -> frozenset[str]:
-        machines, workers = (
-            frozenset(name for name, count in counts[kind].items() if count >= IN_A_ROW)
-            for counts in (self._by_machine, self._by_worker)
-        )
-        for names in (machines | workers, workers):
-            if names and self._has_others_than(names):
-                return names
+        machines, workers = self._by_machine[kind], self._by_worker[kind]
+        # On a farm of one machine, only its workers can be compared.
+        for records in ((machines, workers), (workers,)):
+            failing = frozenset().union(*(each.failing for each in records))
+            if failing and self._has_others_than(failing.union(*(it.troubled for it in records))):
+                return failing
         return frozenset()

@@ -15,6 +15,7 @@ Coordinator 2 then
 
 import asyncio
 import logging
+import sqlite3
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -120,7 +121,12 @@ class Tenure:
         except ConflictError:
             logger.warning("job %s has been taken over", self._job.job)
             await asyncio.sleep(RETRY_S)
-        except StoreError as error:
+        except (
+            StoreError,
+            OSError,
+            sqlite3.Error,
+            MemoryError,
+        ) as error:  # the job is not at fault
             logger.warning("job %s cannot be taken up yet: %s", self._job.job, error)
             await asyncio.sleep(RETRY_S)
         except Exception as error:

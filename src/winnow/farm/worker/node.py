@@ -256,16 +256,15 @@ class Worker:
         self.meter.switch_to(_FIRST_ACTIVITY[type(held.task.work)])
         try:
             outcome = await self._performer.perform(held.task, lambda: self._permit(held))
-            if isinstance(outcome, Failed):
-                outcome = replace(outcome, reason=_printable(outcome.reason))
-            msgspec.msgpack.encode(outcome)  # if it cannot be sent, only its task fails
+            if not isinstance(outcome, Failed):
+                msgspec.msgpack.encode(outcome)  # if it cannot be sent, only its task fails
         except (DamagedError, NoSuchBlobError) as error:
             # Any other worker would have failed in the same way, so this one need not rest.
             logger.warning("task %s must wait: %s", held.task.id, error)
-            held.outcome = Failed(_printable(str(error)), "blob")
+            held.outcome = Failed(str(error), "blob")
             return
         except (StoreError, OSError) as error:
-            outcome = Failed(_printable(f"worker {self.session}: {error}"), "worker")
+            outcome = Failed(f"worker {self.session}: {error}", "worker")
         except Exception as error:
             logger.exception("task %s", held.task.id)
             outcome = Failed(f"worker {self.session}: {error!r}", "task")
@@ -322,11 +321,6 @@ class Worker:
         held.wants_permit, held.has_started = False, True
         self.meter.switch_to("replay")
         return held.permit_until_s
-
-
-def _printable(text: str) -> str:
-    """An error may quote a file's name that is not UTF-8, and so cannot be put in a message."""
-    return text.encode(errors="backslashreplace").decode()
 
 
 def _now_s() -> float:

@@ -176,7 +176,7 @@ class SandboxedPerformer:
             attempt = answer.attempt
             if attempt is None:
                 return Failed("its permit ran out before it could start", "worker")
-            if not attempt.has_run:
+            if not (attempt.has_run or attempt.has_flooded):
                 raise ChildFailedError(attempt.reason)
             if not is_well_formed(attempt, task.limit_s):
                 raise ChildFailedError("its report of the replay is malformed or far too long")

@@ -38,7 +38,6 @@ from winnow.farm.messages import (
     Replayed,
     Task,
     Work,
-    is_well_formed,
 )
 from winnow.farm.records.history import Discredited, Entry, Logged, Permitted, Timed
 from winnow.minimize.entries import Ended, Lost, SearchProgress
@@ -62,7 +61,6 @@ STALLS_TO_REST = 4
 STALLED_REST_S = 5.0
 # A job says that it waits for another machine once it has done so for this long.
 BLOCKED_QUIETLY_S = 20.0
-MAX_REASON_LENGTH = 2500
 
 # The time limit of a task that runs no controller, such as checking a file.
 CHORE_LIMIT_S = 600.0
@@ -315,8 +313,6 @@ class JobRun(ABC):
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         """Takes a worker's answer to a task, which may be that the task failed."""
         kind, place = _KINDS[type(task.work)], self._places[task.id]
-        if isinstance(outcome, Replayed) and not is_well_formed(outcome.attempt, task.limit_s):
-            outcome = Failed("a worker's report of its replay was malformed", "task")
         setback = _setback_in(outcome)
         if setback is not None and self._setbacks.is_suspect(kind, place):
             outcome = setback = Failed(setback.reason, "worker")
@@ -331,7 +327,7 @@ class JobRun(ABC):
             self._strikes = self._losses = 0
             self.absences.pop(_needs_of(task.work), None)
             return
-        reason = outcome.reason[-MAX_REASON_LENGTH:]
+        reason = outcome.reason
         self.lose(task, reason, was_tried=outcome.blame == "task")
         if outcome.blame == "blob":
             self._back_off(_needs_of(task.work), reason, began_s, now_s)
@@ -357,7 +353,7 @@ class JobRun(ABC):
         # Tasks that were under way together probably failed for one cause, so they count once.
         if setback.blame == "worker" and began_s >= self._last_stall[0]:
             self._stalls = [*self._stalls[-2 * STALLS_TO_REST :], place]
-            self._last_stall = now_s, setback.reason[-MAX_REASON_LENGTH:]
+            self._last_stall = now_s, setback.reason
 
     def _take_answer(self, work: Work, outcome: Outcome) -> bool:
         if not (isinstance(work, Audit) and isinstance(outcome, messages.Audited)):
@@ -366,7 +362,7 @@ class JobRun(ABC):
             return True
         checked = self._audits.conclude(work, is_sound=not outcome.objection)
         if outcome.objection:
-            objection = checked.dispute(outcome.objection[-MAX_REASON_LENGTH:])
+            objection = checked.dispute(messages.shortened(outcome.objection))
             outcome = replace(outcome, objection=objection)
             logger.warning("job %s: %s", self.job.job, objection)
             self._setbacks.note_setback("file", checked.maker, self._now_s)

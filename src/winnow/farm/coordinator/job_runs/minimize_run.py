@@ -26,7 +26,7 @@ from winnow.farm.coordinator.audits import Unchecked, without_answers
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.coordinator.job_runs.surveys import Account, Surveys
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import HELD_UP, Job
 from winnow.farm.messages import Assemble, Audit, Outcome, Place, Replay, Replayed, Survey, Work
 from winnow.farm.records import history
 from winnow.minimize import entries
@@ -66,6 +66,7 @@ class MinimizeRun(LoggedRun):
         self._assembler: Place | None = None  # who is making that file, or has made it
         self._spot_checks: set[int] = set()  # attempts whose logs are kept only to be checked
         self._run_ids: set[str] = set()  # of the logs so far, since a batch needs five fresh runs
+        self._flooded_on: set[str] = set()  # machines
         self._voids_open_batches = False  # as the latest Discredited entry says
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}  # True: speculative
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
@@ -266,6 +267,8 @@ class MinimizeRun(LoggedRun):
         if self._discards(replay):
             return True
         maker, in_batch = self._makers[replay.number], replay.number in self._in_batches
+        if replayed.attempt.has_flooded and not self._is_known_to_flood(maker):
+            replayed = replace(replayed, attempt=replace(replayed.attempt, has_flooded=False))
         if in_batch:
             replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
         attempt = replayed.attempt
@@ -283,6 +286,14 @@ class MinimizeRun(LoggedRun):
         counts_now = may_count and (self._audits.is_trusted(maker) or attempt.outcome == "missed")
         self._audits.add((replay, replayed), audit, maker, counts_now)
         return not counts_now or self._count_attempt(replay, replayed)
+
+    def _is_known_to_flood(self, witness: Place) -> bool:
+        """Notes a report that the controller flooded, and says whether that is believed by now.
+
+        A flood counts against a certificate and leaves no log to check, so it takes two machines.
+        """
+        self._flooded_on.add(witness.machine)
+        return len(self._flooded_on) > 1 or self._census.trusts_one_machine
 
     def _count_attempt(self, replay: Replay, replayed: Replayed) -> bool:
         if not self._end(replay, replayed):
@@ -376,6 +387,10 @@ class MinimizeRun(LoggedRun):
             case Reported(certificate):
                 self._certificates[certificate.subsequence.identity()] = certificate
                 self._to_publish = certificate
+
+    def _why_it_waits(self) -> str:
+        stalled = self._search.why_stalled if self._search else ""
+        return super()._why_it_waits() or (stalled and f"{HELD_UP}: {stalled}")
 
     def _progress(self) -> JobProgress:
         if self._search is None:
