@@ -10,6 +10,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import nats.errors
 import pytest
@@ -18,7 +19,7 @@ from bench.storage.rig import STORES, Rig, until
 from chaos.machine import pids_of
 from tests.farm.launcher.saving import assert_saved, save_things
 from winnow.farm.config import StoreAddress
-from winnow.farm.launcher import server
+from winnow.farm.launcher import blob_supervisor, server
 from winnow.farm.launcher.epochs import decree, start_epoch
 from winnow.farm.operate.configure import STORE_FILE
 from winnow.farm.store.bus import dial, hang_up
@@ -173,3 +174,19 @@ async def test_a_blob_server_that_hangs_is_replaced(rig: Rig) -> None:
         os.kill(blob_server, signal.SIGSTOP)
         await until(lambda: blob_server not in pids_of(store.pid, "blobs"))
         await rig.whole("store4")
+
+
+async def test_a_blob_server_that_hangs_before_its_first_answer_is_replaced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hanging = tmp_path / "hanging"
+    hanging.write_text(f"#!/bin/sh\necho started >> {tmp_path / 'starts'}\nexec sleep 1000\n")
+    hanging.chmod(0o700)
+    monkeypatch.setattr(sys, "executable", str(hanging))
+    monkeypatch.setattr(blob_supervisor, "STUCK_S", 1)
+    supervisor = blob_supervisor.BlobSupervisor(Mock(), tmp_path, "store1", tmp_path)
+    running = asyncio.create_task(supervisor.keep_running())
+    try:
+        await until(lambda: count_lines(tmp_path / "starts") > 1, 30)
+    finally:
+        await stop(running)

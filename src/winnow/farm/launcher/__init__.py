@@ -6,6 +6,7 @@ voter.py            when a store may vote. Start reading here
 epochs.py           the cold start, the operator's word, and a restore
 run.py              what watches a store while it runs
 replica.py          how a call is committed
+routes.py           how a store finds out that NATS has lost a route
 witnesses.py        how a store finds out that it has gone back in time
 copy.py             the ledger on disk
 server.py           NATS's settings and process

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.config import Access
-from winnow.farm.launcher.watchdog import STUCK_S, child
+from winnow.farm.launcher.watchdog import STUCK_S, child, work_of
 
 ASK_EVERY_S = 0.5
 ANSWER_S = 3.0
@@ -71,13 +71,15 @@ class BlobSupervisor:
     async def _outlast(self, process: Process) -> None:
         """Returns once the blob server has exited, or has stopped answering for STUCK_S.
 
-        One that has never answered is still starting, and may take as long as it needs.
+        One that has never answered is still starting, and may take as long as it keeps working.
         """
-        silent_s, has_answered = 0.0, False
+        silent_s, has_answered, work = 0.0, False, work_of(process.pid)
         while process.returncode is None and silent_s < STUCK_S:
             await asyncio.sleep(ASK_EVERY_S)
             has_answered |= self.stock is not None
-            silent_s = silent_s + ASK_EVERY_S if has_answered and self.stock is None else 0.0
+            before, work = work, work_of(process.pid)
+            is_well = self.stock is not None if has_answered else work != before
+            silent_s = 0.0 if is_well else silent_s + ASK_EVERY_S
 
     async def keep_asking(self) -> None:
         async with remote_stores(self._access) as stores:

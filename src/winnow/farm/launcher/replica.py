@@ -9,6 +9,9 @@ A coordinator calls store2 with an append:
 
 So whatever a coordinator is told, by a read too, is on three disks that agree. Nothing rests on
 NATS's own files, and the stream is only the last few thousand messages, in memory.
+
+NATS passes a message over one route at most. If two stores lack the route between them, any third
+that hears both passes their hellos and the committed messages on, and can itself commit as usual.
 """
 
 import asyncio
@@ -41,6 +44,8 @@ HELLO_EVERY_S = 0.25
 # would take its messages and never commit them, and NATS takes 2 s to undo each such message
 # afterwards.
 HEARD_WITHIN_S = 1.5
+# After this long without a hello from a store, this one asks the others to pass its hellos on.
+NEIGHBOUR_S = 0.75
 COMMIT_S = 3.0
 # A store that has nothing to commit proves this often that it still agrees with the others.
 CONFIRM_EVERY_S = 0.5
@@ -50,6 +55,8 @@ CONFIRMED_FOR_S = 3.0
 LONGEST_GAP = 50
 MOST_UNAPPLIED = 2000
 RETRY_S = 0.1
+
+_SEQUENCE = "Nats-Sequence"
 
 logger = logging.getLogger(__name__)
 
@@ -82,6 +89,8 @@ class _Hello(Struct, frozen=True, array_like=True):
     sequence: int
     # None if the store has found that it went back in time, and is stopping
     greeting: Greeting | None
+    # The stores whose hellos reach it with no other store's help. Earlier releases do not say.
+    neighbours: frozenset[str] | None = None
 
 
 @dataclass
@@ -120,6 +129,8 @@ class Replica:
         self._confirmed_at_s = -CONFIRMED_FOR_S
         # For each other store, when it last said hello, and how far it had got.
         self.heard: dict[str, tuple[float, int]] = {}
+        # The same for the hellos that came directly: when the last did, and whom it named so.
+        self._neighbours: dict[str, tuple[float, frozenset[str] | None]] = {}
         # how many of its own hellos NATS has passed back, which shows that NATS is alive
         self.echoes = 0
         self._witnesses = Witnesses(name, copy.sequence, time.monotonic())
@@ -154,13 +165,15 @@ class Replica:
         await self._client.subscribe(server.COMMITTED, cb=self._on_committed)
         await self._client.subscribe(f"receipt.{self._name}", cb=self._on_receipt)
         await self._client.subscribe("hello", cb=self._on_hello)
+        await self._client.subscribe(f"passed-on.{self._name}.*", cb=self._on_passed_on)
         for loop in (self._keep_greeting, self._keep_proposing, self._keep_applying):
             tasks.create_task(never_ending(loop()))
 
     async def _keep_greeting(self) -> None:
         while self._reason_to_leave is None:
             greeting = self._witnesses.greet(time.monotonic())
-            await self._tell("hello", _Hello(self._name, self._copy.sequence, greeting))
+            hello = _Hello(self._name, self._copy.sequence, greeting, self._current_neighbours())
+            await self._tell("hello", hello)
             await asyncio.sleep(HELLO_EVERY_S)
         raise self._reason_to_leave
 
@@ -300,7 +313,11 @@ class Replica:
             self._round.has_news.set()
 
     async def _on_committed(self, message: Msg) -> None:
-        sequence = int((message.headers or {})["Nats-Sequence"])
+        self._take_committed(message)
+        await self._pass_on(server.COMMITTED, message)
+
+    def _take_committed(self, message: Msg) -> None:
+        sequence = int((message.headers or {})[_SEQUENCE])
         if 0 < sequence - self._copy.sequence <= MOST_UNAPPLIED:
             self._unapplied[sequence] = message.data
         self._learn_of(sequence)
@@ -312,7 +329,13 @@ class Replica:
         hello = msgspec.msgpack.decode(message.data, type=_Hello)
         if hello.store == self._name:
             self.echoes += 1
-        elif self._reason_to_leave is None:
+            return
+        self._neighbours[hello.store] = (time.monotonic(), hello.neighbours)
+        await self._take_hello(hello)
+        await self._pass_on("hello", message)
+
+    async def _take_hello(self, hello: _Hello) -> None:
+        if self._reason_to_leave is None:
             try:
                 self._hear(hello)
             except (WentBackError, MisledError) as error:
@@ -320,6 +343,30 @@ class Replica:
                 self.heard.clear()
                 if isinstance(error, WentBackError):
                     await self._tell("hello", _Hello(self._name, self._copy.sequence, None))
+
+    def _current_neighbours(self) -> frozenset[str]:
+        since_s = time.monotonic() - NEIGHBOUR_S
+        return frozenset(name for name, (at_s, _) in self._neighbours.items() if at_s > since_s)
+
+    async def _pass_on(self, subject: str, message: Msg) -> None:
+        """Sends a message on to each store that does not hear all the stores that this one does."""
+        neighbours = self._current_neighbours()
+        for name in neighbours:
+            _, theirs = self._neighbours[name]
+            if theirs is not None and neighbours - theirs - {name}:
+                headers = {_SEQUENCE: message.headers[_SEQUENCE]} if message.headers else None
+                with contextlib.suppress(nats.errors.Error):
+                    await self._client.publish(
+                        f"passed-on.{name}.{subject}", message.data, headers=headers
+                    )
+
+    async def _on_passed_on(self, message: Msg) -> None:
+        if message.subject.endswith(server.COMMITTED):
+            self._take_committed(message)
+            return
+        hello = msgspec.msgpack.decode(message.data, type=_Hello)
+        if hello.store not in {self._name, *self._current_neighbours()}:
+            await self._take_hello(hello)
 
     def _hear(self, hello: _Hello) -> None:
         if hello.greeting is None:

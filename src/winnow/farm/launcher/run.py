@@ -6,16 +6,20 @@ import asyncio
 import contextlib
 import logging
 import time
+from functools import partial
 from pathlib import Path
 
+import msgspec
 import nats.errors
 from msgspec import structs
 from nats.aio.client import Client
+from nats.aio.msg import Msg
 
 from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
 from winnow.farm.launcher import server
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, verify
 from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
+from winnow.farm.launcher.routes import ACCOUNTS, FIRST_PATIENCE_S, PROBE, Patience, Probe, Routes
 from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
 from winnow.farm.store.calls import Caller, Head, Report
@@ -55,6 +59,7 @@ class ServerRun:
         copy: Copy,
         caller: Caller,
         founders: tuple[str, ...],
+        patience: Patience,
     ) -> None:
         """`founders` names the stores that make a cold start of the NATS cluster together.
 
@@ -66,6 +71,8 @@ class ServerRun:
         self._copy = copy
         self._caller = caller
         self._founders = founders
+        self._patience = patience
+        self._routes = Routes(address.name)
         self._others = [store for store in config.access.voters if store != address]
         self._epoch = copy.head.epoch
         self.replica: Replica | None = None
@@ -88,6 +95,8 @@ class ServerRun:
             detail = "it has not just compared its copy with two others"
         elif time.monotonic() - (self._current_at_s or 0.0) > CONFIRMED_FOR_S:
             detail = "its NATS server is behind"
+        elif missing := self._routes.missing(time.monotonic()):
+            detail = f"its NATS server lacks a route to {missing[0][0]}"
         return structs.replace(
             report,
             state="catching-up" if self._current_at_s is None else "serving",
@@ -113,6 +122,7 @@ class ServerRun:
                 tasks.create_task(never_ending(self._keep_scrubbing()))
                 tasks.create_task(never_ending(self._leave_an_old_epoch()))
                 tasks.create_task(never_ending(self._leave_a_hung_server()))
+                tasks.create_task(never_ending(self._leave_for_want_of_a_route()))
                 raise LeaveError(f"its NATS server exited with status {await process.wait()}")
         except* (DivergedError, DamagedCopyError) as errors:
             # A copy that differs from three others but passes its own check may be the right one,
@@ -130,19 +140,32 @@ class ServerRun:
         self, connections: contextlib.AsyncExitStack, tasks: asyncio.TaskGroup
     ) -> None:
         clients = []
-        for account in ("ledger", "system", "bus"):
+        for account in ACCOUNTS:
             clients.append(await dial(self._config.access, self._address, account, redial=True))
             connections.push_async_callback(hang_up, clients[-1])
+            tasks.create_task(never_ending(self._keep_probing(account, clients[-1])))
         ledger, system, bus = clients
         self.replica = replica = Replica(self._address.name, self._copy, ledger, self._caller)
         await replica.start(tasks)
         tasks.create_task(self._found_the_stream(replica, ledger))
         tasks.create_task(never_ending(self._watch_the_server(replica, ledger, system)))
         while True:
-            if replica.reach >= QUORUM:
+            if replica.reach >= QUORUM and self._routes.may_carry_the_bus(time.monotonic()):
                 with contextlib.suppress(nats.errors.Error):
                     await bus.publish(BEACON)
             await asyncio.sleep(BEACON_EVERY_S)
+
+    async def _keep_probing(self, account: str, client: Client) -> None:
+        await client.subscribe(PROBE, cb=partial(self._on_probe, account))
+        while True:
+            with contextlib.suppress(nats.errors.Error):
+                probe = self._routes.probe(time.monotonic())
+                await client.publish(PROBE, msgspec.msgpack.encode(probe))
+            await asyncio.sleep(WATCH_EVERY_S)
+
+    async def _on_probe(self, account: str, message: Msg) -> None:
+        probe = msgspec.msgpack.decode(message.data, type=Probe)
+        self._routes.hear(account, probe, time.monotonic())
 
     async def _found_the_stream(self, replica: Replica, ledger: Client) -> None:
         if not self._founders:
@@ -211,6 +234,23 @@ class ServerRun:
             silent_s = silent_s + 1 if others_commit else 0
             if silent_s > BEHIND_S:
                 raise LeaveError("its NATS server does not answer")
+
+    async def _leave_for_want_of_a_route(self) -> None:
+        """Stops a NATS server that has lost a route for good. Its successor gets new ones."""
+        lacking_s = 0
+        while True:
+            await asyncio.sleep(1)
+            missing = self._routes.missing(time.monotonic())
+            lacking_s = lacking_s + 1 if missing else 0
+            if not missing and self.is_confirmed:
+                self._patience.seconds = FIRST_PATIENCE_S
+            if lacking_s < self._patience.seconds:
+                continue
+            reports = await self._caller.reports(self._config.access.voters)
+            confirmed = [name for name, report in reports.items() if report.is_confirmed]
+            if self._routes.is_the_one_to_restart(confirmed, time.monotonic()):
+                self._patience.seconds *= 2
+                raise LeaveError(f"its NATS server has lost a route to {missing[0][0]}")
 
     async def _leave_an_old_epoch(self) -> None:
         """Stops this store's NATS server if the others have started a new cluster while it was

@@ -29,6 +29,7 @@ from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.epochs import Fence, Fenced, Start
 from winnow.farm.launcher.replica import MisledError
+from winnow.farm.launcher.routes import Patience
 from winnow.farm.launcher.run import LeaveError, ServerRun
 from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.launcher.witnesses import WentBackError
@@ -81,6 +82,7 @@ class Voter:
         self._fence: Fence | None = None
         self._fenced_until_s = 0.0
         self._step = asyncio.Lock()
+        self._new_run = partial(ServerRun, config, address, self.copy, caller, patience=Patience())
 
     async def run(self) -> None:
         self._life = start_watched(self._live())
@@ -137,9 +139,7 @@ class Voter:
         async with self._between_lives(start.epoch):
             self._fence = None  # so that a repeated request cannot start the server again
             logger.info("starting epoch %d with %s", start.epoch.number, ", ".join(start.founders))
-            self._run = ServerRun(
-                self._config, self._address, self.copy, self._caller, start.founders
-            )
+            self._run = self._new_run(start.founders)
 
     @contextlib.asynccontextmanager
     async def _between_lives(self, epoch: Epoch | None = None) -> AsyncIterator[None]:
@@ -208,9 +208,7 @@ class Voter:
                 self._fence = None
                 try:
                     await self._catch_up_with(random.choice(confirmed))
-                    return ServerRun(
-                        self._config, self._address, self.copy, self._caller, founders=()
-                    )
+                    return self._new_run(founders=())
                 except StoreError as error:
                     self._wait_for(f"it cannot return yet: {error}")
             await asyncio.sleep(LOOK_EVERY_S)

@@ -24,6 +24,7 @@ import time
 from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Callable, Sequence
 from multiprocessing.process import BaseProcess
+from pathlib import Path
 
 from winnow.farm.service import BAD_INPUT_STATUS, exit_on_bad_input
 
@@ -42,6 +43,19 @@ logger = logging.getLogger(__name__)
 def pulse() -> None:
     """Tells the watchdog that the store's main process has made progress, and so is not stuck."""
     _has_pulsed[0] = 1
+
+
+def work_of(task_id: int) -> list[str]:
+    """Counters that move for as long as a thread reads, writes, or is woken by its disk.
+
+    A process's id stands for its first thread. One long `fsync` moves only the count of wakings.
+    """
+    counters = []
+    for name in ("io", "status"):
+        with contextlib.suppress(OSError):
+            lines = Path(f"/proc/{task_id}/task/{task_id}/{name}").read_text().splitlines()
+            counters += [line for line in lines if line.startswith(("rchar", "wchar", "voluntary"))]
+    return counters
 
 
 def die_with_parent() -> None:

@@ -48,7 +48,12 @@ class StoreBus:
     async def publish(self, subject: str, data: bytes) -> None:
         client = self._client
         if client and client.is_connected and client.pending_data_size < MAX_UNSENT_BYTES:
-            await client.publish(subject, data)
+            try:
+                await client.publish(subject, data)
+            except nats.errors.MaxPayloadError:
+                logger.error("a message of %d bytes on %s is too large to send", len(data), subject)
+            except CONNECTION_ERRORS as error:
+                logger.debug("a message on %s is dropped: %r", subject, error)
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None:
         await self._subscribe(subject, lambda message: receive(message.data))
@@ -67,7 +72,9 @@ class StoreBus:
 
         self._listeners.append((subject, listener))
         if self._client is not None and self._client.is_connected:
-            await self._client.subscribe(subject, cb=listener)
+            # If the connection is lost just now, the next one subscribes to everything.
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                await self._client.subscribe(subject, cb=listener)
 
     async def run(self) -> None:
         """Stays connected to one store, and moves on when that one fails or is cut off."""
@@ -79,8 +86,11 @@ class StoreBus:
                     client = await dial(self._access, store, "bus")
                 failures = 0
                 await self._listen(client)
-            except CONNECTION_ERRORS as error:
+            except Exception as error:
+                # What nats-py raises at a greeting that is cut short or garbled is anyone's guess.
                 failures += 1
+                if not isinstance(error, CONNECTION_ERRORS):
+                    logger.warning("the connection to %s has failed: %r", store.name, error)
                 if "authorization" in str(error).lower():
                     logger.warning("%s does not let this node in (its log says why)", store.name)
                     await asyncio.sleep(BEACON_EVERY_S)

@@ -139,7 +139,7 @@ class Bus(Protocol):
     async def publish(self, subject: str, data: bytes) -> None:
         """Sends up to MAX_APPEND_BYTES.
 
-        It never waits for the stores, nor fails because of them.
+        It never waits for the stores, and never fails. A message that is too large is dropped.
         """
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None: ...

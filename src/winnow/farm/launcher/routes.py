@@ -1,0 +1,106 @@
+"""Finds out whether a store's NATS server has all its routes to the other stores' servers.
+
+Two servers have three routes between them, one for each of NATS's accounts. If a route is closed in
+the midst of its handshake, NATS may register it all the same, and then turns every later one away
+as a duplicate until either server is restarted. So each store sends a probe on each account several
+times a second. Say that store2 last heard store5 at these times:
+
+    ledger  100.0      system  100.1      bus  91.3
+
+Then store5 runs, and the bus's route to it is gone. A probe also says whom its sender has heard, so
+a store that runs is missed even if all three routes to it are gone.
+"""
+
+import math
+from collections.abc import Collection
+
+from msgspec import Struct
+
+from winnow.farm.config import QUORUM
+
+PROBE = "route-probe"
+ACCOUNTS = ("ledger", "system", "bus")
+# A route counts as gone once it is this far behind the latest sign that its peer runs.
+LAG_S = 1.5
+# A peer that nobody has heard for this long has stopped, and no route to it is wanted.
+GONE_S = 3.0
+# A route that is merely broken is dialled again within a second or two. If it is still gone after
+# this long, a server is restarted.
+FIRST_PATIENCE_S = 8.0
+
+
+class Probe(Struct, frozen=True, array_like=True):
+    store: str
+    silences_s: dict[str, float]  # how long ago it last heard each other store, on any route
+    lacking: int  # how many routes it lacks
+
+
+class Routes:
+    """What one store knows of its routes. It does no I/O."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._heard_at_s: dict[tuple[str, str], float] = {}  # by peer and account
+        self._ran_at_s: dict[str, float] = {}  # the latest sign of each peer, from anyone
+        self._lacking: dict[str, int] = {}  # as each peer has said
+
+    def probe(self, now_s: float) -> Probe:
+        silences_s: dict[str, float] = {}
+        for (peer, _), at_s in self._heard_at_s.items():
+            silences_s[peer] = min(now_s - at_s, silences_s.get(peer, math.inf))
+        return Probe(self._name, silences_s, len(self.missing(now_s)))
+
+    def hear(self, account: str, probe: Probe, now_s: float) -> None:
+        if probe.store == self._name:
+            return
+        self._heard_at_s[probe.store, account] = now_s
+        self._lacking[probe.store] = probe.lacking
+        for peer, silence_s in (probe.silences_s | {probe.store: 0.0}).items():
+            if peer != self._name:
+                self._ran_at_s[peer] = max(now_s - silence_s, self._ran_at_s.get(peer, -math.inf))
+
+    def missing(self, now_s: float) -> list[tuple[str, str]]:
+        """The peer and the account of each route that is gone, though that peer runs."""
+        return [
+            (peer, account)
+            for peer in self._running(now_s)
+            for account in ACCOUNTS
+            if self._ran_at_s[peer] - self._heard_at_s.get((peer, account), -math.inf) > LAG_S
+        ]
+
+    def may_carry_the_bus(self, now_s: float) -> bool:
+        """Whether coordinators and workers should stay with this store.
+
+        Of two stores between which the bus is cut, the later one sends its nodes elsewhere. So all
+        the nodes hear each other, even while no server can be restarted.
+        """
+        missing = self.missing(now_s)
+        return not any(peer < self._name for peer, account in missing if account == "bus")
+
+    def is_the_one_to_restart(self, confirmed: Collection[str], now_s: float) -> bool:
+        """Whether this store should restart its server, given which stores have just committed.
+
+        Only one does so at a time, and only if three others commit, since it needs them to return.
+        """
+        lacking = {peer: self._lacking.get(peer, 0) for peer in self._running(now_s)}
+        lacking[self._name] = len(self.missing(now_s))
+        spare = [
+            (count, name)
+            for name, count in lacking.items()
+            if count and len(set(confirmed) - {name}) >= QUORUM
+        ]
+        return bool(spare) and max(spare)[1] == self._name
+
+    def _running(self, now_s: float) -> list[str]:
+        return sorted(peer for peer, at_s in self._ran_at_s.items() if now_s - at_s < GONE_S)
+
+
+class Patience:
+    """How long a store bears a missing route before it restarts its server.
+
+    It outlives the restart, and doubles with each one that does not help, as when a firewall is to
+    blame.
+    """
+
+    def __init__(self) -> None:
+        self.seconds = FIRST_PATIENCE_S
