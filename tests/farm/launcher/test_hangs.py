@@ -45,12 +45,12 @@ runpy.run_module("winnow.farm.launcher")
 """
 # Each launcher adds a line to a file, and then does what it is told.
 TOY = f"""{IMPATIENT}3
-import re, sys, time
+import asyncio, os, re, sys, time
 
 def launch():
     with open(sys.argv[1], "a") as starts:
         starts.write("started\\n")
-    exec(sys.argv[2])
+    exec(sys.argv[2], globals())
 
 watchdog.Watchdog(launch).run()
 """
@@ -112,6 +112,9 @@ async def test_no_call_to_nats_swallows_a_cancellation(rig: Rig) -> None:
         "watchdog.pulse(); time.sleep(1000)",
         "re.match('(a+)+b', 'a' * 100)",  # which never lets go of the interpreter's lock
         "raise RuntimeError",
+        # The rest of the launcher pulses, while it waits for a thread that gets nowhere.
+        "loop = asyncio.new_event_loop(); [loop.call_later(s, watchdog.pulse) for s in range(999)];"
+        "loop.run_until_complete(watchdog.in_a_thread(lambda: os.read(os.pipe()[0], 1)))",
     ],
 )
 async def test_a_launcher_that_is_stuck_or_dead_is_replaced(tmp_path: Path, trouble: str) -> None:

@@ -11,6 +11,8 @@ store's at 55:
 If it is not, this copy was not simply an earlier state of the other, and it takes
 `snapshot(after=0)` instead, once it has saved what it held in a separate file. So a catch-up is
 complete or has not happened, wherever the power is cut, and it never destroys a write.
+
+A ledger may have many gigabytes, so whatever reads or writes all of it runs in a thread.
 """
 
 import asyncio
@@ -19,14 +21,17 @@ import hashlib
 import logging
 import os
 import sqlite3
+import time
 import zlib
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct, structs
 
-from winnow.farm.launcher.watchdog import pulse
+from winnow.farm.launcher.watchdog import in_a_thread
 from winnow.farm.service import sync_folder
 from winnow.farm.store.calls import Answer, Epoch, Head, MismatchError, Read, Reply, Write, framed
 from winnow.farm.store.interface import EMPTY, UnavailableError
@@ -36,7 +41,7 @@ PAGE_BYTES = 2**20
 # repeats it for want of an answer is still told that it landed.
 COMPACTION_LAG = 20_000
 
-_STEPS_IN_A_PULSE = 1000  # of SQLite's virtual machine
+_SUFFIXES = ("", "-wal", "-shm")  # of the files that SQLite makes of one
 _FIRST_WORD = "substr(log, 1, instr(log || '.', '.') - 1)"
 _SCHEMA = f"""
 BEGIN;
@@ -50,7 +55,9 @@ COMMIT;
 """
 # These errors do not show that the file is damaged. It must be kept, since it may be the only one
 # with the last writes.
-_NO_VERDICT = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN", "SQLITE_BUSY", "SQLITE_NOMEM")
+_NO_VERDICT = tuple(
+    f"SQLITE_{name}" for name in ("FULL", "IOERR", "CANTOPEN", "BUSY", "NOMEM", "INTERRUPT")
+)
 
 Row = tuple[int, str, int | None, bytes]
 # streams one ledger's rows above a given version
@@ -63,8 +70,6 @@ class DamagedCopyError(Exception):
     """A store's file of the replicated log cannot be read, or its rows do not match their saved
     hash.
     """
-
-    pass
 
 
 class SnapshotHeader(Struct, frozen=True):
@@ -88,7 +93,9 @@ class Copy:
         # store that restarts catches up from another store.
         self.sequence = 0
         self._damaged_path = path.with_suffix(".damaged")
+        self._incoming_path = path.with_name("incoming.sqlite")
         self._database: sqlite3.Connection | None = None
+        self._changing = asyncio.Lock()  # held while the file may be ahead of `head`
         self._inode = 0
         self._digest = 0  # of the rows, inside a transaction
 
@@ -97,24 +104,30 @@ class Copy:
 
         A damaged file is renamed, and a new one begun.
         """
-        self.close()
+        await in_a_thread(self.close)
         try:
-            head = await asyncio.to_thread(verify, self.path, pulse)
+            head, _ = await check(self.path)
         except DamagedCopyError:
             self.condemn()
             head = None
         self.path.parent.mkdir(parents=True, exist_ok=True)
-        self._database = sqlite3.connect(self.path, isolation_level=None)
-        self._database.execute("PRAGMA journal_mode = WAL")
-        self._database.execute("PRAGMA synchronous = FULL")
-        self._database.execute(f"PRAGMA journal_size_limit = {64 * 2**20}")
+        self._incoming_path.unlink(missing_ok=True)
+        await in_a_thread(self._connect)
+        self.head = head or (None if self._damaged_path.exists() else Head())
+        self.sequence = 0
+
+    def _connect(self) -> None:
+        self._inode = 0
+        self._database = _connection_to(self.path)
+        self._run("PRAGMA journal_mode = WAL")
+        self._run("PRAGMA synchronous = FULL")
+        self._run(f"PRAGMA journal_size_limit = {64 * 2**20}")
         self._database.executescript(_SCHEMA)
         # A killed process may have left a commit unsynced, which we are about to vouch for.
-        self._database.execute("PRAGMA wal_checkpoint(FULL)")
+        self._run("PRAGMA wal_checkpoint(FULL)")
         sync_folder(self.path.parent)
         sync_folder(self.path.parent.parent)
-        self.head = head or (None if self._damaged_path.exists() else Head())
-        self.sequence, self._inode = 0, self.path.stat().st_ino
+        self._inode = self.path.stat().st_ino
 
     def close(self) -> None:
         if self._database is not None:
@@ -124,7 +137,7 @@ class Copy:
     def condemn(self) -> None:
         """Renames the file as damaged, so that it is never used again."""
         self.close()
-        for suffix in ("", "-wal", "-shm"):
+        for suffix in _SUFFIXES:
             with contextlib.suppress(FileNotFoundError):
                 Path(f"{self.path}{suffix}").replace(f"{self._damaged_path}{suffix}")
 
@@ -143,10 +156,11 @@ class Copy:
         record = msgspec.msgpack.encode(epoch)
         self._run("REPLACE INTO head VALUES (2, ?, ?)", record, zlib.crc32(record))
 
-    def is_in_place(self) -> bool:
+    async def is_in_place(self) -> bool:
         """Whether the file is open and still on the disk, which may have been wiped or swapped."""
-        with contextlib.suppress(FileNotFoundError):
-            return self._database is not None and self.path.stat().st_ino == self._inode
+        async with self._changing:
+            with contextlib.suppress(OSError):
+                return self._database is not None and self.path.stat().st_ino == self._inode
         return False
 
     def apply(self, batches: Sequence[Sequence[Write | Read]]) -> list[Reply]:
@@ -228,10 +242,12 @@ class Copy:
 
         They show the log as it was at the header, whatever is appended while they are read.
         """
-        if self.head is None:
-            raise MismatchError("it has no sound copy of the ledger")
-        with contextlib.closing(sqlite3.connect(self.path)) as database:
-            rows = database.execute("SELECT * FROM appends WHERE version > ?", [after])
+        with contextlib.ExitStack() as stack:
+            async with self._changing:
+                if self.head is None:
+                    raise MismatchError("it has no sound copy of the ledger")
+                database = stack.enter_context(contextlib.closing(sqlite3.connect(self.path)))
+                rows = database.execute("SELECT * FROM appends WHERE version > ?", [after])
             yield framed(SnapshotHeader(self.head, self.sequence, after))
             page, size_bytes = [], 0
             for row in rows:
@@ -263,22 +279,68 @@ class Copy:
             raise MismatchError("it was offered a copy of the ledger that has gone back in time")
         if cover.after not in (EMPTY, own.version):
             raise MismatchError("it was offered the wrong part of the ledger")
-        if cover.after == EMPTY and own.version:
-            self.set_aside()
-        with self._transaction():
-            if cover.after == EMPTY:
-                self._run("DELETE FROM appends")
-                self._digest = 0
-            async for frame in frames:
-                self._insert(msgspec.msgpack.decode(frame[4:], type=list[Row]))
-                pulse()
-            self._compact(cover.after, head.version)
+        sequence = 0 if is_new else cover.sequence
+        if cover.after != EMPTY:
+            await self._extend(frames, head, sequence)
+            return
+        # A whole ledger goes into a file of its own, and this one is touched only once that is
+        # complete. So the sender never waits for us, and the rows are written only once.
+        with contextlib.closing(Copy(self._incoming_path)) as incoming:
+            try:
+                await in_a_thread(incoming._begin_without_a_journal)
+                incoming.reserve(self.reserved())
+                await incoming._extend(frames, head, sequence)
+                incoming.close()
+                if own.version:
+                    await self.set_aside()
+                async with self._changing:
+                    await in_a_thread(partial(self._switch_to_incoming, head, sequence))
+            finally:
+                await in_a_thread(partial(self._incoming_path.unlink, missing_ok=True))
+
+    def _begin_without_a_journal(self) -> None:
+        """Makes a new file, which is of no use unless it gets finished."""
+        self.path.unlink(missing_ok=True)
+        self._database = _connection_to(self.path)
+        self._database.executescript(
+            f"PRAGMA journal_mode = OFF; PRAGMA cache_size = -{64 * 2**10}; {_SCHEMA}"
+        )
+
+    async def _extend(self, frames: AsyncIterator[bytes], head: Head, sequence: int) -> None:
+        """Adds the rows in one transaction, and commits it only if they add up to `head`."""
+
+        def finish() -> None:
+            self._compact((self.head or Head()).version, head.version)
             if f"{self._digest:x}" != head.digest:
                 raise MismatchError("its copy of the ledger differs from the one that it was sent")
             self._save_head(head)
-        self.head, self.sequence = head, 0 if is_new else cover.sequence
+            self._run("COMMIT")
+            self.head, self.sequence = head, sequence
 
-    def set_aside(self) -> None:
+        with self._transaction():
+            async for frame in frames:
+                rows = msgspec.msgpack.decode(frame[4:], type=list[Row])
+                await in_a_thread(partial(self._insert, rows))
+            async with self._changing:
+                await in_a_thread(finish)
+
+    def _switch_to_incoming(self, head: Head, sequence: int) -> None:
+        assert self._database is not None
+        _sync(self._incoming_path)
+        self._database.close()
+        try:
+            # They are left over if someone still reads the old file, and would spoil the new one.
+            for suffix in _SUFFIXES[1:]:
+                Path(f"{self.path}{suffix}").unlink(missing_ok=True)
+            sync_folder(self.path.parent)
+            self._incoming_path.replace(self.path)
+            self._connect()
+        except BaseException:
+            self.close()
+            raise
+        self.head, self.sequence = head, sequence
+
+    async def set_aside(self) -> None:
         """Saves this store's copy of the replicated log as a separate file before it is
         overwritten.
 
@@ -287,14 +349,19 @@ class Copy:
         assert self.head is not None
         name = f"set-aside-{self.head.epoch.number}-{self.head.version}-{self.head.digest[:8]}"
         draft = self.path.with_name("draft.sqlite")
-        draft.unlink(missing_ok=True)
-        with contextlib.closing(sqlite3.connect(self.path)) as database:
-            database.set_progress_handler(pulse, _STEPS_IN_A_PULSE)
-            database.execute("VACUUM INTO ?", [str(draft)])
-        with draft.open("rb") as file:
-            os.fsync(file.fileno())
-        draft.replace(self.path.with_name(f"{name}.sqlite"))
-        sync_folder(self.path.parent)
+
+        def save() -> None:
+            try:
+                draft.unlink(missing_ok=True)
+                database.execute("VACUUM INTO ?", [str(draft)])
+                _sync(draft)
+                draft.replace(self.path.with_name(f"{name}.sqlite"))
+                sync_folder(self.path.parent)
+            finally:
+                draft.unlink(missing_ok=True)
+
+        with contextlib.closing(_connection_to(self.path)) as database:
+            await in_a_thread(save, database.interrupt)
         logger.warning("its ledger has writes that the others lack, and is kept as %s", name)
 
     def set_aside_names(self) -> list[str]:
@@ -362,7 +429,29 @@ def _cover_in(frame: bytes) -> SnapshotHeader:
     return msgspec.msgpack.decode(frame[4:], type=SnapshotHeader)
 
 
-def verify(path: Path, on_progress: Callable[[], None] | None = None) -> Head | None:
+class Checked(NamedTuple):
+    head: Head | None
+    cpu_s: float
+
+
+async def check(path: Path, pulses: bool = True) -> Checked:
+    """Does `verify` in a thread."""
+    databases: list[sqlite3.Connection] = []
+
+    def interrupt() -> None:
+        for database in databases:
+            with contextlib.suppress(sqlite3.ProgrammingError):  # it has just been closed
+                database.interrupt()
+
+    def work() -> Checked:
+        return Checked(verify(path, databases.append), time.thread_time())
+
+    return await in_a_thread(work, interrupt, pulses)
+
+
+def verify(
+    path: Path, prepare: Callable[[sqlite3.Connection], object] = lambda _: None
+) -> Head | None:
     """Checks every row of a store's file of the replicated log, and returns how far the log has
     got.
 
@@ -372,8 +461,8 @@ def verify(path: Path, on_progress: Callable[[], None] | None = None) -> Head | 
     if not path.exists():
         return None
     try:
-        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
-            database.set_progress_handler(on_progress, _STEPS_IN_A_PULSE)
+        with contextlib.closing(_connection_to(path)) as database:
+            prepare(database)
             database.execute("BEGIN")
             if database.execute("PRAGMA integrity_check").fetchall() != [("ok",)]:
                 raise DamagedCopyError(f"SQLite finds {path} damaged")
@@ -393,6 +482,15 @@ def verify(path: Path, on_progress: Callable[[], None] | None = None) -> Head | 
             raise
         raise DamagedCopyError(f"{path} cannot be read: {error}") from error
     return head
+
+
+def _connection_to(path: Path) -> sqlite3.Connection:
+    return sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+
+
+def _sync(path: Path) -> None:
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
 
 
 def _hash_of(row: Row) -> int:

@@ -27,6 +27,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import math
 import secrets
 import statistics
 from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
@@ -41,10 +42,10 @@ from winnow.farm.store.calls import Caller, Epoch, Head, Report, framed
 from winnow.farm.store.interface import UnavailableError
 from winnow.farm.tasks import stop
 
-# The time limit of one step, which may have to copy the whole ledger. A store that has stopped
+# A step has no time limit, since it may have to copy the whole ledger. A store that has stopped
 # working on its step is given up after a few reports that say so, and one that is stuck in it is
 # killed by its watchdog.
-STEP_S = 3600.0
+STEP_S = math.inf
 SILENT_REPORTS = 4
 
 Result = TypeVar("Result")

@@ -17,12 +17,11 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
 from winnow.farm.launcher import server
-from winnow.farm.launcher.copy import Copy, DamagedCopyError, verify
+from winnow.farm.launcher.copy import Copy, DamagedCopyError, check
 from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
 from winnow.farm.launcher.routes import ACCOUNTS, FIRST_PATIENCE_S, PROBE, Patience, Probe, Routes
-from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
-from winnow.farm.store.calls import Caller, Head, Report
+from winnow.farm.store.calls import Caller, Report
 from winnow.farm.tasks import never_ending
 
 WATCH_EVERY_S = 0.25
@@ -128,8 +127,8 @@ class ServerRun:
             # A copy that differs from three others but passes its own check may be the right one,
             # so it is kept for the operator.
             with contextlib.suppress(DamagedCopyError):
-                if errors.subgroup(DivergedError) and verify(self._copy.path, pulse):
-                    self._copy.set_aside()
+                if errors.subgroup(DivergedError) and (await check(self._copy.path)).head:
+                    await self._copy.set_aside()
             # The copy is quarantined in any case. It may look sound again later, and must never be
             # taken for the most advanced one at the start of an epoch.
             self._copy.condemn()
@@ -200,23 +199,19 @@ class ServerRun:
                 await server.set_up_stream(ledger, "UPDATE", standing.replicas + 1)
 
     async def _keep_scrubbing(self) -> None:
+        """Checks this store's file of the ledger for damage, over and over.
+
+        The pause between checks is based on CPU time, so that a stalled disk does not put the next
+        one far off.
+        """
         while True:
             held = self._copy.head
-            found, cpu_s = await asyncio.to_thread(self._scrub)
-            if not self._copy.is_in_place():
+            found, cpu_s = await check(self._copy.path, pulses=False)
+            if not await self._copy.is_in_place():
                 raise LeaveError("its disk was replaced")
             if held is not None and (found is None or found.version < held.version):
                 raise LeaveError("its disk has gone back in time")
             await asyncio.sleep(max(SCRUB_EVERY_S, cpu_s / SCRUB_SHARE))
-
-    def _scrub(self) -> tuple[Head | None, float]:
-        """Checks this store's file of the replicated log for damage.
-
-        Returns how far the log has got, and the CPU time that the check took. The pause before the
-        next check is based on CPU time, so that a stalled disk does not put that check far off.
-        """
-        began_s = time.thread_time()
-        return verify(self._copy.path), time.thread_time() - began_s
 
     async def _leave_a_hung_server(self) -> None:
         """Stops a NATS server that has passed no message on for BEHIND_S.

@@ -31,7 +31,7 @@ from winnow.farm.launcher.epochs import Fence, Fenced, Start
 from winnow.farm.launcher.replica import MisledError
 from winnow.farm.launcher.routes import Patience
 from winnow.farm.launcher.run import LeaveError, ServerRun
-from winnow.farm.launcher.watchdog import pulse
+from winnow.farm.launcher.watchdog import in_a_thread, pulse
 from winnow.farm.launcher.witnesses import WentBackError
 from winnow.farm.store.calls import (
     OTHER_RELEASE,
@@ -187,7 +187,7 @@ class Voter:
                 logger.exception("the ledger has failed here")
                 self._wait_for(f"it has failed: {_first(errors)!r}")
             self._run = None
-            self.copy.close()
+            await in_a_thread(self.copy.close)
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _return(self) -> ServerRun:
@@ -198,7 +198,7 @@ class Voter:
                 self._wait_for("its disk is full")
                 await asyncio.sleep(LOOK_EVERY_S)
                 continue
-            if not self.copy.is_in_place():
+            if not await self.copy.is_in_place():
                 await self.copy.open()
             reports = await self._caller.reports(self._voters)
             confirmed = [each for each in self._voters if _is_confirmed(reports, each)]

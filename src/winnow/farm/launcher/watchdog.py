@@ -1,7 +1,7 @@
 """A store's first process. It forks the launcher, and replaces it when it dies or gets stuck.
 
 The launcher calls `pulse` wherever it has got a step further: it has tried to commit, has looked
-for a quorum to return to, or has read some more of a ledger. If the pulses stop, the watchdog does
+for a quorum to return to, or has read or written some more of a ledger. If the pulses stop, the watchdog does
 not ask why. It kills the launcher, whose servers die with it, and forks a new one. That is always
 safe, since it is no different from a crash. SIGTERM ends the launcher in the same way, if it does
 not stop by itself.
@@ -20,11 +20,14 @@ import multiprocessing
 import os
 import signal
 import sys
+import threading
 import time
 from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import TypeVar
 
 from winnow.farm.service import BAD_INPUT_STATUS, exit_on_bad_input
 
@@ -36,13 +39,52 @@ _ENDINGS = (signal.SIGTERM, signal.SIGINT)
 _libc = ctypes.CDLL(None)
 # One byte that the launcher sets and the watchdog clears. A fork shares it.
 _has_pulsed = mmap.mmap(-1, 1)
+# The threads that the launcher waits for, and that have done nothing in the last second.
+_stalled: set[int] = set()
+
+Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
 
 
 def pulse() -> None:
     """Tells the watchdog that the store's main process has made progress, and so is not stuck."""
-    _has_pulsed[0] = 1
+    if not _stalled:
+        _has_pulsed[0] = 1
+
+
+async def in_a_thread(
+    work: Callable[[], Result], interrupt: Callable[[], None] = lambda: None, pulses: bool = True
+) -> Result:
+    """Does work on the disk that may take any length of time, while the store goes on answering.
+
+    The store pulses for as long as the thread makes progress, and not at all while it makes none.
+    Work in the background proves nothing about the store, and is done without `pulses`.
+
+    A cancellation calls `interrupt`, and then waits for the thread, so that no file is changed
+    behind the back of whoever uses it next.
+    """
+    with ThreadPoolExecutor(1) as pool:
+        thread_id = pool.submit(threading.get_native_id).result()
+        outcome, done = asyncio.wrap_future(pool.submit(work)), work_of(thread_id)
+        cancellation = None
+        while not outcome.done():
+            try:
+                await asyncio.wait([outcome], timeout=1)
+            except asyncio.CancelledError as error:
+                cancellation = error
+            if cancellation:
+                interrupt()
+            before, done = done, work_of(thread_id)
+            if pulses and (done != before or outcome.done()):
+                _stalled.discard(thread_id)
+                pulse()
+            elif pulses:
+                _stalled.add(thread_id)
+    if cancellation:
+        outcome.exception()  # which is of no more interest, and must not be logged
+        raise cancellation
+    return outcome.result()
 
 
 def work_of(task_id: int) -> list[str]:

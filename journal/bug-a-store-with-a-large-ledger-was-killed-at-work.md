@@ -1,0 +1,17 @@
+# A store with a large ledger was killed, or given up, while it worked
+
+**How it showed.** From about a gigabyte, the watchdog killed a store that was checking its ledger on a cold cache, and the store began again. An empty store was killed in the same way as it wrote the
+ledger that it had fetched. Once copying a ledger took 10 s, `winnow restore --replace` failed or left the farm down, and a store that had missed a restore never returned.
+
+**Cause.** Pulses came from SQLite's progress handler, which is not called during a check of its trees, a checkpoint or a sync. And a copy was set aside, emptied and committed on the event loop,
+so the store answered nobody, and left its source waiting.
+
+**Fix.**
+
+- All such work runs in a thread (`watchdog.in_a_thread`). The store pulses while the kernel's counters show that thread reading, writing or being woken by its disk, and not at all while they stand still.
+- A whole ledger is fetched into a file of its own, with no journal. The old one is set aside only afterwards, and a rename puts the new one in its place.
+- A step of a cold start no longer has a limit of an hour.
+
+**Test.** `tests/farm/launcher/test_a_large_ledger.py` slows the disk down. `test_hangs.py::test_a_launcher_that_is_stuck_or_dead_is_replaced` has a thread that gets nowhere.
+
+**Cost.** None in speed: a refill writes the ledger once, where it wrote it twice. A store that replaces a ledger which differs needs room for three copies for a moment, as it did before.
