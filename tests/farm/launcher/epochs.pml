@@ -4,16 +4,19 @@
  *
  * A ledger is a set of writes, with one bit for each. Any step may be put off for any length of
  * time, which stands for every pause, partition and absence. NATS is taken to be a correct Raft
- * whose servers forget everything when they stop. There is no clock, so whether a store notices
- * that it was reverted is given (-DUNNOTICED if it does not). test_witnesses.py tests that part.
+ * whose servers forget everything when they stop. There is no clock, so a revert says which sign it
+ * leaves (-DUNNOTICED if it is too short to leave one). test_witnesses.py tests that part.
  *
  * These must be defined, and bound a check. Crashes are not limited.
  *
  *   WRITES      at most 2
  *   BAD_DISKS   empty or old at a time
  *   TRIES       to start an epoch, of which WORDS may be an operator's
- *   REVERTS     of a store with its memory. It counts as one of two bad disks
+ *   REVERTS     of a store with its memory. It counts as one of two bad disks. A pause, which the
+ *               store takes for a revert, counts as one of these too
  *   HANGS       of a launcher
+ *   UNFIT       1 if stores may be left out of an epoch's start, for their disks
+ *   MAJORITIES  1 if three running stores may start an epoch among themselves
  *
  * Safety is the assertions and the last lines of this file. With -DPROGRESS, the faults end at
  * some moment, and all five stores must then come to run with one ledger, with no operator.
@@ -43,6 +46,7 @@ byte fresh_epoch, fresh_ledger;             /* what the fresh write showed to an
 mtype step = idle;
 byte try = 1, best_epoch, best_ledger;
 bool is_word, is_risky;
+byte running_in;                            /* the epoch, if three that run in it start this one */
 
 byte acknowledged, set_aside;               /* sets of writes */
 byte writes, reverts, words, hangs;
@@ -90,8 +94,23 @@ inline take(it, new_epoch, new_ledger) {
 
 /* ---- A running epoch: replica.py and witnesses.py ---- */
 
+/* All that a store may see of its revert: that its clock has a gap, or that the only peers whom it
+ * meets are strangers. A peer's clock that has leapt is one more such sign.
+ * With all the rules, these come to the same. */
+#define STOOD_STILL 1
+#define AMONG_STRANGERS 2
+#ifdef WITHOUT_DOUBTING_STRANGERS
+#define SIGN AMONG_STRANGERS
+#else
+#define SIGN STOOD_STILL
+#endif
+
 #if defined(UNNOTICED) || defined(WITHOUT_WITNESSES)
 #define FINDS_OUT(s) false
+#elif defined(WITHOUT_LEAVING_AFTER_A_STANDSTILL)
+#define FINDS_OUT(s) (store[s].is_reverted && store[s].is_reverted != STOOD_STILL)
+#elif defined(WITHOUT_DOUBTING_STRANGERS)
+#define FINDS_OUT(s) (store[s].is_reverted && store[s].is_reverted != AMONG_STRANGERS)
 #else
 #define FINDS_OUT(s) store[s].is_reverted
 #endif
@@ -162,10 +181,24 @@ inline come_back(it, source) {
 #define IS_FENCED me.is_fenced
 #endif
 
+#ifdef WITHOUT_STILL_RUNNING
+#define MAY_BE_FENCED true
+#else
+#define MAY_BE_FENCED \
+    (running_in == 0 || (me.state == running && me.epoch == running_in && !FINDS_OUT(_pid)))
+#endif
+#define TAKES_PART(s) store[s].takes_part
+#ifdef WITHOUT_ASKING_THE_UNFIT
+#define MAY_BE_LEFT_OUT true
+#else
+#define MAY_BE_LEFT_OUT IS_FENCED
+#endif
+
 inline give_up() {
     d_step {
         if :: step == fence -> decree[try] = 0; number[try] = 0 :: else fi;
         step = idle; best_epoch = 0; best_ledger = 0; is_word = false; is_risky = false;
+        running_in = 0;
         for (i : 0 .. 4) {
             store[i].takes_part = false; store[i].is_asked = false; store[i].is_fenced = false
         }
@@ -222,7 +255,7 @@ active [5] proctype a_store() {
 #endif
 
     /* The four steps of a new epoch. An old disk differs from an empty one only at a fence. */
-    :: atomic { IS_ASKED_TO(fence) && (is_word || !is_calm || !CAN_COMMIT) ->
+    :: atomic { IS_ASKED_TO(fence) && MAY_BE_FENCED && (is_word || !is_calm || !CAN_COMMIT) ->
         if
         :: me.is_bad && me.epoch == 0 -> go_back()
         :: else
@@ -249,15 +282,22 @@ active [5] proctype a_store() {
     :: atomic { IS_ASKED_TO(start) && IS_FENCED ->
         me.state = running; me.has_log = true; me.is_bad = false; has_run = has_run | 1 << try;
         me.is_fenced = false; me.is_asked = false; done() }
+    /* A store whose disk is full says so, but only if it is still fenced. */
+    :: atomic { UNFIT && !is_calm && (IS_ASKED_TO(reserve) || IS_ASKED_TO(adopt)) &&
+                MAY_BE_LEFT_OUT && COUNT(TAKES_PART) > 3 ->
+        me.takes_part = false; me.is_asked = false; done() }
     /* A store that refuses a step, or has forgotten that it was asked, ends the try. */
     :: atomic { IS_ASKED_TO(fence) && !is_word && CAN_COMMIT -> give_up(); done() }
+    :: atomic { IS_ASKED_TO(fence) && !MAY_BE_FENCED -> give_up(); done() }
     :: atomic { IS_ASKED_TO(adopt) && COUNT(HAS_THE_BEST) == 0 -> give_up(); done() }
 #ifndef WITHOUT_GIVING_UP
     :: atomic { me.is_asked && step != fence && !me.is_fenced -> give_up(); done() }
 #endif
 
-    /* The faults: a crash, a hang, a bad disk and a revert. */
+    /* The faults: a crash, a pause, a hang, a bad disk and a revert. */
     :: atomic { !is_calm -> stop(me); me.is_fenced = false; done() }
+    :: atomic { !is_calm && reverts < REVERTS && me.state == running ->
+        reverts++; me.is_reverted = STOOD_STILL; done() }
     :: atomic { !is_calm && hangs < HANGS && me.state == running ->
         hangs++; stop(me); me.state = stuck; done() }
     :: atomic { MAY_GO_BAD(BAD_DISKS) ->
@@ -266,7 +306,7 @@ active [5] proctype a_store() {
     :: atomic { MAY_GO_BAD(2) && reverts < REVERTS ->
         stop(me); me.is_fenced = false; me.is_bad = true; reverts++; go_back();
         if
-        :: has_run >> me.epoch & 1 -> me.state = running; me.has_log = true; me.is_reverted = true
+        :: has_run >> me.epoch & 1 -> me.state = running; me.has_log = true; me.is_reverted = SIGN
         :: else
         fi;
         done() }
@@ -276,7 +316,8 @@ active [5] proctype a_store() {
 #define RUNS_WITH(it, s) (store[s].state == running && store[s].epoch == store[it].epoch)
 #define HAS_A_QUORUM(it) \
     (RUNS_WITH(it, 0) + RUNS_WITH(it, 1) + RUNS_WITH(it, 2) + RUNS_WITH(it, 3) + RUNS_WITH(it, 4) > 2)
-#define TAKES_PART(s) store[s].takes_part
+#define RUNS(s) (store[s].state == running && !FINDS_OUT(s))
+#define IS_LEVEL(s) (RUNS(s) && RUNS_WITH(one, s) && store[s].ledger == store[one].ledger)
 
 inline begin(may_leave_two_out) {
     try++; assert(try < EPOCHS); step = fence;
@@ -302,6 +343,20 @@ active proctype convener() {
         done() }
     :: atomic { step == idle && !is_calm && try <= TRIES && words < WORDS ->
         words++; is_word = true; begin(true); decree[try] = try; done() }
+    :: atomic { MAJORITIES && step == idle && !is_calm && try <= TRIES && COUNT(RUNS) > 2 ->
+        CHOOSE(one, RUNS);
+        if
+        :: COUNT(IS_LEVEL) > 2 ->
+            running_in = store[one].epoch; try++; step = fence;
+            for (i : 0 .. 4) { store[i].takes_part = IS_LEVEL(i) }
+            do
+            :: COUNT(TAKES_PART) > 3 -> CHOOSE(two, TAKES_PART); store[two].takes_part = false
+            :: break
+            od;
+            for (i : 0 .. 4) { store[i].is_asked = store[i].takes_part }
+        :: else
+        fi;
+        done() }
     :: atomic { step != idle && COUNT(IS_ASKED) == 0 ->
         if
         :: step == fence -> best_epoch = 0; step = reserve

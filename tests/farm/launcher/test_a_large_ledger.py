@@ -9,15 +9,17 @@ stores. The disk never stalls: no call waits for more than 10 ms.
 import asyncio
 import contextlib
 import os
+import shutil
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Sequence
-from functools import partial
 from pathlib import Path
 
 import pytest
 
 from bench.storage.rig import STORES, Rig, patiently, running_stores
+from winnow.farm.launcher.copy import Copy
+from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY
 
 pytestmark = pytest.mark.anyio
@@ -25,7 +27,7 @@ pytestmark = pytest.mark.anyio
 WINNOW = str(Path(sys.executable).with_name("winnow"))
 # A job's record is about this large, so three fill a page. The ledger has some 16 MB.
 RECORD_BYTES = 1100
-ROWS, ROWS_AT_ONCE = 12_000, 1000
+ROWS = 12_000
 
 # The files `slow-pread64` and `slow-pwrite64` in a store's folder say for how many microseconds
 # each such call waits, for each page, if it is for a file in that store's `ledger/`.
@@ -70,17 +72,23 @@ async def rig(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[
     compiler = ["cc", "-shared", "-fPIC", "-O1", "-x", "c", "-", "-o", str(library), "-ldl"]
     subprocess.run(compiler, input=SLOW_DISK, text=True, check=True)
     monkeypatch.setenv("LD_PRELOAD", str(library))
-    async with running_stores(tmp_path / "farm") as running:
-        for start in range(0, ROWS, ROWS_AT_ONCE):
-            await append(running, *(f"filler.{start + at:06}" for at in range(ROWS_AT_ONCE)))
+    rig = Rig(tmp_path / "farm")
+    name = f"farm-{rig.farm.config().store.access.farm_id}.sqlite"
+    with contextlib.closing(Copy(tmp_path / name)) as copy:
+        await copy.open()
+        logs = (f"filler.{number:06}" for number in range(ROWS))
+        copy.apply([[Write(log, EMPTY, log, (os.urandom(RECORD_BYTES),), 1) for log in logs]])
+    for folder in map(rig.farm.folder_of, STORES):
+        (folder / "ledger").mkdir(parents=True)
+        shutil.copy(copy.path, folder / "ledger")
+    async with running_stores(rig.farm.folder) as running:
         await running.whole(*STORES)
         yield running
 
 
-async def append(rig: Rig, *logs: str) -> None:
+async def append(rig: Rig, log: str) -> None:
     async with rig.client() as storage:
-        write = partial(storage.ledger.append, entries=[os.urandom(RECORD_BYTES)], after=EMPTY)
-        await asyncio.gather(*(patiently(partial(write, log, write_id=log)) for log in logs))
+        await patiently(lambda: storage.ledger.append(log, [b"entry"], EMPTY, write_id=log))
 
 
 def slow_down(rig: Rig, call: str, whole_ledger_s: float, names: Sequence[str] = STORES) -> None:

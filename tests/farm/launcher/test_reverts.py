@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from bench.storage.rig import STORES, Rig, until
+from bench.storage.rig import STORES, Rig, patiently, until
 from tests.farm.launcher.saving import ENTRIES, entries_of
 from winnow.farm.config import Access, StoreConfig, load_config
 from winnow.farm.store.client import connect
@@ -79,3 +79,13 @@ async def test_a_reverted_store_makes_no_quorum_with_two_laggards(rig: Rig, tmp_
     await rig.whole(*STORES)
     assert await entries_of(rig) == ENTRIES
     assert not list(rig.farm.folder.glob("nodes/*/ledger/set-aside-*"))
+
+
+@pytest.mark.xfail(reason="a pause looks like a revert", raises=TimeoutError, strict=True)
+async def test_three_stores_go_on_though_one_was_paused_after_two_were_lost(rig: Rig) -> None:
+    await rig.kill(*HOLDERS)
+    rig.signal(signal.SIGSTOP, "store3")
+    await asyncio.sleep(4)
+    rig.signal(signal.SIGCONT, "store3")
+    async with rig.client() as storage:
+        await patiently(lambda: storage.ledger.read("job"), 30)

@@ -47,12 +47,16 @@ async def test_a_store_returns_to_a_running_epoch_only_through_three_others(rig:
     blob_id = await save_things(rig)
     await rig.kill("store1")
     rig.restore("store1")
-    rig.signal(signal.SIGSTOP, "store4", "store5")
+    # A store that was paused itself would have to return too, so only store4's server is.
+    (server,) = rig.server_pids("store4")
+    rig.signal(signal.SIGSTOP, "store5")
+    os.kill(server, signal.SIGSTOP)
+    await rig.wait_for(lambda report: not report.is_confirmed, "store2", "store3", "store4")
     rig.start("store1")
-    await rig.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    await rig.wait_for(lambda report: "it may not vote until" in report.detail, "store1")
     assert not rig.server_pids("store1")
 
-    rig.signal(signal.SIGCONT, "store4")
+    os.kill(server, signal.SIGCONT)
     reports = await rig.wait_for(lambda report: report.is_serving, "store1")
     assert {report.head and report.head.epoch.number for report in reports.values()} == {1}
     await rig.kill("store2")

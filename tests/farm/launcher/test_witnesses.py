@@ -1,5 +1,6 @@
 """Five stores that greet each other, with no network and no real time."""
 
+import contextlib
 import copy
 import itertools
 from collections.abc import Sequence
@@ -10,28 +11,41 @@ from bench.storage.rig import STORES
 from winnow.farm.launcher.witnesses import WentBackError, Witnesses
 
 LAGGARDS, HOLDERS = ("store1", "store2"), ("store4", "store5")
+THE_THREE = (*LAGGARDS, "store3")
 TICK_S = 0.25
 
 
 class Farm:
-    def __init__(self) -> None:
+    def __init__(self, age_s: float = 5) -> None:
         self.clocks_s = {name: 1000.0 * number for number, name in enumerate(STORES)}
         self.rates = dict.fromkeys(STORES, 1.0)
         self.stores = {name: Witnesses(name, 0, self.clocks_s[name]) for name in STORES}
         self.counted: set[tuple[str, str]] = set()  # who has counted whom as in touch
-        self.run(5, STORES)
+        self.run(age_s, STORES)
 
     def run(self, seconds: float, *sides: Sequence[str]) -> None:
-        """A store that is on no side is paused."""
+        """A store that is on no side says nothing, though its machine runs."""
         self.counted = set()
         for _ in range(int(seconds / TICK_S)):
             for name in STORES:
                 self.clocks_s[name] += TICK_S * self.rates[name]
+                self.stores[name].tick(self.clocks_s[name])
             for side in sides:
                 greetings = {name: self.stores[name].greet(self.clocks_s[name]) for name in side}
                 for name, peer in itertools.permutations(side, 2):
                     if self.stores[name].hear(peer, greetings[peer], self.clocks_s[name]):
                         self.counted.add((name, peer))
+
+    def restart(self, name: str) -> None:
+        self.stores[name] = Witnesses(name, 9, self.clocks_s[name])
+
+    def snapshot(self, name: str) -> tuple[Witnesses, float]:
+        return copy.deepcopy(self.stores[name]), self.clocks_s[name]
+
+    def makes_a_quorum_with_the_laggards(self) -> bool:
+        with contextlib.suppress(WentBackError):
+            self.run(10, THE_THREE)
+        return any("store3" in pair for pair in self.counted)
 
     def are_in_touch(self, *names: str) -> bool:
         return self.counted >= set(itertools.permutations(names, 2))
@@ -52,14 +66,8 @@ def test_a_reverted_store_finds_out_before_two_laggards_count_on_it(
     farm.stores["store3"] = snapshot
     if clock_goes_back:
         farm.clocks_s["store3"] = saved_at_s
-    farm.run(alone_s, LAGGARDS, ["store3"])
-    if lag_begins_s == 0 and not clock_goes_back:
-        # What docs/guarantees.md says is left: to all three, this is exactly like a pause.
-        farm.run(10, (*LAGGARDS, "store3"))
-        with pytest.raises(WentBackError, match="remembers more"):
-            farm.run(TICK_S, STORES)
-        return
     with pytest.raises(WentBackError):
+        farm.run(alone_s, LAGGARDS, ["store3"])
         farm.run(10, (*LAGGARDS, "store3"))
     assert not {(laggard, "store3") for laggard in LAGGARDS} & farm.counted
 
@@ -74,29 +82,100 @@ def test_a_later_run_is_remembered_though_its_machine_s_clock_was_behind() -> No
         farm.run(TICK_S, (*LAGGARDS, "store3"))
 
 
-@pytest.mark.parametrize("awake", [STORES, STORES[:3], STORES[:2], STORES[:1], ()])
-def test_a_pause_is_no_jump_though_two_stores_never_wake_from_it(awake: Sequence[str]) -> None:
+def test_a_revert_is_noticed_if_the_laggards_have_restarted_since_and_have_met_it() -> None:
+    """Its clock goes back with it, as is usual, and it is alone for a minute after the revert."""
     farm = Farm()
-    farm.run(600, awake)
+    snapshot = farm.snapshot("store3")
+    for name in LAGGARDS:  # a rolling restart, before which the operator took the snapshot
+        farm.restart(name)
+        farm.run(10, STORES)
+        assert farm.are_in_touch(*STORES)
+    farm.run(20, LAGGARDS, ("store3", *HOLDERS))
+    farm.stores["store3"], farm.clocks_s["store3"] = snapshot
+    farm.run(60, LAGGARDS, ["store3"])
+    with pytest.raises(WentBackError, match="remembers more"):
+        farm.run(TICK_S, THE_THREE)
+
+
+@pytest.mark.parametrize("restarted", [LAGGARDS, LAGGARDS[:1]])
+def test_or_if_they_have_restarted_without_meeting_it(restarted: Sequence[str]) -> None:
+    farm = Farm()
+    snapshot = farm.snapshot("store3")
+    for name in restarted:
+        farm.restart(name)
+        farm.run(10, (*LAGGARDS, *HOLDERS))
+    farm.run(20, LAGGARDS, ("store3", *HOLDERS))
+    farm.stores["store3"], farm.clocks_s["store3"] = snapshot
+    assert not farm.makes_a_quorum_with_the_laggards()
+
+
+@pytest.mark.parametrize("is_a_founder", [True, False])
+def test_or_if_the_snapshot_was_taken_before_it_had_met_anyone(is_a_founder: bool) -> None:
+    farm = Farm(age_s=0 if is_a_founder else 5)
+    if not is_a_founder:
+        farm.restart("store3")
+    snapshot = farm.snapshot("store3")
+    with contextlib.suppress(WentBackError):  # a store that returns does not even get that far
+        farm.run(20, LAGGARDS, ("store3", *HOLDERS))
+    farm.stores["store3"], farm.clocks_s["store3"] = snapshot
+    assert not farm.makes_a_quorum_with_the_laggards()
+
+
+def test_or_if_it_went_back_by_less_than_clocks_drift_in_a_long_partition() -> None:
+    farm = Farm()
+    farm.run(3000, LAGGARDS, ("store3", *HOLDERS))
+    snapshot = farm.snapshot("store3")
+    farm.run(20, LAGGARDS, ("store3", *HOLDERS))
+    farm.stores["store3"], farm.clocks_s["store3"] = snapshot
+    assert not farm.makes_a_quorum_with_the_laggards()
+
+
+@pytest.mark.xfail(reason="it looks exactly like a short delay", strict=True)
+def test_or_if_it_went_back_by_only_two_seconds() -> None:
+    farm = Farm()
+    snapshot, _ = farm.snapshot("store3")
+    farm.run(2, LAGGARDS, ("store3", *HOLDERS))
+    farm.stores["store3"] = snapshot
+    assert not farm.makes_a_quorum_with_the_laggards()
+
+
+def test_a_machine_that_has_stood_still_assumes_the_worst() -> None:
+    farm = Farm()
+    farm.clocks_s = {name: clock_s + 4 for name, clock_s in farm.clocks_s.items()}
+    with pytest.raises(WentBackError, match="stood still"):
+        farm.run(TICK_S, STORES)
+
+
+@pytest.mark.parametrize("awake", [STORES, STORES[:3], STORES[:2], STORES[:1], ()])
+def test_a_silence_is_no_jump_though_two_stores_never_end_theirs(awake: Sequence[str]) -> None:
+    """As when a launcher waits for its disk."""
+    farm = Farm()
+    farm.run(60, awake)
     farm.run(10, STORES[:3])
     assert farm.are_in_touch(*STORES[:3])
 
 
-def test_nor_is_a_pause_of_a_store_that_is_cut_off() -> None:
+def test_nor_is_a_silence_of_a_store_that_is_cut_off() -> None:
     farm = Farm()
     farm.run(20, LAGGARDS, ("store3", *HOLDERS))
     farm.run(20, ["store2"], ("store3", *HOLDERS))
-    farm.run(10, (*LAGGARDS, "store3"))
-    assert farm.are_in_touch(*LAGGARDS, "store3")
+    farm.run(10, THE_THREE)
+    assert farm.are_in_touch(*THE_THREE)
 
 
-def test_nor_a_pause_while_the_others_restart() -> None:
+def test_nor_a_silence_while_the_others_restart_if_only_one_store_is_lost() -> None:
     farm = Farm()
-    farm.run(20, (*LAGGARDS, *HOLDERS))
+    farm.run(600, (*LAGGARDS, *HOLDERS))
     for name in LAGGARDS:
-        farm.stores[name], farm.clocks_s[name] = Witnesses(name, 9, 1e6), 1e6
-    farm.run(10, (*LAGGARDS, "store3"))
-    assert farm.are_in_touch(*LAGGARDS, "store3")
+        farm.restart(name)
+    farm.run(10, STORES[:4])
+    assert farm.are_in_touch(*STORES[:4])
+
+
+def test_nor_the_loss_of_two_founders_before_anyone_has_met_them() -> None:
+    farm = Farm(age_s=0)
+    farm.run(10, THE_THREE)
+    assert farm.are_in_touch(*THE_THREE)
 
 
 def test_nor_a_long_partition_between_clocks_that_drift() -> None:

@@ -103,7 +103,7 @@ async def test_a_backup_of_an_empty_farm_does_not_destroy_the_backup_that_was_to
 async def test_a_backup_to_a_nearly_full_disk_leaves_a_ledger_that_can_be_restored(
     rig: Rig, tmp_path: Path
 ) -> None:
-    """The disk has room for one more copy of the ledger, and not for two. No blob is new."""
+    """The disk has room for one more copy of the ledger and not for two, and then for none."""
     await submit(rig, a_trace(0), "key")
     async with rig.client() as storage:
         for number in range(20):
@@ -115,7 +115,11 @@ async def test_a_backup_to_a_nearly_full_disk_leaves_a_ledger_that_can_be_restor
         await winnow(rig, "backup", saved)
         before = (saved / "ledger.sqlite").read_bytes()
         (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - len(before) * 3 // 2))
+        await winnow(rig, "backup", saved)
+        await winnow(rig, "restore", saved, "--replace")
 
+        before = (saved / "ledger.sqlite").read_bytes()
+        (disk / "more").write_bytes(bytes(shutil.disk_usage(disk).free - len(before) // 2))
         assert "it needs room" in await winnow(rig, "backup", saved, status=2)
         assert (saved / "ledger.sqlite").read_bytes() == before
         await winnow(rig, "restore", saved, "--replace")

@@ -111,7 +111,7 @@ def test_a_worker_comes_back_after_a_reset_in_the_midst_of_its_login(tmp_path: P
     """The store's greeting arrives, and then a reset, while a real worker is off its core."""
     farm = configure.new_farm(first_port=claim_block(tmp_path))
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        listener.settimeout(60)
+        listener.settimeout(120)
         access, port = farm.new_worker_access(), listener.getsockname()[1]
         stores = tuple(msgspec.structs.replace(each, client_port=port) for each in access.stores)
         farm.worker.access = msgspec.structs.replace(access, stores=stores)

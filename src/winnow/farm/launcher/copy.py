@@ -17,6 +17,7 @@ A ledger may have many gigabytes, so whatever reads or writes all of it runs in 
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import logging
 import os
@@ -58,10 +59,14 @@ COMMIT;
 _NO_VERDICT = tuple(
     f"SQLITE_{name}" for name in ("FULL", "IOERR", "CANTOPEN", "BUSY", "NOMEM", "INTERRUPT")
 )
+# What ext4 and XFS answer when a file's inode or folder fails its checksum.
+_DAMAGE = (errno.EBADMSG, errno.EUCLEAN)
 
 Row = tuple[int, str, int | None, bytes]
 # streams one ledger's rows above a given version
 Snapshots = Callable[[int], AsyncGenerator[bytes, None]]
+# is given a new connection to a file, before that is read
+Prepare = Callable[[sqlite3.Connection], None]
 
 logger = logging.getLogger(__name__)
 
@@ -112,11 +117,10 @@ class Copy:
             head = None
         self.path.parent.mkdir(parents=True, exist_ok=True)
         self._incoming_path.unlink(missing_ok=True)
-        await in_a_thread(self._connect)
-        self.head = head or (None if self._damaged_path.exists() else Head())
-        self.sequence = 0
+        head = head or (None if self._damaged_path.exists() else Head())
+        await in_a_thread(partial(self._connect, head, sequence=0))
 
-    def _connect(self) -> None:
+    def _connect(self, head: Head | None, sequence: int) -> None:
         self._inode = 0
         self._database = _connection_to(self.path)
         self._run("PRAGMA journal_mode = WAL")
@@ -127,7 +131,7 @@ class Copy:
         self._run("PRAGMA wal_checkpoint(FULL)")
         sync_folder(self.path.parent)
         sync_folder(self.path.parent.parent)
-        self._inode = self.path.stat().st_ino
+        self.head, self.sequence, self._inode = head, sequence, self.path.stat().st_ino
 
     def close(self) -> None:
         if self._database is not None:
@@ -147,10 +151,24 @@ class Copy:
         An epoch is the replicated log's life from one cold start to the next. A new one must be
         later than this, even if that try failed.
         """
-        saved = self._run("SELECT record, checksum FROM head WHERE id = 2").fetchone()
-        if saved is None or not isinstance(saved[0], bytes) or zlib.crc32(saved[0]) != saved[1]:
-            return Epoch()
-        return msgspec.msgpack.decode(saved[0], type=Epoch)
+        assert self._database is not None
+        return _reserved_in(self._database)
+
+    async def peek(self) -> tuple[Head | None, Epoch]:
+        """Checks a closed file and gives its head and its reserved epoch, even on a full disk."""
+
+        def take_no_room(database: sqlite3.Connection) -> None:
+            database.execute("PRAGMA locking_mode = EXCLUSIVE")
+
+        try:
+            head, _ = await check(self.path, prepare=take_no_room)
+        except DamagedCopyError:
+            return None, Epoch()
+        if head is None:
+            return None if self._damaged_path.exists() else Head(), Epoch()
+        with contextlib.closing(_connection_to(self.path)) as database:
+            take_no_room(database)
+            return head, await in_a_thread(partial(_reserved_in, database))
 
     def reserve(self, epoch: Epoch) -> None:
         record = msgspec.msgpack.encode(epoch)
@@ -334,11 +352,10 @@ class Copy:
                 Path(f"{self.path}{suffix}").unlink(missing_ok=True)
             sync_folder(self.path.parent)
             self._incoming_path.replace(self.path)
-            self._connect()
+            self._connect(head, sequence)
         except BaseException:
             self.close()
             raise
-        self.head, self.sequence = head, sequence
 
     async def set_aside(self) -> None:
         """Saves this store's copy of the replicated log as a separate file before it is
@@ -365,7 +382,9 @@ class Copy:
         logger.warning("its ledger has writes that the others lack, and is kept as %s", name)
 
     def set_aside_names(self) -> list[str]:
-        return sorted(path.name for path in self.path.parent.glob("set-aside-*.sqlite"))
+        with contextlib.suppress(OSError):
+            return sorted(path.name for path in self.path.parent.glob("set-aside-*.sqlite"))
+        return []
 
     def _insert(self, rows: Sequence[Row]) -> None:
         for row in rows:
@@ -434,7 +453,7 @@ class Checked(NamedTuple):
     cpu_s: float
 
 
-async def check(path: Path, pulses: bool = True) -> Checked:
+async def check(path: Path, pulses: bool = True, prepare: Prepare = lambda _: None) -> Checked:
     """Does `verify` in a thread."""
     databases: list[sqlite3.Connection] = []
 
@@ -443,24 +462,26 @@ async def check(path: Path, pulses: bool = True) -> Checked:
             with contextlib.suppress(sqlite3.ProgrammingError):  # it has just been closed
                 database.interrupt()
 
+    def note(database: sqlite3.Connection) -> None:
+        databases.append(database)
+        prepare(database)
+
     def work() -> Checked:
-        return Checked(verify(path, databases.append), time.thread_time())
+        return Checked(verify(path, note), time.thread_time())
 
     return await in_a_thread(work, interrupt, pulses)
 
 
-def verify(
-    path: Path, prepare: Callable[[sqlite3.Connection], object] = lambda _: None
-) -> Head | None:
+def verify(path: Path, prepare: Prepare = lambda _: None) -> Head | None:
     """Checks every row of a store's file of the replicated log, and returns how far the log has
     got.
 
     Returns None if the file is absent or new. Raises DamagedCopyError if the rows do not match the
     hash that is saved with them.
     """
-    if not path.exists():
-        return None
     try:
+        if not path.exists():
+            return None
         with contextlib.closing(_connection_to(path)) as database:
             prepare(database)
             database.execute("BEGIN")
@@ -481,7 +502,18 @@ def verify(
         if getattr(error, "sqlite_errorname", "").startswith(_NO_VERDICT):
             raise
         raise DamagedCopyError(f"{path} cannot be read: {error}") from error
+    except OSError as error:
+        if error.errno not in _DAMAGE:
+            raise
+        raise DamagedCopyError(f"{path} cannot be opened: {error}") from error
     return head
+
+
+def _reserved_in(database: sqlite3.Connection) -> Epoch:
+    saved = database.execute("SELECT record, checksum FROM head WHERE id = 2").fetchone()
+    if saved is None or not isinstance(saved[0], bytes) or zlib.crc32(saved[0]) != saved[1]:
+        return Epoch()
+    return msgspec.msgpack.decode(saved[0], type=Epoch)
 
 
 def _connection_to(path: Path) -> sqlite3.Connection:

@@ -21,6 +21,13 @@ Four of them could elect a leader, and lose 250 writes. So nobody votes yet:
 The first store does this by itself. An operator's order or a restore does the same with as few as
 three stores, and raises the epoch's *decree*, the number by which epochs are ranked first, so that
 no disk that was absent can ever outrank it.
+
+A store whose disk is full or fails is fenced and heard like the others, and is then left out of the
+steps that it cannot take, so long as three remain.
+
+Three stores that are still running need not wait for all five, since none of them can have an old
+disk, and one of any three has each acknowledged write. So if their NATS cluster gets nothing done,
+they take the same steps among themselves.
 """
 
 import asyncio
@@ -30,7 +37,7 @@ import itertools
 import math
 import secrets
 import statistics
-from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -38,7 +45,7 @@ from msgspec import Struct
 
 from winnow.farm.config import QUORUM, REPLICAS, Access, StoreAddress
 from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
-from winnow.farm.store.calls import Caller, Epoch, Head, Report, framed
+from winnow.farm.store.calls import Caller, Epoch, Head, Report, UnfitError, framed
 from winnow.farm.store.interface import UnavailableError
 from winnow.farm.tasks import stop
 
@@ -58,6 +65,8 @@ class Fence(Struct, frozen=True):
 
     token: str
     is_decreed: bool
+    # If this is given, only a store that is still running in that epoch may answer.
+    running_in: Epoch | None = None
 
 
 class Fenced(Struct, frozen=True):
@@ -70,6 +79,8 @@ class Fenced(Struct, frozen=True):
     # The stores that it can reach. It finds that out only if an operator started the epoch.
     hears: tuple[str, ...] = ()
     unix_s: float = 0.0  # by its own clock
+    is_unfit: bool = False  # these two are as in a Report
+    is_unread: bool = False
 
 
 class Start(Struct, frozen=True):
@@ -106,6 +117,30 @@ def obstacle(voters: Sequence[str], heads: Mapping[str, Head | None]) -> str | N
             " ones with the last writes: waiting for an operator"
         )
     return None
+
+
+def obstacle_among(voters: Sequence[str], answers: Mapping[str, Report | Fenced]) -> str | None:
+    """Like `obstacle`, but it also takes account of stores that cannot use their disks."""
+    heads = {name: each.head for name, each in answers.items() if not each.is_unread}
+    if reason := obstacle(voters, heads):
+        return reason
+    fit = {name: head for name, head in heads.items() if not answers[name].is_unfit}
+    unfit, best = ", ".join(name for name in heads if name not in fit), most_advanced(heads)
+    if len(fit) < QUORUM:
+        return f"{QUORUM} stores must be able to write: waiting for {unfit}"
+    if best is not None and heads[best] not in fit.values():
+        return f"only a store that cannot write has the last writes: waiting for {best}"
+    return None
+
+
+def stalled_majority(reports: Mapping[str, Report]) -> list[str]:
+    """The stores that may start an epoch among themselves, if they go on committing nothing.
+
+    There are three or more, or none. They are in touch, and have the same copy.
+    """
+    running = {name: each.head for name, each in reports.items() if each.in_touch}
+    is_majority = len(running) >= QUORUM and len(set(running.values())) == 1
+    return list(running) if is_majority else []
 
 
 def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
@@ -157,42 +192,47 @@ async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
     """
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
-        present = [store for store in access.voters if store.name in reports]
+        fit = [name for name, report in reports.items() if not report.is_unfit]
+        present = [store for store in access.voters if store.name in fit]
         return await start_epoch(caller, present, is_decreed=True, backup=backup)
 
 
 async def start_epoch(
-    caller: Caller, stores: Sequence[StoreAddress], is_decreed: bool, backup: Copy | None = None
+    caller: Caller,
+    stores: Sequence[StoreAddress],
+    is_decreed: bool,
+    backup: Copy | None = None,
+    running_in: Epoch | None = None,
 ) -> EpochStarted:
     """Makes a cold start of the replicated log on these stores.
 
     It stops them voting, reserves a number for the new start (the epoch), gives each the most
     up-to-date copy or else `backup`, and starts a new NATS cluster. It raises a StoreError if any
-    step fails, and it is always safe to try again.
+    step fails, and it is always safe to try again. With `running_in`, all these stores must still
+    be running in that epoch, and the absent ones are not waited for.
     """
     if len(stores) < QUORUM:
         raise UnavailableError(
-            f"only {len(stores)} stores answer, and an epoch needs {QUORUM}: start others, with"
-            " empty disks if need be"
+            f"only {len(stores)} stores answer and can write, and an epoch needs {QUORUM}: start"
+            " others, with empty disks if need be"
         )
     names, token = tuple(store.name for store in stores), secrets.token_hex(4)
 
-    async def ask_each(step: str, body: object, kind: type[Result]) -> list[Result]:
-        asks = (caller.ask(store, step, body, kind, STEP_S) for store in stores)
-        return await _from_each(caller, stores, asks)
-
-    fenced = await ask_each("fence", Fence(token, is_decreed), Fenced)
-    heads = {name: each.head for name, each in zip(names, fenced, strict=True)}
+    fence = Fence(token, is_decreed, running_in)
+    fencing = (caller.ask(store, "fence", fence, Fenced, STEP_S) for store in stores)
+    fenced = dict(zip(names, await _from_each(caller, stores, fencing), strict=True))
     voters = [store.name for store in caller.access.voters]
-    if not is_decreed and (reason := obstacle(voters, heads)):
+    if not is_decreed and running_in is None and (reason := obstacle_among(voters, fenced)):
         raise UnavailableError(reason)
 
-    taken = [each.reserved for each in fenced] + [head.epoch for head in heads.values() if head]
+    heads = {name: each.head for name, each in fenced.items() if not each.is_unfit}
+    taken = [each.reserved for each in fenced.values()]
+    taken += [each.head.epoch for each in fenced.values() if each.head]
     latest = max(each.decree for each in taken)
     # A new decree is the current time, since an absent disk may have a decree that these stores
     # know nothing of. The time is the stores' median, since a decree that one clock had dated a
     # year ahead would outrank all later ones.
-    farm_time = int(statistics.median_low(each.unix_s for each in fenced))
+    farm_time = int(statistics.median_low(each.unix_s for each in fenced.values()))
     in_force = max(latest + 1, farm_time) if is_decreed else latest
     epoch = Epoch(in_force, max(each.number for each in taken) + 1, token)
     best = None if backup else most_advanced(heads)
@@ -209,16 +249,42 @@ async def start_epoch(
             async with _after(framed(epoch), frames) as body:
                 await caller.ask(store, "adopt", body, bool, STEP_S)
 
-        await send(source, heads[store.name], hand_over)
+        await send(source, fenced[store.name].head, hand_over)
 
-    await ask_each("reserve", epoch, bool)
-    await _from_each(caller, stores, map(adopt, stores))
+    async def reserve(store: StoreAddress) -> None:
+        await caller.ask(store, "reserve", epoch, bool, STEP_S)
+
+    # An unfit store is asked too. Its refusal proves that it has not voted since it was fenced.
+    stores = await _those_that_can(caller, stores, reserve)
+    stores = await _those_that_can(caller, stores, adopt)
     # Only the founders are started now. The other stores return to the epoch once they can reach
     # it, like any store that was away.
-    founders = founders_among(dict(zip(names, fenced, strict=True))) if is_decreed else names
-    stores = [store for store in stores if store.name in founders]
-    await ask_each("start", Start(epoch, founders), bool)
+    ready = {store.name: fenced[store.name] for store in stores}
+    start = Start(epoch, founders_among(ready) if is_decreed else tuple(ready))
+    stores = [store for store in stores if store.name in start.founders]
+    await _from_each(
+        caller, stores, (caller.ask(store, "start", start, bool, STEP_S) for store in stores)
+    )
     return EpochStarted(epoch, best, heads)
+
+
+async def _those_that_can(
+    caller: Caller, stores: Sequence[StoreAddress], step: Callable[[StoreAddress], Awaitable[None]]
+) -> list[StoreAddress]:
+    """Has each store take a step, and leaves out those whose disks do not let them."""
+
+    async def complaint_of(store: StoreAddress) -> str:
+        try:
+            await step(store)
+        except UnfitError as error:
+            return str(error)
+        return ""
+
+    complaints = await _from_each(caller, stores, map(complaint_of, stores))
+    able = [store for store, complaint in zip(stores, complaints, strict=True) if not complaint]
+    if len(able) < QUORUM:
+        raise UnavailableError("; ".join(filter(None, complaints)))
+    return able
 
 
 async def _from_each(

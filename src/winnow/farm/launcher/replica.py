@@ -19,6 +19,7 @@ import collections
 import contextlib
 import hashlib
 import logging
+import threading
 import time
 import uuid
 from dataclasses import dataclass, field
@@ -34,7 +35,7 @@ from winnow.farm.config import QUORUM, StoreAddress
 from winnow.farm.launcher import server
 from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.watchdog import pulse
-from winnow.farm.launcher.witnesses import Greeting, WentBackError, Witnesses
+from winnow.farm.launcher.witnesses import Founding, Greeting, WentBackError, Witnesses
 from winnow.farm.store.calls import Caller, Read, Reply, Write
 from winnow.farm.store.interface import StoreError, UnavailableError, UnknownOutcomeError
 from winnow.farm.tasks import never_ending
@@ -114,7 +115,14 @@ class Replica:
     order, to the store's own copy of the data.
     """
 
-    def __init__(self, name: str, copy: Copy, client: Client, caller: Caller) -> None:
+    def __init__(
+        self,
+        name: str,
+        copy: Copy,
+        client: Client,
+        caller: Caller,
+        founding: Founding | None = None,
+    ) -> None:
         self._name = name
         self._copy = copy
         self._client = client
@@ -133,7 +141,7 @@ class Replica:
         self._neighbours: dict[str, tuple[float, frozenset[str] | None]] = {}
         # how many of its own hellos NATS has passed back, which shows that NATS is alive
         self.echoes = 0
-        self._witnesses = Witnesses(name, copy.sequence, time.monotonic())
+        self._witnesses = Witnesses(name, copy.sequence, time.monotonic(), founding)
         self._reason_to_leave: WentBackError | MisledError | None = None
 
     @property
@@ -150,6 +158,11 @@ class Replica:
         That shows that a majority is running, and that this store's data agrees with theirs.
         """
         return time.monotonic() - self._confirmed_at_s < CONFIRMED_FOR_S
+
+    @property
+    def is_unbroken(self) -> bool:
+        has_stood_still = self._witnesses.has_stood_still(time.monotonic())
+        return self._reason_to_leave is None and not has_stood_still
 
     async def call(self, requests: list[Write | Read]) -> Reply:
         reply: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
@@ -168,10 +181,29 @@ class Replica:
         await self._client.subscribe(f"passed-on.{self._name}.*", cb=self._on_passed_on)
         for loop in (self._keep_greeting, self._keep_proposing, self._keep_applying):
             tasks.create_task(never_ending(loop()))
+        tasks.create_task(never_ending(self._keep_ticking()))
+
+    async def _keep_ticking(self) -> None:
+        """Shows that this machine runs, from a thread, since a sync blocks the event loop."""
+        has_ended = threading.Event()
+
+        def tick() -> None:
+            while not has_ended.wait(HELLO_EVERY_S):
+                self._witnesses.tick(time.monotonic())
+
+        threading.Thread(target=tick, daemon=True).start()
+        try:
+            await asyncio.Future()
+        finally:
+            has_ended.set()
 
     async def _keep_greeting(self) -> None:
         while self._reason_to_leave is None:
-            greeting = self._witnesses.greet(time.monotonic())
+            try:
+                greeting = self._witnesses.greet(time.monotonic())
+            except WentBackError as error:
+                await self._leave(error)
+                raise
             hello = _Hello(self._name, self._copy.sequence, greeting, self._current_neighbours())
             await self._tell("hello", hello)
             await asyncio.sleep(HELLO_EVERY_S)
@@ -339,10 +371,13 @@ class Replica:
             try:
                 self._hear(hello)
             except (WentBackError, MisledError) as error:
-                self._reason_to_leave = error
-                self.heard.clear()
-                if isinstance(error, WentBackError):
-                    await self._tell("hello", _Hello(self._name, self._copy.sequence, None))
+                await self._leave(error)
+
+    async def _leave(self, reason: WentBackError | MisledError) -> None:
+        self._reason_to_leave = reason
+        self.heard.clear()
+        if isinstance(reason, WentBackError):
+            await self._tell("hello", _Hello(self._name, self._copy.sequence, None))
 
     def _current_neighbours(self) -> frozenset[str]:
         since_s = time.monotonic() - NEIGHBOUR_S

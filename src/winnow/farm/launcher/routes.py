@@ -63,7 +63,7 @@ class Routes:
         """The peer and the account of each route that is gone, though that peer runs."""
         return [
             (peer, account)
-            for peer in self._running(now_s)
+            for peer in self.running(now_s)
             for account in ACCOUNTS
             if self._ran_at_s[peer] - self._heard_at_s.get((peer, account), -math.inf) > LAG_S
         ]
@@ -82,7 +82,7 @@ class Routes:
 
         Only one does so at a time, and only if three others commit, since it needs them to return.
         """
-        lacking = {peer: self._lacking.get(peer, 0) for peer in self._running(now_s)}
+        lacking = {peer: self._lacking.get(peer, 0) for peer in self.running(now_s)}
         lacking[self._name] = len(self.missing(now_s))
         spare = [
             (count, name)
@@ -91,7 +91,8 @@ class Routes:
         ]
         return bool(spare) and max(spare)[1] == self._name
 
-    def _running(self, now_s: float) -> list[str]:
+    def running(self, now_s: float) -> list[str]:
+        """The other stores that anyone has lately heard."""
         return sorted(peer for peer, at_s in self._ran_at_s.items() if now_s - at_s < GONE_S)
 
 

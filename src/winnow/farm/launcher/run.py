@@ -20,8 +20,9 @@ from winnow.farm.launcher import server
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, check
 from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
 from winnow.farm.launcher.routes import ACCOUNTS, FIRST_PATIENCE_S, PROBE, Patience, Probe, Routes
+from winnow.farm.launcher.witnesses import Founding
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
-from winnow.farm.store.calls import Caller, Report
+from winnow.farm.store.calls import Caller, Epoch, Report
 from winnow.farm.tasks import never_ending
 
 WATCH_EVERY_S = 0.25
@@ -70,6 +71,7 @@ class ServerRun:
         self._copy = copy
         self._caller = caller
         self._founders = founders
+        self._founding = Founding(time.monotonic(), len(founders)) if founders else None
         self._patience = patience
         self._routes = Routes(address.name)
         self._others = [store for store in config.access.voters if store != address]
@@ -81,6 +83,12 @@ class ServerRun:
     @property
     def is_confirmed(self) -> bool:
         return self.replica is not None and self.replica.is_confirmed
+
+    def is_unbroken_in(self, epoch: Epoch) -> bool:
+        """Whether the store has run in that epoch without a break, so that it has all that it has
+        ever vouched for.
+        """
+        return epoch == self._epoch and self.replica is not None and self.replica.is_unbroken
 
     def describe(self, report: Report) -> Report:
         """Adds to the store's health report whether it has a majority in reach and is up
@@ -144,7 +152,8 @@ class ServerRun:
             connections.push_async_callback(hang_up, clients[-1])
             tasks.create_task(never_ending(self._keep_probing(account, clients[-1])))
         ledger, system, bus = clients
-        self.replica = replica = Replica(self._address.name, self._copy, ledger, self._caller)
+        replica = Replica(self._address.name, self._copy, ledger, self._caller, self._founding)
+        self.replica = replica
         await replica.start(tasks)
         tasks.create_task(self._found_the_stream(replica, ledger))
         tasks.create_task(never_ending(self._watch_the_server(replica, ledger, system)))
@@ -185,7 +194,9 @@ class ServerRun:
             await asyncio.sleep(WATCH_EVERY_S)
             standing = await server.standing(system, self._address.name)
             self._leads = standing is not None and standing.leader == self._address.name
-            if not replica.is_confirmed:
+            # A store that returns is not yet serving while any other takes it for a stranger.
+            unmet = set(self._routes.running(time.monotonic())) - set(replica.heard)
+            if not replica.is_confirmed or (unmet and self._current_at_s is None):
                 continue
             if standing is not None and standing.sequence >= applied:
                 if self._current_at_s is None:

@@ -22,9 +22,9 @@ from collections.abc import AsyncIterator, Mapping
 from functools import partial
 from pathlib import Path
 
-from msgspec import structs
+from msgspec import Struct, structs
 
-from winnow.farm.config import QUORUM, REPLICAS, StoreAddress, StoreConfig
+from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.epochs import Fence, Fenced, Start
@@ -37,10 +37,12 @@ from winnow.farm.store.calls import (
     OTHER_RELEASE,
     Caller,
     Epoch,
+    Head,
     LedgerCall,
     ReplacedError,
     Reply,
     Report,
+    UnfitError,
 )
 from winnow.farm.store.interface import StoreError, UnavailableError
 from winnow.farm.tasks import start_watched, stop
@@ -54,12 +56,25 @@ FENCE_S = 5.0
 # With all five there, a cluster that commits nothing for this long is replaced by a new one. An
 # election takes 4 to 9 s, and may have to be repeated.
 STALL_S = 20.0
+# Without all five, three that are in touch with each other replace theirs after this long. It is
+# shorter, since writes must resume within 30 s of the loss of two machines.
+MAJORITY_STALL_S = 15.0
 # A store with less free room than this does not begin to vote, since it would only fail again.
 LEAST_FREE_BYTES = 16 * 2**20
 
 _CHECKING = "it is checking its disk"
+_FULL = "its disk is full"
 
 logger = logging.getLogger(__name__)
+
+
+class _Unfitness(Struct, frozen=True):
+    """Why a store cannot write its copy of the ledger, and what it could read of that."""
+
+    reason: str
+    head: Head | None = None
+    reserved: Epoch = Epoch()
+    is_unread: bool = False
 
 
 class Voter:
@@ -79,6 +94,7 @@ class Voter:
         self._life: asyncio.Task[None] | None = None
         self._run: ServerRun | None = None
         self._waiting_for = _CHECKING
+        self._unfitness: _Unfitness | None = None
         self._fence: Fence | None = None
         self._fenced_until_s = 0.0
         self._step = asyncio.Lock()
@@ -87,9 +103,7 @@ class Voter:
     async def run(self) -> None:
         self._life = start_watched(self._live())
         try:
-            if self._address == self._voters[0]:
-                await self._keep_convening()
-            await asyncio.Future()
+            await self._keep_convening()
         finally:
             await stop(self._life)
             self.copy.close()
@@ -106,6 +120,11 @@ class Voter:
         if self._run is not None:
             return self._run.describe(report)
         waiting = {"state": "waiting", "detail": self._waiting_for}
+        if unfit := self._unfitness:
+            waiting["detail"] = unfit.reason
+            report = structs.replace(
+                report, head=unfit.head, is_unfit=True, is_unread=unfit.is_unread
+            )
         return structs.replace(report, **waiting, in_touch=False, is_whole=False)
 
     async def call(self, call: LedgerCall) -> Reply:
@@ -117,15 +136,25 @@ class Voter:
         return await run.replica.call(list(call.requests))
 
     async def fence(self, fence: Fence) -> Fenced:
-        if not fence.is_decreed:
-            report = self.describe(Report(self._address.name, "waiting"))
+        name = self._address.name
+        if fence.running_in is not None:
+            if self._run is None or not self._run.is_unbroken_in(fence.running_in):
+                raise UnavailableError(f"{name} is no longer running in that epoch")
+        elif not fence.is_decreed:
+            report = self.describe(Report(name, "waiting"))
             if report.is_confirmed or report.is_fenced:
-                raise UnavailableError(f"{self._address.name} has no need of a new epoch")
+                raise UnavailableError(f"{name} has no need of a new epoch")
         async with self._between_lives():
             self._fence = fence
-            await self.copy.open()
-            heard = await self._caller.reports(self._voters) if fence.is_decreed else {}
-            return Fenced(self.copy.head, self.copy.reserved(), tuple(heard), time.time())
+            # A copy that has been in use until now was checked all along.
+            if fence.running_in is None:
+                await self._open_the_copy()
+            elif self.copy.head is None:
+                raise UnavailableError(f"{name} is no longer running in that epoch")
+            hears = tuple(await self._caller.reports(self._voters)) if fence.is_decreed else ()
+            if unfit := self._unfitness:
+                return Fenced(unfit.head, unfit.reserved, hears, time.time(), True, unfit.is_unread)
+            return Fenced(self.copy.head, self.copy.reserved(), hears, time.time())
 
     async def reserve(self, epoch: Epoch) -> None:
         async with self._between_lives(epoch):
@@ -133,7 +162,12 @@ class Voter:
 
     async def adopt(self, epoch: Epoch, frames: AsyncIterator[bytes]) -> None:
         async with self._between_lives(epoch):
-            await self.copy.take(frames, epoch, is_new=True)
+            try:
+                await self.copy.take(frames, epoch, is_new=True)
+            except (sqlite3.Error, OSError):
+                async for _ in frames:  # since the sender reads the answer only at the end
+                    pulse()
+                raise
 
     async def start(self, start: Start) -> None:
         async with self._between_lives(start.epoch):
@@ -158,9 +192,11 @@ class Voter:
             self._run = None
             self._wait_for("a new epoch is being started")
             try:
+                if epoch is not None and (unfit := self._unfitness):
+                    raise UnfitError(f"{self._address.name} cannot do it: {unfit.reason}")
                 yield
             except (sqlite3.Error, OSError) as error:
-                raise UnavailableError(f"{self._address.name} cannot do it: {error!r}") from error
+                raise UnfitError(f"{self._address.name} cannot do it: {error!r}") from error
             finally:
                 self._fenced_until_s = time.monotonic() + FENCE_S
                 self._life = start_watched(self._live())
@@ -194,12 +230,15 @@ class Voter:
         """Waits until other stores are committing, and then catches up with one of them."""
         while True:
             pulse()
-            if free_bytes(self._folder) < LEAST_FREE_BYTES:
-                self._wait_for("its disk is full")
-                await asyncio.sleep(LOOK_EVERY_S)
+            if self._is_full() or not await self.copy.is_in_place():
+                await self._open_the_copy()
+            if self._unfitness is not None:
+                self._wait_for(self._unfitness.reason)
+                await asyncio.sleep(1)
+                while self._is_full() and self._unfitness.head is not None:
+                    pulse()
+                    await asyncio.sleep(LOOK_EVERY_S)
                 continue
-            if not await self.copy.is_in_place():
-                await self.copy.open()
             reports = await self._caller.reports(self._voters)
             confirmed = [each for each in self._voters if _is_confirmed(reports, each)]
             if not confirmed:
@@ -212,6 +251,26 @@ class Voter:
                 except StoreError as error:
                     self._wait_for(f"it cannot return yet: {error}")
             await asyncio.sleep(LOOK_EVERY_S)
+
+    def _is_full(self) -> bool:
+        return free_bytes(self._folder) < LEAST_FREE_BYTES
+
+    async def _open_the_copy(self) -> None:
+        """Opens the store's copy of the ledger, or else finds out what can be known without."""
+        reason = _FULL
+        if not self._is_full():
+            try:
+                await self.copy.open()
+            except (sqlite3.Error, OSError) as error:
+                reason = f"it cannot open its ledger: {error}"
+            else:
+                self._unfitness = None
+                return
+        await in_a_thread(self.copy.close)
+        try:
+            self._unfitness = _Unfitness(reason, *await self.copy.peek())
+        except (sqlite3.Error, OSError):
+            self._unfitness = _Unfitness(reason, is_unread=True)
 
     async def _catch_up_with(self, source: StoreAddress) -> None:
         fresh = await self._caller.ask(source, "call", LedgerCall(), Reply, RETURN_S)
@@ -226,12 +285,10 @@ class Voter:
             return f"it may not vote until {QUORUM} other stores have committed a fresh write"
         # A store that is still checking its disk has no head yet, and must not be reported as
         # damaged.
-        heads = {
-            name: each.head
-            for name, each in reports.items()
-            if each.head or each.detail != _CHECKING
+        checked = {
+            name: each for name, each in reports.items() if each.head or each.detail != _CHECKING
         }
-        if reason := epochs.obstacle([store.name for store in self._voters], heads):
+        if reason := epochs.obstacle_among([store.name for store in self._voters], checked):
             return f"{reason} (see docs/operations.md, When the farm waits)"
         return f"{self._voters[0].name} is about to start a new epoch"
 
@@ -241,32 +298,48 @@ class Voter:
         self._waiting_for = reason
 
     async def _keep_convening(self) -> None:
-        """Makes a cold start of the replicated log whenever all five stores answer and none can
-        commit.
-
-        Only the first store does this. Such a start needs all five, so that store is sure to be
-        there.
+        """Starts a new epoch whenever no store can commit, and this one is the first of those that
+        may start it.
         """
-        names = [store.name for store in self._voters]
+        stalled: list[str] = []
         stalled_since_s = time.monotonic()
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             is_well = self._run is not None and self._run.is_confirmed
-            reports = {} if is_well else await self._caller.reports(self._voters)
-            is_busy = any(each.is_confirmed or each.is_fenced for each in reports.values())
-            heads = {name: report.head for name, report in reports.items()}
-            if len(reports) < REPLICAS or is_busy or epochs.obstacle(names, heads):
+            may_convene = self._run is not None or self._address == self._voters[0]
+            reports = (
+                await self._caller.reports(self._voters) if may_convene and not is_well else {}
+            )
+            before, (stalled, patience_s) = stalled, self._who_is_stalled(reports)
+            if stalled != before:
                 stalled_since_s = time.monotonic()
-                continue
-            is_anyone_waiting = any(each.state == "waiting" for each in reports.values())
-            is_hopeless = is_anyone_waiting and not epochs.has_voting_quorum(reports)
-            if is_hopeless or time.monotonic() - stalled_since_s > STALL_S:
-                try:
-                    started = await epochs.start_epoch(self._caller, self._voters, is_decreed=False)
-                    logger.info("epoch %d starts from %s", started.epoch.number, started.source)
-                except StoreError as error:
-                    logger.warning("no epoch could be started: %s", error)
-                stalled_since_s = time.monotonic()
+            is_due = time.monotonic() - stalled_since_s >= patience_s
+            if is_due and stalled[:1] == [self._address.name]:
+                await self._convene(stalled, reports[self._address.name].head)
+                stalled = []
+
+    def _who_is_stalled(self, reports: Mapping[str, Report]) -> tuple[list[str], float]:
+        """The stores that may start a new epoch, and how long they must first have been so."""
+        names = [store.name for store in self._voters]
+        if any(each.is_confirmed or each.is_fenced for each in reports.values()):
+            return [], 0.0
+        if epochs.obstacle_among(names, reports):
+            return epochs.stalled_majority(reports), MAJORITY_STALL_S
+        # An unfit store waits whatever the others do, so it says nothing about their chances.
+        is_anyone_waiting = any(
+            each.state == "waiting" and not each.is_unfit for each in reports.values()
+        )
+        is_hopeless = is_anyone_waiting and not epochs.has_voting_quorum(reports)
+        return names, 0.0 if is_hopeless else STALL_S
+
+    async def _convene(self, names: list[str], head: Head | None) -> None:
+        stores = [store for store in self._voters if store.name in names]
+        running_in = head.epoch if head and len(stores) < len(self._voters) else None
+        try:
+            started = await epochs.start_epoch(self._caller, stores, False, running_in=running_in)
+            logger.info("epoch %d starts from %s", started.epoch.number, started.source)
+        except StoreError as error:
+            logger.warning("no epoch could be started: %s", error)
 
 
 def free_bytes(folder: Path) -> int:

@@ -1,10 +1,10 @@
 """A store's first process. It forks the launcher, and replaces it when it dies or gets stuck.
 
 The launcher calls `pulse` wherever it has got a step further: it has tried to commit, has looked
-for a quorum to return to, or has read or written some more of a ledger. If the pulses stop, the watchdog does
-not ask why. It kills the launcher, whose servers die with it, and forks a new one. That is always
-safe, since it is no different from a crash. SIGTERM ends the launcher in the same way, if it does
-not stop by itself.
+for a quorum to return to, or has read or written some more of a ledger. If the pulses stop, the
+watchdog does not ask why. It kills the launcher, whose servers die with it, and forks a new one.
+That is always safe, since it is no different from a crash. SIGTERM ends the launcher in the same
+way, if it does not stop by itself.
 
 Seconds are counted here, and not read off a clock, so a pause of the whole machine is not blamed on
 the launcher.

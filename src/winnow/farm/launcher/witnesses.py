@@ -4,30 +4,38 @@ Its disk, its memory and perhaps its clocks were put back together, so it has fo
 it vouched for, and nothing in it says so. But the other stores were not put back. Stores greet each
 other several times a second, and each greeting says what its sender remembers of the others. Say
 that store3 is saved when its clock reads 100, runs on until 160, and is then reverted. It finds out
-in one of three ways:
+in one of these ways:
 
-1. A peer remembers a greeting that store3 never sent: that of 160, or one from a later run.
-2. Its clock is back at 100, so every peer's clock seems to have leapt ahead by a minute.
-3. Its clock has kept real time, so it sees that it was silent from 100 to 160. That may have been a
-   mere pause, and any peer that heard it until 100 and no longer shows that it was. But peers that
-   had lost touch with it earlier cannot tell. If it meets only those, it assumes the worst.
+1. Its clock has kept real time, so it sees that it stood still from 100 to 160. That may have been
+   a mere pause, but the stores that it meets cannot always tell, so it assumes the worst.
+2. Its clock is back at 100, so the clock of each peer that it knew seems to have leapt ahead.
+3. A peer remembers a greeting that store3 never sent, or a meeting that store3 has forgotten.
 
-A peer counts as in touch only once it has answered a recent greeting of ours, and has no such
-doubt. So a store that has gone back has read the evidence before anyone relies on it.
+A peer that has restarted, or has long been out of touch, is a *stranger*, whose clock proves
+nothing. So a store takes up with a stranger only while three peers answer it. A write that it has
+forgotten is on two of the other four stores, and one of those is then among the three.
+
+Two stores count as in touch only once each has answered a recent greeting of the other, and neither
+is a stranger to the other. So a store that has gone back has read the evidence before anyone relies
+on it.
 """
 
 from msgspec import Struct
 
-from winnow.farm.config import QUORUM
+from winnow.farm.config import QUORUM, REPLICAS
 
-# A peer counts as in touch only if it has heard a greeting that we sent within this time. If we
-# ourselves send none for longer, we may have been reverted meanwhile.
+# A peer counts as in touch only if it has heard a greeting that we sent within this time. If this
+# machine stands still for longer, it may have been reverted meanwhile.
 LAPSE_S = 3.0
 # Greetings are this far apart at most, when all is well.
 SLACK_S = 1.0
 # How much the rates of two clocks may differ. A larger difference is mistaken for a revert, which
 # only costs the store a needless restart.
 DRIFT = 0.01
+# After this long out of touch, the drift could hide a leap of over a second.
+STRANGER_AFTER_S = SLACK_S / DRIFT
+# How long a store that meets only strangers waits for a third peer, before it assumes the worst.
+AMONG_STRANGERS_S = 2 * LAPSE_S
 
 
 class WentBackError(Exception):
@@ -51,9 +59,18 @@ class Greeting(Struct, frozen=True, array_like=True):
     """
 
     stamp: Stamp
-    is_sure: bool  # False while it doubts whether it has gone back in time
+    is_sure: bool  # False while a store of an earlier release doubts whether it has gone back
     echoes: dict[str, Stamp]  # each peer's last greeting
     memories: dict[str, Stamp]  # the last from each peer that showed it to be in touch
+    acquaintances: frozenset[str] | None = None  # the peers that are no strangers to it
+    age_s: float = 0.0  # of its run
+
+
+class Founding(Struct, frozen=True):
+    """When a store was told to start an epoch, by its own clock, and how many stores were."""
+
+    at_s: float
+    founders: int
 
 
 class Witnesses:
@@ -62,53 +79,86 @@ class Witnesses:
     It remembers the heartbeats that this store has sent and heard. It does no I/O.
     """
 
-    def __init__(self, name: str, run: int, now_s: float) -> None:
+    def __init__(self, name: str, run: int, now_s: float, founding: Founding | None = None) -> None:
         self._name = name
         self._run = run
-        self._greeted_at_s = now_s
+        self._founding = founding or Founding(now_s, REPLICAS)
+        self._greeted_at_s = self._ticked_at_s = now_s
+        self._standstill_s = 0.0
         self._echoes: dict[str, Stamp] = {}
         self._memories: dict[str, Stamp] = {}
         # Of each peer: a greeting that it sent, and the one of ours that it had heard by then.
         self._exchanges: dict[str, tuple[Stamp, Stamp]] = {}
-        self._silence_s = (now_s, now_s)  # our latest long silence: its start and its end
-        # After a long silence of ours, a peer that remembers this greeting or a later one shows
-        # that it was a mere pause. None while there is no doubt. Then, for each peer that remembers
-        # too little, since when it has said so.
-        self._wanted: Stamp | None = None
-        self._ignorant_since_s: dict[str, float] = {}
+        self._acquaintances: set[str] = set()
+        self._met_at_s: dict[str, float] = {}  # when each peer last came as a stranger
+        self._among_strangers_since_s: float | None = None
+
+    def tick(self, now_s: float) -> None:
+        """Notes that this machine runs. Any thread may call it, so that a store that only waits for
+        its disk does not seem to have stood still.
+        """
+        if (gap_s := now_s - self._ticked_at_s) > LAPSE_S:
+            self._standstill_s = gap_s
+        self._ticked_at_s = max(self._ticked_at_s, now_s)
+
+    def has_stood_still(self, now_s: float) -> bool:
+        self.tick(now_s)
+        return bool(self._standstill_s)
 
     def greet(self, now_s: float) -> Greeting:
-        self._notice_a_silence(now_s)
+        """Makes this store's next heartbeat, or raises WentBackError."""
+        self._refuse_a_standstill(now_s)
         self._greeted_at_s = now_s
-        is_sure = self._wanted is None
-        return Greeting(Stamp(self._run, now_s), is_sure, dict(self._echoes), dict(self._memories))
+        return Greeting(
+            stamp=Stamp(self._run, now_s),
+            is_sure=True,
+            echoes=dict(self._echoes),
+            memories=dict(self._memories),
+            acquaintances=frozenset(self._acquaintances),
+            age_s=now_s - self._founding.at_s,
+        )
 
     def hear(self, peer: str, greeting: Greeting, now_s: float) -> bool:
         """Takes another store's heartbeat, and returns whether that store counts as in touch.
 
-        Raises WentBackError if the heartbeat shows that this store was reverted to an earlier
-        state, as a restored VM is.
+        Raises WentBackError if this store may have been reverted to an earlier state, as a restored
+        VM is.
         """
-        self._notice_a_silence(now_s)
-        memory, echo = greeting.memories.get(self._name), greeting.echoes.get(self._name)
-        if memory is not None and self._was_never_sent(memory):
+        self._refuse_a_standstill(now_s)
+        if self._remembers_more(peer, greeting):
             raise WentBackError(f"{peer} remembers more of it than it does itself")
         if (leap_s := self._leap_s(peer, greeting.stamp, now_s)) > SLACK_S:
             raise WentBackError(f"its clock has lost {leap_s:.0f} s against that of {peer}")
+        if self._is_a_stranger(peer, greeting.stamp, now_s):
+            self._acquaintances.discard(peer)
+            self._met_at_s[peer] = now_s
         self._echoes[peer] = greeting.stamp
+        echo = greeting.echoes.get(self._name)
         if echo is None or echo.run != self._run or now_s - echo.clock_s > LAPSE_S:
             return False
-        self._weigh_the_doubt(peer, memory, now_s)
-        if self._wanted is not None or not greeting.is_sure:
-            return False
+        if peer not in self._exchanges and self._has_founded_it_with_us(greeting, now_s):
+            self._acquaintances.add(peer)
         self._exchanges[peer] = (greeting.stamp, echo)
+        if len(self._peers_that_answered(self._met_at_s[peer])) >= QUORUM:
+            self._acquaintances.add(peer)
+        self._refuse_to_stay_among_strangers(now_s)
+        knows_us = greeting.acquaintances is None or self._name in greeting.acquaintances
+        if peer not in self._acquaintances or not knows_us or not greeting.is_sure:
+            return False
         self._memories[peer] = max(greeting.stamp, self._memories.get(peer, greeting.stamp))
         return True
 
-    def _was_never_sent(self, stamp: Stamp) -> bool:
-        from_s, until_s = self._silence_s
-        is_from_the_silence = Stamp(self._run, from_s) < stamp < Stamp(self._run, until_s)
-        return is_from_the_silence or stamp > Stamp(self._run, self._greeted_at_s)
+    def _refuse_a_standstill(self, now_s: float) -> None:
+        if self.has_stood_still(now_s):
+            raise WentBackError(f"it stood still for {self._standstill_s:.0f} s")
+
+    def _remembers_more(self, peer: str, greeting: Greeting) -> bool:
+        if (memory := greeting.memories.get(self._name)) is None:
+            return False
+        # It counts us as in touch only after we have heard it, in the run that it is in now.
+        is_unheard = peer not in self._echoes or self._echoes[peer].run < greeting.stamp.run
+        was_never_sent = memory > Stamp(self._run, self._greeted_at_s)
+        return was_never_sent or (memory.run == self._run and is_unheard)
 
     def _leap_s(self, peer: str, stamp: Stamp, now_s: float) -> float:
         """How many seconds, at least, the peer's clock has gained on ours since the last
@@ -122,29 +172,33 @@ class Witnesses:
         theirs, ours = self._exchanges[peer]
         return (stamp.clock_s - theirs.clock_s) - (now_s - ours.clock_s) * (1 + DRIFT)
 
-    def _notice_a_silence(self, now_s: float) -> None:
-        if now_s - self._greeted_at_s <= LAPSE_S:
-            return
-        if self._wanted is not None:
-            self._silence_s = (self._silence_s[0], now_s)
-            return
-        self._silence_s = (self._greeted_at_s, now_s)
-        # To clear the doubt, a peer must have heard us up to the last moment at which we had a
-        # quorum.
-        heard_s = sorted((ours.clock_s for _, ours in self._exchanges.values()), reverse=True)
-        if len(heard_s) >= QUORUM - 1:
-            self._wanted = Stamp(self._run, heard_s[QUORUM - 2] - SLACK_S)
-            self._ignorant_since_s = {}
+    def _is_a_stranger(self, peer: str, stamp: Stamp, now_s: float) -> bool:
+        if peer not in self._exchanges:
+            return True
+        theirs, ours = self._exchanges[peer]
+        return theirs.run != stamp.run or now_s - ours.clock_s > STRANGER_AFTER_S
 
-    def _weigh_the_doubt(self, peer: str, memory: Stamp | None, now_s: float) -> None:
-        if self._wanted is None:
-            return
-        # A peer that remembers nothing of us has restarted since, and so has caught up with the
-        # other stores.
-        if memory is None or memory >= self._wanted:
-            self._wanted = None
-            return
-        self._ignorant_since_s.setdefault(peer, now_s)
-        ignorant = [name for name, at_s in self._ignorant_since_s.items() if now_s - at_s > LAPSE_S]
-        if len(ignorant) >= QUORUM - 1:
-            raise WentBackError(f"it was silent, and {' and '.join(ignorant)} cannot tell why")
+    def _has_founded_it_with_us(self, greeting: Greeting, now_s: float) -> bool:
+        """Whether a peer that we meet for the first time needs nobody to vouch for us.
+
+        Founders start together, so one whose run is no older than ours shows that we have lost no
+        time. And if there are only three, nothing was ever committed unless they all had met.
+        """
+        if self._run or greeting.stamp.run:
+            return False
+        oldest_s = min(now_s - self._founding.at_s + LAPSE_S, STRANGER_AFTER_S)
+        return self._founding.founders == QUORUM or greeting.age_s < oldest_s
+
+    def _peers_that_answered(self, since_s: float) -> set[str]:
+        """The peers that have answered a greeting that we sent at that time or later."""
+        return {peer for peer, (_, ours) in self._exchanges.items() if ours.clock_s >= since_s}
+
+    def _refuse_to_stay_among_strangers(self, now_s: float) -> None:
+        """Nobody relies on this store meanwhile, but its NATS server votes all the same."""
+        peers = self._peers_that_answered(now_s - LAPSE_S)
+        if not len(peers & self._acquaintances) < QUORUM - 1 <= len(peers):
+            self._among_strangers_since_s = None
+        elif self._among_strangers_since_s is None:
+            self._among_strangers_since_s = now_s
+        elif now_s - self._among_strangers_since_s > AMONG_STRANGERS_S:
+            raise WentBackError(f"it meets only {' and '.join(sorted(peers))}, who cannot tell")

@@ -116,6 +116,8 @@ class Report(Struct, frozen=True):
     takes_blobs: bool = False  # its blob server answers, and so does the bucket if there is one
     unix_s: float | None = None  # by its own clock
     protocol: int = 1  # the first releases did not say
+    is_unfit: bool = False  # it cannot write its copy, so it has no vote
+    is_unread: bool = False  # nor can it read it, though the copy may be sound
 
     @property
     def nearly_full(self) -> bool:
@@ -144,6 +146,10 @@ class MismatchError(StoreError):
     """
 
 
+class UnfitError(UnavailableError):
+    """A store cannot take a step of a cold start, since its disk is full or fails."""
+
+
 # The HTTP status of each error. After any other failure of a call, the store may or may not have
 # acted on it.
 STATUS_OF: dict[type[StoreError], int] = {
@@ -151,6 +157,7 @@ STATUS_OF: dict[type[StoreError], int] = {
     ReplacedError: 410,
     UnavailableError: 503,
     UnknownOutcomeError: 504,
+    UnfitError: 507,
 }
 
 
@@ -231,6 +238,8 @@ def _translated(store: StoreAddress) -> Iterator[None]:
         raise UnavailableError(f"{store.name} cannot be reached") from error
     except (aiohttp.ClientError, OSError, EOFError) as error:
         raise UnknownOutcomeError(f"{store.name} did not answer in time") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise UnknownOutcomeError(f"the answer of {store.name} makes no sense") from error
 
 
 def framed(record: object) -> bytes:
