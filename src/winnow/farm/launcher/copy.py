@@ -448,12 +448,14 @@ def _cover_in(frame: bytes) -> SnapshotHeader:
     return msgspec.msgpack.decode(frame[4:], type=SnapshotHeader)
 
 
-class Checked(NamedTuple):
+class CheckedLedger(NamedTuple):
     head: Head | None
     cpu_s: float
 
 
-async def check(path: Path, pulses: bool = True, prepare: Prepare = lambda _: None) -> Checked:
+async def check(
+    path: Path, pulses: bool = True, prepare: Prepare = lambda _: None
+) -> CheckedLedger:
     """Does `verify` in a thread."""
     databases: list[sqlite3.Connection] = []
 
@@ -466,8 +468,8 @@ async def check(path: Path, pulses: bool = True, prepare: Prepare = lambda _: No
         databases.append(database)
         prepare(database)
 
-    def work() -> Checked:
-        return Checked(verify(path, note), time.thread_time())
+    def work() -> CheckedLedger:
+        return CheckedLedger(verify(path, note), time.thread_time())
 
     return await in_a_thread(work, interrupt, pulses)
 
