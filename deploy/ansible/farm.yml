@@ -3,7 +3,9 @@
 #   ansible-playbook -i inventory.ini farm.yml -e winnow_dist=$PWD/dist -e winnow_config=$PWD/config
 #
 # After `winnow configure --rotate-secrets`, and for a release that cannot work with the one that
-# runs, add `-e all_at_once=true`.
+# runs, add `-e all_at_once=true`. It is the only way through those two changes, so there is no gain
+# to measure. It is off because the whole farm stops meanwhile. See journal/operating.md and
+# journal/where-recovery-went-slow.md.
 
 - name: Check the inventory against the configuration
   hosts: stores:coordinators:workers

@@ -46,6 +46,8 @@ def _note_json(is_wanted: bool) -> None:
     invocation.wants_json, invocation.key = is_wanted, None
 
 
+# JSON gives a program something to parse. It is off because people read the output by default. Turn
+# it on in scripts. The gain was not measured, and the journal has no entry on it.
 _JSON_OPTION = typer.Option(
     "--json",
     is_eager=True,  # so that a mistake in any other argument is reported in JSON too

@@ -58,6 +58,12 @@ def _keep_real_time(is_wanted: bool) -> bool:
     return is_wanted
 
 
+# Real time rules out failures that the skipping clock causes, and lets a debugger attach. It is
+# also faster for a controller with very many ticking threads: 7 s against 15 to 20 in one trial. It
+# is off because searches took 1.0 to 2.5 times as long before idle time was skipped, and
+# certificates are in real time anyway. Turn it on, or set WINNOW_REAL_TIME=1, if the controller
+# goes by a clock that is not skipped, such as the times of files. See
+# journal/skipping-idle-time.md.
 RealTimeFlag = Annotated[
     bool,
     typer.Option("--real-time", callback=_keep_real_time, help="Do not skip idle time."),

@@ -98,6 +98,10 @@ class StoreConfig(Struct, forbid_unknown_fields=True):
     nats_server: str | None = None  # the operator's own binary
     # With less than this free, new campaigns and traces are refused, so that open jobs can end.
     reserve_bytes: int = 2 * 2**30
+    # With a bucket, the stores' disks no longer limit how much is kept. It is hardly faster: 99% of
+    # traces were saved within 0.16-0.21 s, against 0.25-0.30 s with three synced copies. It is off
+    # because it needs setting up, and blobs are then only as safe as the bucket. Set it if you have
+    # a durable one. See journal/blobs-without-consensus.md.
     bucket: BucketConfig | None = None
 
 
@@ -120,11 +124,20 @@ class CoordinatorConfig(Struct, forbid_unknown_fields=True):
     tokens: tuple[Token, ...]
     listen: str | None = None  # by default, each coordinator's own `host`
     identity: Identity | None = None
+    # A retention frees the disks of old traces, which can come to 1 TB in a night; what it saves
+    # was not measured. It is off because a trace may be the only copy of a failure. Set it if the
+    # stores would otherwise fill up. See journal/one-time-for-the-farm.md.
     retention_days: float | None = None
     campaign_share: float = 0.1
     max_trace_bytes: int = 2**30
+    # A webhook tells of a new, fixed or returned bug with no polling; that gain was not measured.
+    # It is off because it needs your receiver's address. Set it if a chat or a tracker should hear
+    # of bugs. See journal/tickets-and-pull-requests.md.
     webhook: Webhook | None = None
-    # While fewer than three machines have workers, go on with those, and do not wait for more.
+    # While fewer than three machines have workers, go on with those, and do not wait for more. A
+    # small farm then gets results at all; the time that it saves was not measured. It is off
+    # because one machine could then forge a result. Turn it on if you have under three workers'
+    # machines and trust each. See journal/an-identity-for-each-machine.md.
     trust_one_machine: bool = False
     # `--rotate-secrets` changes this. A token that was made by command under another value is void.
     rotation: str = ""
@@ -153,9 +166,16 @@ class WorkerConfig(Struct, forbid_unknown_fields=True):
     sandbox: str = "auto"
     # What controllers see besides the system's programs, and what they must not see even in those.
     readable: tuple[str, ...] = ()
+    # A writable folder lets controllers keep files between runs; that gain was not measured. There
+    # is none by default, because all jobs share it and no limit counts it. Name one only for a
+    # controller that cannot run without it. See
+    # journal/bug-a-controller-hid-files-from-the-disk-limit.md.
     writable: tuple[str, ...] = ()
     hide: tuple[str, ...] = ()
-    # Whether to run a target's `install` command, which needs the network. See docs/farm.md.
+    # Whether to run a target's `install` command. A worker can then replay a controller whose
+    # software is too large for a trace (157 MB for Faucet, installed once in about 30 s). It is off
+    # because a submitter's command gets the network. Turn it on if your targets have `install` and
+    # you trust all who may submit. See journal/software-that-travels.md.
     may_install: bool = False
     limits: JobLimits = JobLimits()
 

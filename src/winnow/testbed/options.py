@@ -18,9 +18,11 @@ class Options(Struct, frozen=True):
     # The inputs, by number, whose commands may fail. If another does, the run gets no verdict.
     may_fail: frozenset[int] | None = None  # None for all
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a
-    # timer may yet break something. A run that reports "no violation" needs it; a search does not.
+    # timer may yet break something; how often one does was not measured. It is off because it costs
+    # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".
+    # See journal/hunting-false-answers.md.
     watches_out_grace: bool = False
-    # Whether to wait idle time out, and not skip it.
+    # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False
     # Whether some line orders the timers. The controller is then traced, even in real time.
     orders_timers: bool = False

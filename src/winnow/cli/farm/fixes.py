@@ -61,6 +61,9 @@ def fixed(
     build: options.BuildOption = None,
     confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
     times: TimesOption = 1,
+    # The farm's workers replay side by side; that gain was not measured. It is off because it
+    # uploads the build, and needs a farm with workers to spare. Turn it on if the check is too slow
+    # here. See journal/builds-and-reopening.md.
     on_farm: Annotated[
         bool, typer.Option("--on-farm", help="Replay on the farm's workers, and not here.")
     ] = False,

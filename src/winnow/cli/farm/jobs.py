@@ -33,6 +33,10 @@ def submit(
         Path, typer.Argument(metavar="TRACE", help="A file, or the id of a trace on the farm.")
     ],
     key: KeyOption = "",
+    # This saves the search for a failure of a known bug; the time saved was not measured. It is off
+    # because the trace gets no result of its own, and may be filed under the wrong bug: 0 of 85 and
+    # 5 of 76 were in two early nights. Turn it on to submit failures in bulk. See
+    # journal/one-entry-for-each-bug.md.
     allow_duplicate: Annotated[
         bool,
         typer.Option("--allow-duplicate", help="Do not minimize it if a known result explains it."),
@@ -98,10 +102,15 @@ def campaign(
 @app.command(epilog=example("winnow status", "winnow status 5c1e0a7b9d3f42e68a10 --wait"))
 def status(
     job_id: Annotated[str | None, typer.Argument(metavar="[JOB]")] = None,
+    # This saves polling. It is off because a job can take hours. Turn it on if the next step needs
+    # the result. The gain was not measured, and the journal has no entry on it.
     wait: Annotated[
         bool, typer.Option("--wait", help="Follow the job, or all jobs, to the end.")
     ] = False,
     state: Annotated[State | None, typer.Option(help="List only the jobs in this state.")] = None,
+    # This shows how a job came to its result. It is off because a history can have thousands of
+    # entries. Turn it on to audit a job. The gain was not measured, and the journal has no entry on
+    # it.
     history: Annotated[
         bool, typer.Option("--history", help="Add the job's attempts, verdicts and reports.")
     ] = False,

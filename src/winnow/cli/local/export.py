@@ -39,6 +39,9 @@ def export(
         ),
     ] = "scenario",
     out: Annotated[Path | None, output_option("PATH", "Write to this file, not to stdout.")] = None,
+    # Numbers name the very replicas of the recording. This is off because another replica may be
+    # the master next time. Turn it on if each replica always has the same part. The gain was not
+    # measured, and the journal has no entry on it.
     numbered: Annotated[
         bool, typer.Option("--numbered", help='Name replicas by number, not as "master" or so.')
     ] = False,

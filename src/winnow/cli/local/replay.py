@@ -57,6 +57,9 @@ def replay(
             "is kept, beside the trace.",
         ),
     ] = None,
+    # This lets a person look at the network between inputs; that gain was not measured. It is off
+    # because a stop changes the timing, so that a miss proves nothing. Turn it on to debug a
+    # result. See journal/checking-a-fix.md.
     step: Annotated[
         bool,
         typer.Option("--step", help="Stop before each input, to read tables or attach a debugger."),

@@ -27,6 +27,9 @@ app = typer.Typer()
 _USUAL_EVENTS = 200_000
 
 OutOption = Annotated[Path | None, options.output_option("TRACE", "Where to write the trace.")]
+# `each` isolates the switches from one another, and no other gain was found. It is off because 400
+# switches took 140 µs an event and 1,086 MB, against 26 µs and 60 MB. Turn it on only if each
+# switch must be a process. See journal/switch-processes.md.
 SwitchProcessesOption = Annotated[
     Literal["shared", "each"],
     typer.Option(help="Whether the switches share one process, or have one each."),
@@ -90,6 +93,9 @@ def fuzz(
     seconds: Annotated[
         float | None, typer.Option(min=0, metavar="S", help="Stop after this long.")
     ] = None,
+    # This finds and minimizes several bugs in one command: three in 300 s, in one trial on two
+    # cores. It is off because it goes on after the first failure, and leaves a folder in place of a
+    # trace. Turn it on for a night without a farm. See journal/less-code-in-the-farm.md.
     keep_going: Annotated[
         bool,
         typer.Option(

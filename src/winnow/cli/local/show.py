@@ -41,6 +41,9 @@ _TYPES_IN_SUMMARY = 6
 )
 def show(
     path: TraceArgument,
+    # This adds every record to the summary. It is off because a trace can have 200,000. Turn it on
+    # to read or search a whole trace. The gain was not measured, and the journal has no entry on
+    # it.
     everything: Annotated[bool, typer.Option("--all", help="List every record.")] = False,
     switch: Annotated[list[int] | None, typer.Option(help="Only records of this switch.")] = None,
     replica: Annotated[list[int] | None, typer.Option(help="Only records of this replica.")] = None,
@@ -59,6 +62,8 @@ def show(
         str, typer.Option(metavar="FROM-TO", help="Only these seconds of the run.")
     ] = "",
     limit: Annotated[int | None, typer.Option(min=0, help="List at most this many.")] = None,
+    # This adds the end of each log. It is off to keep the summary short. Turn it on to see a
+    # controller's last words. The gain was not measured, and the journal has no entry on it.
     logs: Annotated[bool, typer.Option("--logs", help="Show how each log ends.")] = False,
 ) -> None:
     """Summarize a trace, or list its records.

@@ -61,6 +61,9 @@ def revoke(name: NameArgument) -> None:
 
 @app.command(epilog=example("winnow workers", "winnow workers --revoke w7"))
 def workers(
+    # This clears the list, and the alert, of workers that are gone; that gain was not measured. It
+    # is off because a worker that has died would go unnoticed. Turn it on once you have retired
+    # machines. See journal/operating.md.
     forget_missing: Annotated[
         bool, typer.Option("--forget-missing", help="Take the missing workers off the list.")
     ] = False,

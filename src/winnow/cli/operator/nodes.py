@@ -43,6 +43,9 @@ def worker(
     config: ConfigOption,
     folder: FolderOption,
     name: Annotated[str | None, typer.Option(help="By default, the machine's name.")] = None,
+    # This puts a whole machine to work. Pinning costs replays little: 449 of 450 came back, against
+    # 450 unpinned. It is off because it takes every core. Turn it on for a machine that has only
+    # workers. See journal/gated-replay.md.
     each_core: Annotated[
         bool,
         typer.Option("--each-core", help="Run one on each core, as NAME-0, NAME-1 and so on."),

@@ -58,6 +58,9 @@ def up(
         int | None,
         typer.Option(min=0, metavar="N", help="Default: as last time, or one for every two cores."),
     ] = None,
+    # This frees the terminal. It is off so that Ctrl-C stops the farm, and none is left running
+    # unseen. Turn it on in scripts, and end with `winnow down`. The gain was not measured, and the
+    # journal has no entry on it.
     detach: Annotated[
         bool, typer.Option("--detach", help="Return once the farm is ready, and leave it running.")
     ] = False,
@@ -139,6 +142,8 @@ def configure(
         str | None,
         typer.Option(metavar="HOSTS", help="Make a key for each of these workers' machines."),
     ] = None,
+    # `CoordinatorConfig.trust_one_machine` in farm/config.py says what this gains and risks. See
+    # journal/an-identity-for-each-machine.md.
     trust_one_machine: Annotated[
         bool,
         typer.Option("--trust-one-machine", help="Certify results with under three machines too."),
@@ -156,11 +161,18 @@ def configure(
             help="Coordinators use N, by default 9640; stores N+10 to N+13.",
         ),
     ] = None,
+    # TLS keeps passwords and traces from crossing the network in the clear. Neither that gain nor
+    # its cost was measured. It is off because every client then needs the farm's certificate, and
+    # every machine a clock that is about right. Turn it on unless you trust the whole network. See
+    # journal/an-identity-for-each-machine.md.
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS, with new certificates.")] = False,
     add_stores: Annotated[
         str | None,
         typer.Option(metavar="HOSTS", help="Add stores to the farm that is in DIR."),
     ] = None,
+    # This voids every stolen secret; that gain was not measured. It is off because the whole farm
+    # must stop for some seconds, and every client needs a new token. Turn it on after a leak. See
+    # journal/operating.md.
     rotate_secrets: Annotated[
         bool,
         typer.Option(

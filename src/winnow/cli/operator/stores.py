@@ -37,6 +37,9 @@ def stores(
         float,
         typer.Option("--wait", min=0, metavar="SECONDS", help="Wait so long for all to be whole."),
     ] = 0,
+    # This ends a wait for stores that will not return; that gain was not measured. It is off
+    # because it can lose acknowledged writes. Turn it on only if the absent disks are gone for
+    # good. See journal/a-ledger-that-waits.md.
     go_on: Annotated[
         bool,
         typer.Option(
@@ -152,6 +155,9 @@ def restore(
     source: Annotated[Path, typer.Argument(metavar="FOLDER", help="From `winnow backup`.")],
     folder: WhichFolder = None,
     config: WhichConfig = None,
+    # This restores over a farm that is in use, with no need to empty its disks. It is off because
+    # that farm's jobs are lost. Turn it on only to go back to the backup. The gain was not
+    # measured, and the journal has no entry on it.
     replace: Annotated[
         bool,
         typer.Option("--replace", help="Even if the farm has jobs of its own. They are lost."),

@@ -86,7 +86,9 @@ KINDS: dict[Action, InputKind] = {
         weight=1,
         delays=True,
     ),
-    # Raft and Paxos may fail if a member forgets its votes, so the fuzzer wipes only if asked to.
+    # Wipes find bugs in the recovery from an empty disk; that gain was not measured. They are off
+    # because sound Raft and Paxos may fail if a member forgets its votes. Give them a weight if the
+    # controller must survive that. See journal/faults-between-processes.md.
     "controller-wipe": _of_a_process(
         "{replica} restarts with an empty state folder",
         "{replica} wiped",

@@ -57,7 +57,13 @@ class ChannelSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     byte_order: Literal["big", "little"] = "big"
     uncounted: _Bytes | None = None
     # If set, a partition stalls the stream as TCP would, though Winnow could drop whole messages.
+    # That prevents false alarms: etcd panicked in 8 of 10 runs while its streams lost data, and in
+    # none of 10 once they did not. It is off because lost messages are a fault worth testing. Turn
+    # it on if the protocol counts on TCP to lose nothing. See journal/sitting-between-processes.md.
     reliable: bool = False
+    # With TLS, Winnow can read and order this port's encrypted messages. It is off because a plain
+    # port would fail the handshake. Turn it on if the port speaks TLS. The gain was not measured,
+    # and the journal has no entry on it.
     tls: bool | TlsKeys = False
 
     @property
@@ -69,8 +75,14 @@ class ChannelSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
 
 class OpenFlowSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    # With TLS, the switches can reach a controller that demands it. It is off because a plain port
+    # would fail the handshake. Turn it on if the OpenFlow port speaks TLS. The gain was not
+    # measured, and the journal has no entry on it.
     tls: bool | TlsKeys = False  # any keys given here are those that the switches show
-    # The target runs its own switches among its processes, so Winnow emulates none.
+    # The target runs its own switches among its processes, so Winnow emulates none. That lets it
+    # test a system such as OVN; the gain was not measured. It is off because Winnow cannot check
+    # the tables of such switches. Turn it on, with `--topology none`, if the target starts its
+    # switches itself. See journal/ovn.md.
     own_switches: bool = False
 
 

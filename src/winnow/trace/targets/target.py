@@ -45,7 +45,10 @@ class StatePattern(Struct, frozen=True, forbid_unknown_fields=True, omit_default
     name: str
     pattern: str
     process: str = ""  # the process whose output is searched; by default, every process
-    # If set, the replica that logged this state last holds a role of that name, such as "leader".
+    # If set, the replica that logged this state last holds a role of that name, such as "leader". A
+    # replayed fault then hits whoever holds the role now; that gain alone was not measured. It is
+    # off because most states are no roles. Turn it on for the line that says who leads a store,
+    # unless each controller calls only its own member. See journal/replaying-beside-a-store.md.
     is_role: bool = field(default=False, name="role")
     # Whether the first timer to fire wins that role, as in Raft. Only then can a replay decide it.
     is_timed: bool = field(default=True, name="timed")

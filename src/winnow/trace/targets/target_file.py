@@ -33,7 +33,14 @@ MAX_FILES_BYTES = 60 * 2**20
 class _Fuzz(Struct, forbid_unknown_fields=True):
     weights: dict[str, float] = {}
     drops_per_burst: records.Count = records.DROPS_PER_BURST
+    # This also finds bugs that show only while a partition is one-way, or between one pair; that
+    # gain was not measured. It is off because a sound Raft without PreVote and CheckQuorum may have
+    # no leader then. That is a precaution: the sample raised no alarm in 904 inputs. Turn it on if
+    # the controller must work under such partitions. See journal/faults-between-processes.md.
     lasting_partial_partitions: bool = False
+    # This lets hosts move while a replica is down, which reaches more races; that gain was not
+    # measured. It is off because a sound controller that missed the move's one ARP would be blamed.
+    # Turn it on if the controller finds such a host by itself. See journal/a-fuzzer-that-learns.md.
     finds_silent_hosts: bool = False
     commands: tuple[Command, ...] = ()
 
