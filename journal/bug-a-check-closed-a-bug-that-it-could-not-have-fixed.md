@@ -2,6 +2,8 @@
 
 **How it showed.** One check reproduced a rare bug in v2 and a second missed it: the bug was "fixed in v2, last seen in v2". A clean check of v1 closed a bug that v2 had brought in.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** Only failures counted as evidence against a fix, and not checks. Nothing compared the age of the checked build with that of the bug.
 
 **Fix.** A check that reproduced the bug counts as a failure does. A build that is older than every build which has shown the bug fixes nothing, unless a night has gone back to it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A bundle of 431 bytes with a name of 9 MiB killed every worker. A finding of 1,115 bytes with such a path killed every coordinator.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The error quoted the name, the message was larger than the bus allows, and that error ended the node. The worker also took the file system's refusal of the name for its own trouble, so the job was never blamed.
 
 **Fix.** The two messages that carry an error's text cut it short when they are made. A name that the file system refuses is the bundle's fault. The bus no longer raises for a message that is too large.

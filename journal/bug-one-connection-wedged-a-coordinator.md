@@ -2,6 +2,8 @@
 
 **How it showed.** An endless chunked body in chunks of one byte, sent to `/login`, kept a user's trace out for more than 20 s.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The HTTP server parses each chunk in Python, on the coordinator's only event loop, and goes on doing so after the request has been refused.
 
 **Fix.** The coordinator hangs up on a body whose chunks, after the first 200, have less than 1 KiB on average. To close the connection only after a refusal would not have been enough, since a sender can repeat bodies that are just within the limit.

@@ -2,6 +2,8 @@
 
 **How it showed.** A look-alike reopened a fixed bug, and the user split it off. When the bug really came back, nothing was posted.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The key of a return held only the time of the fix, so the second return counted as told.
 
 **Fix.** The key holds the time of the last split of that bug since the fix, if there is one. Keys from before this change stay as they were.
