@@ -2,11 +2,14 @@
 
 import json
 import math
+import os
 import re
+import tracemalloc
 from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, UP, assert_not_fixed, build, record
@@ -14,10 +17,11 @@ from tests.testbed.toys import toy
 from winnow import api
 from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
-from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
 from winnow.replay.attempt import Attempt
 from winnow.replay.plan import stored_plan
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.targets.target import TargetFile
 
 
 def test_a_timer_that_has_gone_from_a_second_and_a_half_to_a_hundred_is_not_fixed(
@@ -96,3 +100,29 @@ def test_a_wide_race_costs_no_further_delays_and_the_verdict_says_what_was_tried
     assert (found.verdict, found.counts.replays < 100) == ("fixed", True)
     assert "the 57 delays tried" in found.reason
     assert "s more at its end" in found.reason
+
+
+class NeverStarted(LocalReplays):
+    """Prepares each replay as a real check does, and then lets only the old build's result fail."""
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        for order in orders:
+            self._replayer_for(order)
+        hits = (each.is_control and each.trace.name == "trace" for each in orders)
+        return [Attempt("reproduced" if is_hit else "missed", "") for is_hit in hits]
+
+
+def test_the_neighbours_of_a_result_share_one_copy_of_the_controllers_files(
+    flap: FailingTrace,
+) -> None:
+    trace, program = parse_trace(flap.data), TargetFile("program", os.urandom(2**20))
+    target = replace(trace.header.target, files=(*trace.header.target.files, program))
+    data = encode_trace(replace(trace, header=replace(trace.header, target=target)))
+    tracemalloc.start()
+    try:
+        found = check_build([FailingTrace("trace", data)], target, NeverStarted(8), Assurance())
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert (found.verdict, found.counts.replays > 250) == ("fixed", True)
+    assert peak_bytes < 50 * len(program.content)

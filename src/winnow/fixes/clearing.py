@@ -22,10 +22,9 @@ from winnow.fixes.neighbourhood import (
     neighbours_of,
     with_delays,
 )
-from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
+from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, ReplaySite, VariedTrace
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN
-from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import Target
 
 # A round has this many replays for each that can run at once. With fewer, the quick ones would
@@ -54,7 +53,10 @@ def check_bugs(
                 yield None
                 continue
             trace, trial = each
-            control = control_for(trace.cover.header.target, build)
+            if trial.result is None:
+                control = control_for(trace.cover.header.target, build)
+            else:
+                control = orders[trial.result, True].build
             orders[trial, True] = ReplayOrder(trace, control, is_control=True)
             orders[trial, False] = ReplayOrder(trace, build)
             yield trial
@@ -79,7 +81,7 @@ def check_build(
 
 def _with_neighbours(
     traces: Iterator[FailingTrace],
-) -> Iterator[tuple[FailingTrace, PairedReplays] | None]:
+) -> Iterator[tuple[Replayable, PairedReplays] | None]:
     """Yields the traces that a fix must pass: the bug's minimized trace, copies of it with slightly
     different timing, and then the bug's other traces. After a None it is asked for more only once
     all before have been replayed.
@@ -90,18 +92,18 @@ def _with_neighbours(
     result = next(traces)
     of_result = PairedReplays(result.name, result.violation, is_minimal=result.is_minimal)
     yield result, of_result
-    trace = parse_trace(result.data, result.name)
+    trace = result.decoded
     own_plan = Replayer(trace).whole_plan()
 
-    def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[FailingTrace, PairedReplays]]:
+    def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
         for words, (plan, kind) in neighbours.items():
             name = f"{result.name} {words}"
-            data = encode_trace(replace(trace, attachments={PLAN: msgpack.encode(plan)}))
+            varied = replace(trace, attachments={PLAN: msgpack.encode(plan)})
             has_other_seeds = plan.seeds != own_plan.seeds
             replays = PairedReplays(
                 name, result.violation, of_result, has_other_seeds, kind, result.is_minimal
             )
-            yield FailingTrace(name, data), replays
+            yield VariedTrace(name, varied), replays
 
     yield from copies(neighbours_of(own_plan))
     for each in traces:

@@ -19,6 +19,7 @@ from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
@@ -50,6 +51,34 @@ class FailingTrace:
         assert self.cover.summary.violation is not None
         return self.cover.summary.violation
 
+    @property
+    def decoded(self) -> Trace:
+        return parse_trace(self.data, self.name)
+
+
+@dataclass(frozen=True, eq=False)
+class VariedTrace:
+    """A failing trace with another replay plan in it.
+
+    A check may have hundreds, and a trace may carry 60 MiB of the controller's files. So they share
+    all but their plans, and one is made into a file only to be sent to a farm.
+    """
+
+    name: str
+    decoded: Trace
+    blob = None
+
+    @property
+    def cover(self) -> Cover:
+        return Cover(self.decoded.header, self.decoded.summary, self.decoded.attachments)
+
+    @property
+    def data(self) -> bytes:
+        return encode_trace(self.decoded)
+
+
+Replayable = FailingTrace | VariedTrace
+
 
 class TracesOfBug:
     """A bug's traces, read at once and as far as they can be.
@@ -72,7 +101,7 @@ class TracesOfBug:
 
 
 class ReplayOrder(NamedTuple):
-    trace: FailingTrace
+    trace: Replayable
     build: Target | None  # None for the one that the trace carries
     is_control: bool = False
 
@@ -106,7 +135,7 @@ class LocalReplays:
         self.at_once = jobs or default_jobs()
         self._tell = tell
         # The build is kept with it, so that its `id` cannot come to mean another.
-        self._replayers: dict[tuple[FailingTrace, int], tuple[Replayer, Target | None]] = {}
+        self._replayers: dict[tuple[Replayable, int], tuple[Replayer, Target | None]] = {}
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         """Starts the replays in the order given, so that two builds which alternate meet the same
@@ -126,7 +155,7 @@ class LocalReplays:
     def _replayer_for(self, order: ReplayOrder) -> Replayer:
         key = (order.trace, id(order.build))
         if key not in self._replayers:
-            trace = parse_trace(order.trace.data, order.trace.name)
+            trace = order.trace.decoded
             build = order.build and comparable_build(trace.header.target, order.build)
             self._replayers[key] = (Replayer(trace, build), order.build)
         return self._replayers[key][0]

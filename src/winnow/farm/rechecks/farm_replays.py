@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
-from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.fixes.replaying import Replayable, ReplayOrder
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build, build_of, decode_build
@@ -48,7 +48,7 @@ class FarmReplays:
         self._key = key or uuid.uuid4().hex
         self._deadline_s = deadline_s
         self._builds: dict[Build, StoredBuild] = {each.build: each for each in stored}
-        self._blobs: dict[FailingTrace, str] = {}
+        self._blobs: dict[Replayable, str] = {}
         self._asked: Counter[ReplayRequest] = Counter()
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
@@ -90,7 +90,7 @@ class FarmReplays:
             self._builds[build] = self._client.store_build(target, "replays")
         return self._builds[build]
 
-    def _blob_of(self, trace: FailingTrace) -> str:
+    def _blob_of(self, trace: Replayable) -> str:
         if trace not in self._blobs:
             self._blobs[trace] = trace.blob or self._client.submit(trace.data, minimize=False).trace
         return self._blobs[trace]
