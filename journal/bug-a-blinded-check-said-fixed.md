@@ -4,6 +4,8 @@
 `PYTHONHASHSEED`, and when a `drop` caught nothing while six other awaited messages came. The pytest plugin passed a scenario whose invariant had judged nothing,
 `assert not api.replay(...).reproduced` passed a build that could not start, and `regress` passed over a linked folder of results.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** Each took the absence of a violation for a pass, without asking whether one could have been seen. Awaited messages were only counted, and not compared one by one.
 
 **Fix.** A replay in which the bug's invariant judged nothing is inconclusive, for `fixed`, `replay` and the API, and the plugin fails such a scenario. The new build's log is

@@ -3,6 +3,8 @@
 **How it showed.** `winnow fixed` exited with 0 for a build that always died of another bug first, that still leaked to two tenants of three, that had the same crash two seconds later in
 another function, that spun or crashed at its start in half of its replays, and that wrote no route at all. Its table showed 14 crashes in 14 as clean.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** What could not be judged was replaced or excused, and what was left was called good.
 
 **Fix.** A replay counts only if the bug had its chance in it: it was judged, and no other violation cut it short. The table shows every replay as it ended.

@@ -3,6 +3,8 @@
 **How it showed.** A half-mended build failed only a bug's original trace. Once the retention had deleted that, `winnow fixed` and a night closed the bug. One fixed bug whose only trace was gone made
 `regress` exit with 2, for every controller. And on a machine that lacked the old build's bundle, `regress` could never pass.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The sweep spared only the traces of open jobs, and the check went on without a trace that it could not fetch. `regress` fetched all bugs' traces before asking whose they were, and fetched no bundle.
 
 **Fix.** The sweep spares the original of each listed bug. If a trace is gone all the same, the check can find the bug with the others, but is otherwise inconclusive. That is the answer for that bug alone.

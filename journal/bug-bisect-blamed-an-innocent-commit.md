@@ -3,6 +3,8 @@
 **How it showed.** It named a commit that only added an empty file, and exited with 0, when the good tag was on a release branch with a hotfix, and when a merge had lost a fix.
 It also judged sound commits bad, if a later commit had left a file in an ignored folder.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The commit that was put in front of the suspects was not the parent of the first of them, so the step from good to bad was no step in the history.
 And ignored files stayed in the clone, to keep builds quick.
 

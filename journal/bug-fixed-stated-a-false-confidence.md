@@ -3,6 +3,8 @@
 **How it showed.** `test_a_bug_that_has_moved_to_other_seeds_shows_with_fresh_ones` failed now and then. A bug that had moved to the other half of the seeds was called
 fixed in 18 of 1,000 simulated checks at a confidence of 99.99%, and one that the original showed in half of its replays in 123 of 1,000 at 99%.
 
+**Found by.** The test suite, and an independent review of `422eb5c`.
+
 **Cause.** The result with fresh seeds, the original and a bug's other results were replayed as often as the *result's* rate asked for. A result is made
 dependable, so that was twice. An original that missed twice on the old build was written off as saying nothing.
 

@@ -33,6 +33,14 @@ def test_rewording_the_log_line_that_an_invariant_rests_on_fixes_nothing(tmp_pat
     assert_not_fixed(trace, new, "the invariant judged nothing on the new build")
 
 
+@pytest.mark.xfail(reason="it looks like a true fix that logs something harmless")
+def test_rewording_only_the_log_line_that_follows_the_fault_fixes_nothing(tmp_path: Path) -> None:
+    trace = record(split_brain(tmp_path / "old"), DOWN)
+    react, start = "print('the leader is now', replica)", "print('leader is 0')"
+    new = build(tmp_path / "new", react, start, replicas=2, tables=ONE_LEADER)
+    assert_not_fixed(trace, new, "each replica still takes itself for the leader")
+
+
 def test_a_laxer_pattern_in_the_new_target_file_fixes_nothing(tmp_path: Path) -> None:
     trace = record(split_brain(tmp_path / "old"), DOWN)
     new = split_brain(tmp_path / "new", tables=ONE_LEADER.replace(r"\d+", "0"))

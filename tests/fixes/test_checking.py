@@ -160,6 +160,17 @@ def test_the_new_build_may_go_wrong_only_as_the_old_one_does_and_no_more_often(
     assert (found.verdict, found.counts.clean, found.counts.replays) == ("fixed", 7, 14)
 
 
+def test_stray_elections_of_the_old_build_do_not_excuse_a_new_one_that_hangs() -> None:
+    def unjudged(reason: str) -> Attempt:
+        return Attempt("inconclusive", "", reason=reason, is_controllers_doing=True)
+
+    old = [unjudged("the master changed at 1.2 s, unprovoked")] * 2 + [HIT] * 99
+    hung = unjudged("after input 0, replica 0 was busy for 3 s without a pause")
+    assert in_turn(old, [hung, CLEAN]).verdict == "inconclusive"
+    stray = unjudged("the master changed at 10.7 s, unprovoked")
+    assert in_turn(old, [stray, *[CLEAN] * 99]).verdict == "fixed"
+
+
 def test_each_ordering_of_a_result_must_meet_its_message() -> None:
     hit = Attempt("reproduced", "", tally=Tally(matched=1, orderings_met=("1.after", "2.0")))
     clean = Attempt("missed", "", tally=Tally(matched=1, orderings_met=("1.after",)))

@@ -14,7 +14,7 @@ from tests.testbed.toys import LINK_DOWN, toy
 from winnow import api
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_build
-from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder
 from winnow.replay.attempt import Attempt
 from winnow.replay.plan import stored_plan
 from winnow.trace.file import encode_trace, parse_trace
@@ -33,7 +33,7 @@ class Dice:
 
     at_once = 2
 
-    def __init__(self, is_even: Callable[[FailingTrace], bool]) -> None:
+    def __init__(self, is_even: Callable[[Replayable], bool]) -> None:
         self._is_even, self._chance = is_even, random.Random(1)
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:

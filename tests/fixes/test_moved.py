@@ -93,6 +93,25 @@ def test_a_narrow_race_that_has_moved_is_not_fixed(
     assert _checked(flap, site).verdict == "still-there"
 
 
+@pytest.mark.xfail(reason="no finite number of replays covers every delay and timer", strict=True)
+@pytest.mark.parametrize(
+    "site",
+    [Timed(1, old=(0, 0.03), new=(1.5, 1.53)), Timed(-1, old=(0, math.inf), new=(86400, math.inf))],
+    ids=["a race that opens after a second and a half", "a timer of a day"],
+)
+def test_a_bug_that_has_moved_beyond_what_is_tried_is_not_fixed(
+    flap: FailingTrace, site: Timed
+) -> None:
+    assert _checked(flap, site).verdict != "fixed"
+
+
+@pytest.mark.xfail(reason="the check does not repeat a result's inputs")
+def test_a_counter_that_now_overflows_at_a_hundred_is_not_fixed(tmp_path: Path) -> None:
+    old = build(tmp_path / "old", "crash()")
+    new = build(tmp_path / "new", "if len(changed_at) == 100:\n    crash()")
+    assert_not_fixed(record(old, DOWN), new, "the new build crashes at the hundredth change")
+
+
 def test_a_wide_race_costs_no_further_delays_and_the_verdict_says_what_was_tried(
     flap: FailingTrace,
 ) -> None:
@@ -112,17 +131,37 @@ class NeverStarted(LocalReplays):
         return [Attempt("reproduced" if is_hit else "missed", "") for is_hit in hits]
 
 
-def test_the_neighbours_of_a_result_share_one_copy_of_the_controllers_files(
-    flap: FailingTrace,
-) -> None:
+@pytest.fixture(scope="module")
+def large(flap: FailingTrace) -> FailingTrace:
     trace, program = parse_trace(flap.data), TargetFile("program", os.urandom(2**20))
     target = replace(trace.header.target, files=(*trace.header.target.files, program))
-    data = encode_trace(replace(trace, header=replace(trace.header, target=target)))
+    header = replace(trace.header, target=target)
+    return FailingTrace("trace", encode_trace(replace(trace, header=header)))
+
+
+def test_the_neighbours_of_a_result_share_one_copy_of_the_controllers_files(
+    large: FailingTrace,
+) -> None:
     tracemalloc.start()
     try:
-        found = check_build([FailingTrace("trace", data)], target, NeverStarted(8), Assurance())
+        found = check_build([large], large.cover.header.target, NeverStarted(8), Assurance())
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
     assert (found.verdict, found.counts.replays > 250) == ("fixed", True)
-    assert peak_bytes < 50 * len(program.content)
+    assert peak_bytes < 50 * len(large.data)
+
+
+@pytest.mark.xfail(reason="each neighbour is sent as a whole trace file", strict=True)
+def test_a_farm_need_not_store_the_controllers_files_once_for_each_neighbour(
+    large: FailingTrace,
+) -> None:
+    sent_bytes = {}
+
+    class Weighing(Timed):
+        def _attempt(self, order: ReplayOrder) -> Attempt:
+            sent_bytes[order.trace] = len(order.trace.data)
+            return super()._attempt(order)
+
+    _checked(large, Weighing(1, old=(0, 0.3), new=(-1, -1)))
+    assert sum(sent_bytes.values()) < 10 * len(large.data)

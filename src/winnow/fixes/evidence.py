@@ -7,6 +7,7 @@ one did whenever it failed, and must not go wrong in ways in which the old one d
 """
 
 import math
+import re
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -71,7 +72,14 @@ def is_known(trouble: Attempt, old: Sequence[Attempt]) -> bool:
     alike = (each for each in old if each.outcome == trouble.outcome)
     if seen is not None:
         return any(each.violation and same_violation(each.violation, seen) for each in alike)
-    return any(each.is_controllers_doing and each.has_run == trouble.has_run for each in alike)
+    return any(each.is_controllers_doing and _kind_of(each) == _kind_of(trouble) for each in alike)
+
+
+def _kind_of(unjudged: Attempt) -> str:
+    """Says why a replay had no verdict, in words that are the same each time that it happens."""
+    if not unjudged.has_run:  # its reason quotes the controller's log
+        return "it flooded" if unjudged.has_flooded else "it did not start"
+    return re.sub(r"\d[\d.,]*", "", unjudged.reason.partition(":")[0])
 
 
 def is_commoner(of_new: int, new: int, of_old: int, old: int) -> bool:
