@@ -8,4 +8,4 @@
 
 **Test.** `test_no_single_input_can_go_from_the_result_of_a_window_in_time` in `tests/minimize/test_search_endings.py`.
 
-**Cost.** One more replay for each input of a trace that has waits.
+**Cost.** Two more replays for each input of a trace that has waits.

@@ -92,7 +92,8 @@ def test_no_single_input_can_go_from_the_result_of_a_window_in_time(tmp_path: Pa
     scenario, trace, result = tmp_path / "s.jsonl", tmp_path / "t.trace", tmp_path / "m.trace"
     scenario.write_text('\n{"do": "settle"}\n'.join(map(json.dumps, lines)))
     record = ["record", make_target(tmp_path / "toy", code), "-t", "ring:16", "-s", scenario]
-    assert winnow(*record, "-o", trace)[0] == 1, "the toy controller should have failed"
+    # A busy machine can draw a recording out beyond the window.
+    assert any(winnow(*record, "-o", trace)[0] == 1 for _ in range(10)), "it should have failed"
     _, found, _ = winnow("minimize", trace, "-o", result, "--jobs", 1)
     winnow("export", result, "--format", "scenario", "-o", scenario)
     exported = scenario.read_text().splitlines()

@@ -84,9 +84,9 @@ def each_less_one(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         yield Proposal(patient if patient.added else replace(patient, orderings=None), chance=0.02)
         yield Proposal(paced if lead.subsequence.gaps else cut_of(bench, lead, kept), chance=0.1)
         if lead.subsequence.gaps:
-            # Misses with more time say nothing against this one, so it gets its replay regardless.
+            # Misses with more time say nothing against this one, so it gets its replays anyway.
             gaps = bench.pacing.own_gaps(lead.subsequence, paced.inputs)
-            yield Proposal(replace(paced, gaps=gaps), chance=0.02, tries=1)
+            yield Proposal(replace(paced, gaps=gaps), chance=0.02, tries=2)
 
 
 def cut_of(
