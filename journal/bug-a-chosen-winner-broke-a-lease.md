@@ -3,6 +3,8 @@
 **How it showed.** [Deciding elections](deciding-elections.md) admitted one failure in 78 sound runs: a hurried replica took its live peers for dead. Reading the rules showed a worse case, which a toy then confirmed.
 Its leader gives up after 17 s with no answer, and its follower takes over after 20 s. With the leader cut off and the follower chosen to win, both led at once after 14 s. A replay writes such orderings by itself, in a certificate too.
 
+**Found by.** The project's own earlier notes.
+
 **Cause.** The winner's clock ran eight times as fast, and the leader's was left alone. A lease is safe only if the holder's clock is no slower than its rival's.
 
 **Fix.** No clock is hurried while the leader is in service. The clock of a leader that is cut off keeps pace with the winner's, from the moment at which that has caught up with it. So the leader has counted as much time at the takeover as it had in the recording.

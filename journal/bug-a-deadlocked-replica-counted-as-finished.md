@@ -3,6 +3,8 @@
 **How it showed.** An independent check had `winnow fixed` call two builds fixed. One deadlocked on a lock where the old one had crashed.
 In the other, a restarted replica never listened again, so the bug in its return was never reached. Every replay of both was clean.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A process that is asleep counted as one that has done its work. And the wait for a restarted replica gave up in silence, since the other two were a majority.
 
 **Fix.** At the end of a run that would be clean, each switch sends an ECHO_REQUEST to each replica that no fault hinders. The kernel says whether the replica has read it, so a controller

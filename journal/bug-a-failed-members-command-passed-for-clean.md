@@ -2,6 +2,8 @@
 
 **How it showed.** By reading the code. With a fault in force and a `members` command that fails, a run that broke an invariant ended with "No violation" and a warning.
 
+**Found by.** Its author, while reading the code for other cases.
+
 **Cause.** A failed command counted as a cluster with no majority, in which no invariant applies. That is right for a majority that is known to be lost, and not for one that is unknown.
 
 **Fix.** Such a run has no verdict.

@@ -2,6 +2,8 @@
 
 **How it showed.** With such a rule on every switch of `fat-tree:400`, the first check took 18 s and 843 MB. Each walk stopped at its budget, so part of the network was never looked at. The heartbeats stopped for all that time.
 
+**Found by.** The project's own earlier notes.
+
 **Cause.** The copies of the frame never repeat their headers, so each port was entered once with every TTL.
 
 **Fix.** No entry can match the TTL, so a copy goes nowhere that one with more TTL at the same port does not. Once a long walk meets the same frame with two TTLs, it follows only the copy with the most.

@@ -2,6 +2,8 @@
 
 **How it showed.** [An earlier hunt](hunting-false-answers.md#a-move-that-nobody-heard) admitted it. If the machine holds a master up just as a host moves, another takes over and never hears of the move. A sound controller then shows the symptom of every bug that forgets a move.
 
+**Found by.** The project's own earlier notes.
+
 **Cause.** A move was marked as unheard only if one of Winnow's own faults had hit the replica that was told.
 
 **Fix.** It is also marked if that replica is no longer the switch's master when the network has settled, and no input can have brought that about.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. Every third replay of a measurement shares its core with a busy loop, and so is the likeliest to be starved.
 
+**Found by.** Its author, while reading the code for other cases.
+
 **Cause.** A starved miss is inconclusive. A starved hit was kept out of a batch, but not out of the stated rates.
 
 **Fix.** Neither rate counts a starved replay.

@@ -4,6 +4,8 @@ This bug is mended in part, and **is still open.**
 
 **How it showed.** Of 273 results of failures that the fuzzer had found, four were of another bug by the controller's own notes, and three of those stated no doubt.
 
+**Found by.** The project's own earlier notes.
+
 **Cause.** There are two. A trace whose batch had begun was reported even if replays of the recording's last changes had since contradicted it, and its doubt looked only at the recording's own diagnosis.
 And two bugs may have one witness and one diagnosis, so that nothing which Winnow sees of a run tells them apart.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With 40 s, and replays of 1.1 s, the search reached the right four inputs and certified nothing.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The time that was set aside was capped at half of the budget, whatever a certificate took. The last resort also demanded a trace with more than five replays, which had been dropped before this was looked into.
 
 **Fix.** While there is no result, the search sets aside one and a half times what a batch takes, even if that is more than half of the budget.

@@ -3,6 +3,8 @@
 **How it showed.** With 200 hosts, Kestrel's planted `assumed-master` was missed in 8 of 11 runs, with no warning. With 300 hosts, or an invariant of the user's that took 0.3 s,
 every replay was "inconclusive: Winnow was frozen". Beside a controller that rewrote an entry on a timer, one settle never ended.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A check ran in one piece, in the thread that passes the replicas' messages on. A second without heartbeats caused an election, which hid the bug, and was counted as a freeze.
 The time was also taken off the clock that bounds a settle, so a settle that did nothing but check never got older.
 

@@ -3,6 +3,8 @@
 **How it showed.** A controller stopped starting in mid-search. The command said "no input can go" of 12 inputs where 4 were enough, and deleted its log. With `--work` it failed at once for ever after.
 On a farm, lost replays used up the budget of 5,000 during an outage of storage, and 15 replays that a mild load had spoilt ended a job as not certified.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** Three inconclusive replays counted as a miss whoever was to blame, a batch had a limit on them, and every start counted towards the budget.
 
 **Fix.** A *spoilt* replay, which the machine or Winnow kept from a verdict or whose controller did not start, counts towards none of those. Some shortened traces spoil every replay by themselves, and must not hold a search up.

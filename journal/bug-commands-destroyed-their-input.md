@@ -4,6 +4,8 @@
 `attempt-` in its name. A second `minimize` with a small budget replaced a result of 4 inputs by one of 12. `replay --logs` and `export -o` wrote over the trace that they had read.
 `minimize -o FIFO` replaced the pipe by a plain file. And `record` renamed its trace without syncing it.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** There were five ways to write a file, and each command made its own checks, or none.
 
 **Fix.** `trace/saving.py` is the one way. It writes a draft, syncs it and renames it. The readers of traces, scenarios, topologies and targets note what they read, and no output

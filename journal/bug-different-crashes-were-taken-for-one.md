@@ -4,6 +4,8 @@
 The same happened under `asyncio.TaskGroup`, in Go and Rust, and with a sanitizer. The other way round, a fatal line with a date could not be replayed after midnight,
 an assertion that listed its state kept needless inputs in a result, and so did a harmless earlier line with the word "fault".
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A crash was known by one masked line among the last twelve of its log. Only Python's plain tracebacks gave a function.
 
 **Fix.** `trace/crashes.py` reads a log as entries, each a line with its stack, and knows a crash by the reports that end the log: the error, and the innermost function that is the program's own.

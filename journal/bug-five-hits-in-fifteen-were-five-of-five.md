@@ -2,6 +2,8 @@
 
 **How it showed.** A toy crashed in one replay of three, and dropped its switches in the others. Those were inconclusive and were replaced, so five hits in fifteen made a certificate of 5 of 5, with a rate of 12 of 12.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A hit always counted, while a replay with no violation counted only if it had been judged. That is fair when the machine is to blame, and not when the controller is.
 
 **Fix.** A replay that the controller kept from a verdict is a miss, in a batch and in the rate of every trace that has hit. A farm shares that code. A replay that flooded has no log, so it is replaced, but three in five must

@@ -2,6 +2,8 @@
 
 **How it showed.** A toy crashed if one link failed two to three seconds after another. The result kept a `link-up` of a live link, and failed 3 times of 3 without it.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** If the best trace had waits, each input was left out only with more time in its place, which overshot the window.
 
 **Fix.** Each such cut is also replayed with just the waits that the best trace has.

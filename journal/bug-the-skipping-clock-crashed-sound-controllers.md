@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check wrote six sound controllers that were clean in real time, and crashed when idle time was skipped.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause** and **Fix.**
 
 | The controller | What the timekeeper did | What it does now |

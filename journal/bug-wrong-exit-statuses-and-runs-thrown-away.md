@@ -4,6 +4,8 @@
 A full disk under `-o` gave a traceback, and the violation was never printed. A long `fuzz` stopped at 5,000,000 records with no verdict and no trace.
 A number of 2^64, or a very long name or value, gave a traceback. SIGTERM left a draft and temporary folders behind. An invariant's file could not hold a dataclass.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** Printing an error could itself fail, and Python then exits with 1. `SystemExit` is no `Exception`. The verdict was told only after the trace was written, and nothing looked at the trace's limits until one was passed.
 
 **Fix.** A note that cannot be printed is dropped, and a status other than 0 stands even if the result cannot be printed. The errors of a disk, and of a name that is too long, give 2 in every command.

@@ -42,10 +42,9 @@ def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path)
         def react(switch):
             if switch == 1:
                 time.sleep(0.4)
-                open({str(tmp_path / "stamp")!r} + str(os.getpid()), "w").close()
-                stamp = os.stat({str(tmp_path / "stamp")!r} + str(os.getpid()))
-                # A file's time is never skipped.
-                assert stamp.st_mtime > time.time() - 0.25 and is_lucky()
+                now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+                uptime_s = float(open("/proc/uptime").read().split()[0])  # it is never skipped
+                assert uptime_s > now_s - 0.25 and is_lucky()
 
         def is_lucky():
             with open({str(tmp_path / "runs")!r}, "ab") as runs:

@@ -164,7 +164,6 @@ def test_a_timer_whose_signal_is_still_pending_sends_no_more(tmp_path: Path) -> 
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
-@pytest.mark.xfail(reason="the times of files stay on the machine's clock", strict=True)
 def test_a_controller_that_goes_by_the_time_of_a_file_is_not_blamed(tmp_path: Path) -> None:
     code = """
         time.sleep(3)
@@ -174,5 +173,19 @@ def test_a_controller_that_goes_by_the_time_of_a_file_is_not_blamed(tmp_path: Pa
                 with open("alive", "w"):
                     pass
                 assert time.time() - os.stat("alive").st_mtime < 1, "the file is stale"
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+@pytest.mark.xfail(reason="the times in /proc stay on the machine's clock", strict=True)
+def test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed(tmp_path: Path) -> None:
+    code = """
+        time.sleep(3)
+
+        def react(switch):
+            if switch == 7:
+                now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+                with open("/proc/uptime") as uptime:
+                    assert now_s - float(uptime.read().split()[0]) < 1, "the clocks disagree"
     """
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)

@@ -116,6 +116,56 @@ def test_a_process_that_starts_late_has_the_time_that_the_others_have(bench: Ben
     assert 0 < float(bench.python("print(time.time())")) - woke_s < bench.poller.real_s + 0.1
 
 
+FILES = """
+import ctypes, os, struct
+
+def by_statx(name):
+    status = ctypes.create_string_buffer(256)
+    assert ctypes.CDLL(None).syscall(332, -100, name.encode(), 0, 0xfff, status) == 0
+    seconds, nanoseconds = struct.unpack_from("qI", status, 112)
+    return seconds * 10**9 + nanoseconds
+
+def changed_ns(name):
+    with open(name) as file:
+        statuses = os.stat(name), os.lstat(name), os.fstat(file.fileno())
+    (agreed_ns,) = {by_statx(name), *(each.st_mtime_ns for each in statuses)}
+    return agreed_ns
+"""
+
+
+def test_a_file_keeps_the_time_at_which_the_run_wrote_it(bench: Bench, tmp_path: Path) -> None:
+    (tmp_path / "older").touch()
+    code = f"""
+os.chdir({str(tmp_path)!r})
+seen = {{"older": {(tmp_path / "older").stat().st_mtime_ns}}}
+for name in "abcde":
+    time.sleep(20)
+    before_ns = time.time_ns()
+    open(name, "w").close()
+    seen[name] = changed_ns(name)
+    assert before_ns - 10**8 < seen[name] <= time.time_ns()
+time.sleep(20)
+assert seen == {{name: changed_ns(name) for name in seen}}
+"""
+    bench.python(FILES + code)
+    assert bench.poller.skipped_s > 100
+
+
+def test_a_time_that_the_run_gives_to_a_file_is_read_back_as_it_was_given(
+    bench: Bench, tmp_path: Path
+) -> None:
+    code = f"""
+os.chdir({str(tmp_path)!r})
+time.sleep(20)
+open("file", "w").close()
+for ago_s in (0, 15, 20, 25, 100):
+    given_ns = time.time_ns() - ago_s * 10**9
+    os.utime("file", ns=(given_ns, given_ns))
+    assert changed_ns("file") == given_ns
+"""
+    bench.python(FILES + code)
+
+
 def test_a_service_outside_the_run_gets_real_time_to_answer(bench: Bench) -> None:
     with socket.create_server(("127.0.0.1", 0)) as service:
 

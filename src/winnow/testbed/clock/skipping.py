@@ -106,7 +106,8 @@ class SkippingClock:
         process needs this, even if skipping has stopped, or its clock would be behind the others'.
         """
         is_needed = self.is_keeping_time or self._poller.skipped_s
-        return [str(TIMEKEEPER), "launch", str(self.pids[0])] if is_needed else []
+        mode = "pace" if self._is_real_time else "launch"
+        return [str(TIMEKEEPER), mode, str(self.pids[0])] if is_needed else []
 
     def adopt(self, pid: int, its_input: socket.socket, owner: Hashable = None) -> None:
         """Has the timekeeper, the program that skips idle time, attach to a process that was

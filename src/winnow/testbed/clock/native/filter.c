@@ -49,7 +49,7 @@ static void stop_if(long number, struct test first, struct test second)
     add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE));
 }
 
-static void write_program(void)
+static void write_program(bool may_skip)
 {
     static const long always[] = {
         SYS_restart_syscall, SYS_gettimeofday, SYS_time,           SYS_alarm,
@@ -80,6 +80,8 @@ static void write_program(void)
     }
     for (size_t at = 0; at < COUNT_OF(always); at++)
         stop_if(always[at], any, any);
+    for (size_t at = 0; may_skip && at < file_call_count; at++)
+        stop_if(file_calls[at].number, any, any);
     /* Not for the clocks that count CPU time, which are 2, 3 and the negative ones. */
     stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
             (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});
@@ -91,9 +93,9 @@ static void write_program(void)
 }
 
 /* False if this machine does not allow it. */
-bool install_filter(void)
+bool install_filter(bool may_skip)
 {
-    write_program();
+    write_program(may_skip);
     struct sock_fprog filter = {length, program};
     /* Without the flag, some kernels slow a filtered process down, to guard against Spectre. */
     int flags = SECCOMP_FILTER_FLAG_SPEC_ALLOW;
@@ -103,13 +105,13 @@ bool install_filter(void)
 
 /* Standard input is a socket to Winnow. Each side sends one byte: we that the timekeeper may now
  * attach, and Winnow whether it has. With no tracer, a call that the filter stops would fail. */
-int launch(pid_t timekeeper, char **command)
+int launch(pid_t timekeeper, bool may_skip, char **command)
 {
     char is_traced = false;
     prctl(PR_SET_PTRACER, timekeeper); /* some systems let only an ancestor attach otherwise */
     if (write(STDIN_FILENO, "", 1) != 1 || read(STDIN_FILENO, &is_traced, 1) != 1)
         return 1;
-    if (!is_traced || install_filter())
+    if (!is_traced || install_filter(may_skip))
         execv(command[0], command);
     perror(command[0]);
     return 1;

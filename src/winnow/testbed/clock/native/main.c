@@ -1,7 +1,8 @@
 /* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
  *
  *     timekeeper serve EPOLL PORT...      standard input is a socket to Winnow, whose these are
- *     timekeeper launch PID COMMAND...     becomes the command, traced by the timekeeper PID
+ *     timekeeper launch PID COMMAND...    becomes the command, traced by the timekeeper PID
+ *     timekeeper pace PID COMMAND...      the same, for a run in which nothing will be skipped
  *
  * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
  * So the clock cannot run away while Winnow is busy, frozen or gone.
@@ -91,6 +92,7 @@ static bool skip(int64_t next_ns, int64_t until_ns)
     int64_t skipped_ns = earlier(next_ns, until_ns) - now_ns();
     skipped_ns = skipped_ns > 0 ? skipped_ns : 1;
     *lead_ns += skipped_ns;
+    note_lead_of_files();
     wake_the_due(skipped_ns);
     return next_ns <= until_ns;
 }
@@ -130,6 +132,10 @@ static bool pass_time(struct request request)
             look_at_ns = end_ns;
             continue;
         }
+        if (!mark_file_time()) {
+            look_at_ns = now_ns() + LONGEST_LOOK_NS;
+            continue;
+        }
         if (!skip(next_ns, until_ns))
             return true;
         pause_ns = FIRST_LOOK_NS;
@@ -143,7 +149,7 @@ static bool is_filter_allowed(void)
     int status = -1;
     pid_t child = fork();
     if (child == 0)
-        _exit(!install_filter());
+        _exit(!install_filter(true));
     waitpid(child, &status, 0);
     return status == 0;
 }
@@ -164,6 +170,8 @@ static const char *prepare(void)
     close(copy);
     if (!make_clock())
         return "this machine gives no System V shared memory";
+    if (!make_marker())
+        return "memfd_create is not allowed here";
     if (!find_kernels_clock())
         return "this kernel has no vDSO";
     return is_filter_allowed() ? NULL : "seccomp filters are not allowed here";
@@ -201,8 +209,8 @@ int main(int count, char **words)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
         return serve();
     }
-    if (count > 3 && !strcmp(words[1], "launch"))
-        return launch(atoi(words[2]), words + 3);
+    if (count > 3 && (!strcmp(words[1], "launch") || !strcmp(words[1], "pace")))
+        return launch(atoi(words[2]), !strcmp(words[1], "launch"), words + 3);
     fputs("This program is a part of Winnow, which starts it by itself.\n", stderr);
     return 2;
 }

@@ -74,7 +74,8 @@ static void begin_call(struct thread *thread)
 {
     registers call;
     long result;
-    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call))
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call) ||
+        begin_file_call(thread, &call))
         return;
     if (call.orig_rax == SYS_setsockopt) {
         has_socket_timeouts = true;
@@ -103,7 +104,7 @@ static void see_result(struct thread *thread)
         return;
     if (call.orig_rax == SYS_socket)
         note_socket(thread->process, call.rax);
-    else
+    else if (!finish_file_call(thread, &call))
         add_lead_to_uptime(thread, &call);
 }
 

@@ -52,6 +52,13 @@ struct waiting_call {
     int futex_operation; /* only for SYS_futex, whose operations differ in their arguments */
 };
 
+/* A system call that reads or sets the times of a file. file_times.c has the table of them. */
+struct file_call {
+    long number;
+    int times_argument; /* counted from 0 */
+    enum { READS_STAT, READS_STATX, SETS_SECONDS, SETS_TIMEVALS, SETS_TIMESPECS } kind;
+};
+
 struct thread {
     pid_t id, process;
     int stat_file; /* its stat in /proc, kept open because opening costs more than reading */
@@ -115,8 +122,8 @@ bool serve_stops(void);
 bool are_all_asleep(void);
 
 /* filter.c */
-bool install_filter(void);
-int launch(pid_t timekeeper, char **command);
+bool install_filter(bool may_skip);
+int launch(pid_t timekeeper, bool may_skip, char **command);
 
 /* hand_over.c */
 bool find_kernels_clock(void);
@@ -137,6 +144,15 @@ bool answer_timer_call(struct thread *thread, registers *call, long *result);
 int64_t ring_due_timers(int64_t just_skipped_ns);
 void move_timers(int pace, double factor);
 void forget_timers(pid_t process, bool keeps_alarm);
+
+/* file_times.c */
+extern const struct file_call file_calls[];
+extern const size_t file_call_count;
+bool make_marker(void);
+bool mark_file_time(void);
+void note_lead_of_files(void);
+bool begin_file_call(struct thread *thread, registers *call);
+bool finish_file_call(struct thread *thread, registers *call);
 
 /* connections.c */
 extern bool is_winnows_port[1 << 16];
