@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from msgspec import json
+from msgspec import json, structs
 
 from tests.minimize.logs import replay_with_log
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
@@ -26,6 +26,7 @@ from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_trace, read_trace
+from winnow.trace.violation import LastWords
 
 CAUSE = (7, 30, 58)
 BUG = Bug(60, (frozenset(CAUSE),))
@@ -74,6 +75,19 @@ def test_what_cannot_be_certified_is_handed_over_under_another_name(tmp_path: Pa
     best = read_trace(uncertified_path(tmp_path / "out.trace"))
     assert best.summary.violation == RECORDED
     assert read_certificate(best.attachments) is None
+
+
+def test_a_smaller_result_is_kept_though_its_crash_is_now_read_otherwise(tmp_path: Path) -> None:
+    """An earlier version wrote the result, and this one finds last words in the same trace."""
+    minimize(tmp_path)
+    outline = BUG.outline()
+    witness = structs.replace(RECORDED.witnesses[0], last_words=LastWords("KeyError in route"))
+    violation = structs.replace(RECORDED, witnesses=(witness, *RECORDED.witnesses[1:]))
+    original = structs.replace(outline.original, violation=violation)
+    search = Search(structs.replace(outline, original=original))
+    with closing(WorkFolder(tmp_path / "again", "planted")) as work:
+        driver = Driver(search, work, partial(replay_with_log, BUG), tmp_path / "out.trace")
+    assert driver.result and driver.result.subsequence.inputs == CAUSE
 
 
 def test_a_budget_of_time_ends_even_a_search_whose_replays_never_do(tmp_path: Path) -> None:

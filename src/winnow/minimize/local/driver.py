@@ -30,6 +30,7 @@ from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search
 from winnow.replay.attempt import for_a_batch
+from winnow.trace.crashes import without_last_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.saving import check_output, save
 
@@ -201,8 +202,9 @@ def _earlier_result(out: Path, original: Original) -> Certificate | None:
     except (OSError, BadInputError):
         return None
     earlier = certificate.original
-    is_of_this_trace = (earlier.run_id, earlier.violation) == (original.run_id, original.violation)
-    return certificate if is_of_this_trace else None
+    # Another version may have read other last words from the same crash.
+    is_same_cause = without_last_words(earlier.violation) == without_last_words(original.violation)
+    return certificate if earlier.run_id == original.run_id and is_same_cause else None
 
 
 def _may_replace(new: Certificate, old: Certificate) -> bool:
