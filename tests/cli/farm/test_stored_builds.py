@@ -14,11 +14,13 @@ import pytest
 
 from tests.cli.test_commands import KESTREL, as_json, winnow
 from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
+from winnow.cli import connection
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.farm.store.client import connect
+from winnow.farm.triage.records import FixCheck
 from winnow.farm.triage.service import Triage
 
 NO_FUZZING = ("-t", "ring:4", "--count", "1", "--events", "0")
@@ -132,6 +134,23 @@ def test_a_retention_does_not_turn_still_there_into_fixed(farm: LocalFarm, tmp_p
         f"the code is unchanged, but the night finds the bug {known['finding']} "
         f"({known['reason']}), and `fixed` exits with {done.returncode}"
     )
+
+
+def test_a_fixed_bug_is_back_in_a_build_that_fails_only_its_original(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """Half of the fix has been taken out again."""
+    old = build_that_crashes_if(tmp_path / "v1", "changes == 2")
+    new = build_that_crashes_if(tmp_path / "v3", "changes == 2 and len(everywhere) >= 5")
+    cut, settle = {"do": "link-down", "a": 1, "b": 2}, {"do": "settle"}
+    inputs = [cut | {"a": 3, "b": 4}, settle, cut, settle, cut | {"do": "link-up"}]
+    bug = bug_found_in(old, "v1", inputs)
+    check = FixCheck("fixed", "v2", "it passed", "22" * 32)
+    assert connection.connect().note_check(bug, check).state == "fixed"
+    (row,) = as_json("regress", new, "--here", "--confidence", "0.75", status=1)["bugs"]
+    (known,) = night(new, "v3")["known"]
+    assert (row["verdict"], known["finding"]) == ("back", "back")
+    assert "original" in known["reason"]
 
 
 def bundled_build(folder: Path, mode: str) -> Path:

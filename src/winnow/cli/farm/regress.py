@@ -67,6 +67,7 @@ def regress(
     It exits with 1 if a bug is back, and otherwise with 4 if one could not be judged.
     """
     from winnow.farm.rechecks.bug_traces import fetch_bundles
+    from winnow.farm.rechecks.originals import after_a_glance_at_originals
     from winnow.fixes.clearing import check_bugs
 
     began_s = time.monotonic()
@@ -82,6 +83,8 @@ def regress(
             fetch_bundles(connect(), (trace for each in traces.values() for trace in each.found))
     site, assurance = site or fixes.replays_here(jobs), Assurance(confidence, times)
     found = check_bugs(traces, target, site, assurance, began_s + seconds - time.monotonic())
+    if bugs:
+        found = after_a_glance_at_originals(connect(), bugs, found, target, site, began_s + seconds)
     _report(target, found, bugs, time.monotonic() - began_s, junit)
 
 

@@ -23,6 +23,7 @@ from winnow.farm.jobs import Job
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import is_gone_by_its_own_road, sort_leftovers
+from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance, FixReport
@@ -132,11 +133,14 @@ class KnownBugs:
 
     def _recheck(self, bug: Bug, site: FarmReplays) -> Recheck:
         was_fixed = bug.state == "fixed"
-        # The long original trace was replayed when the bug was marked as fixed, and costs the most.
         traces = traces_of_bug(
             self._client, bug, with_original=not was_fixed, other_shapes=MOST_OTHER_SHAPES
         )
         report = check_build(traces, self._target, site, Assurance())
+        if was_fixed:
+            (report,) = after_a_glance_at_originals(
+                self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
+            ).values()
         verdict, reason = report.verdict, report.reason
         if not was_fixed and is_gone_by_its_own_road(report):
             leftovers = sort_leftovers(self._client, bug, self._target, site)

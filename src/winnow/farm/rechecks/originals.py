@@ -1,0 +1,68 @@
+"""Replays the original traces of fixed bugs, to notice that a part of a fix was taken out again.
+
+A build may pass a bug's result and still fail its original. That trace can be very long, and it was
+replayed in full measure when the bug was marked as fixed. So later builds get only a glance at it.
+It can show that the bug is back, and adds nothing to the confidence of a pass.
+"""
+
+import math
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from winnow.farm.client import Client
+from winnow.farm.triage.records import Bug
+from winnow.fixes.checking import FixReport
+from winnow.fixes.counts import count
+from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
+from winnow.replay.attempt import Attempt
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.target import Target
+
+_REPLAYS = 2
+
+
+def after_a_glance_at_originals(
+    client: Client,
+    bugs: Mapping[str, Bug],
+    reports: Mapping[str, FixReport],
+    build: Target,
+    site: ReplaySite,
+    deadline_s: float = math.inf,
+) -> dict[str, FixReport]:
+    """Replays the original of each bug that `build` has passed, and returns the amended reports.
+
+    It begins no replay after `deadline_s`, on the monotonic clock.
+    """
+    jobs = {
+        name: client.status(bugs[name].job)
+        for name, report in reports.items()
+        if report.verdict == "fixed"
+    }
+    # A bug with no result has been checked by its original already.
+    made: dict[str, list[Attempt]] = {name: [] for name in jobs if jobs[name].result}
+    orders = {}
+    for name in made:
+        with suppress(BadInputError):  # the retention has deleted it
+            blob = jobs[name].trace or ""
+            orders[name] = ReplayOrder(FailingTrace("original", client.fetch(blob), blob), build)
+    waiting = [*orders] * _REPLAYS
+    while waiting and time.monotonic() < deadline_s:
+        names, waiting = waiting[: site.at_once], waiting[site.at_once :]
+        for name, attempt in zip(names, site.run([orders[each] for each in names]), strict=True):
+            made[name].append(attempt)
+    return {**reports, **{name: _amended(reports[name], made[name]) for name in made}}
+
+
+def _amended(report: FixReport, attempts: list[Attempt]) -> FixReport:
+    hits = [each for each in attempts if each.outcome == "reproduced"]
+    if not hits:
+        lack = "" if count(attempts).clean else "; it has had no clean replay of the original"
+        return replace(report, reason=report.reason + lack)
+    reason = f"the original reproduced in {len(hits)} of {len(attempts)} replays"
+    if all(each.is_unconfirmed for each in hits):
+        reason += ", but only on one machine, which may be faulty"
+        return FixReport("inconclusive", reason, counts=count(attempts), seconds=report.seconds)
+    return FixReport("still-there", reason, counts=count(attempts), seconds=report.seconds)
