@@ -14,6 +14,7 @@
 | Make `rdtsc` trap | The kernel's own fast clock uses it, so every reading of any clock would stop its process |
 | Have `record` and `fuzz` replay each failure in real time | That can take hours, and a true race often misses, so a miss would prove nothing |
 
-Such a failure is never certified, since a certificate's replays are in real time, and the search says that it came back only while idle time was skipped. A farm lists it as unsorted, and files no ticket. But `record`, `fuzz`, `replay` and `night` still exit with 1 for it.
+Such a failure is never certified, since a certificate's replays are in real time, and the search says that it came back only while idle time was skipped. A farm lists it as unsorted, and files no ticket.
+Once the searches of such failures have said so, `night` and `fuzz --keep-going` end as nights that could not be judged, unless some other failure may be a bug. `record`, `fuzz` and `replay` still exit with 1, and so does a night that ends before those searches do.
 
-**Test.** `test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed` in `tests/testbed/clock/test_false_alarms.py`, which is expected to fail.
+**Test.** `test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed` in `tests/testbed/clock/test_false_alarms.py`, which is expected to fail. For a night, `test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night` and `test_a_failure_that_never_came_in_real_time_excuses_no_other`.

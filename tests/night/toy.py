@@ -5,6 +5,7 @@ import json
 import os
 import struct
 import sys
+import time
 from pathlib import Path
 
 HELLO, ECHO_REQUEST, FEATURES_REQUEST, PORT_STATUS = 0, 2, 5, 12
@@ -30,6 +31,12 @@ def count_this_start() -> int:
         return mark.tell() - 1
 
 
+def is_ahead_of_uptime() -> bool:
+    """Its clock is only once idle time has been skipped, since /proc stays in real time."""
+    now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+    return now_s - float(Path("/proc/uptime").read_text().split()[0]) > 0.05
+
+
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     writer.write(message(HELLO) + message(FEATURES_REQUEST))
     while True:
@@ -44,6 +51,8 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
         if MODE == "crash" or (MODE == "router" and not topology.get("subnets")):
             crash()
         if MODE == "second-link" and len(changes) > 2:
+            crash()
+        if MODE == "uptime" and is_ahead_of_uptime():
             crash()
         if MODE == "late":
             while timers:
@@ -63,6 +72,8 @@ async def main() -> None:
 if __name__ == "__main__":
     topology = json.loads(Path(sys.argv[2]).read_text())
     floods = MODE == "flood" and count_this_start() > 1
+    if MODE == "uptime":
+        time.sleep(0.5)
     if MODE == "small-only" and len(topology["switches"]) > 8:
         sys.exit("fatal: too many switches")
     if MODE == "fickle" and count_this_start() == 2:

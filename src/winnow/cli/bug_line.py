@@ -8,6 +8,7 @@ def describe_bug(bug: Bug) -> str:
     what = bug.name
     if bug.state == "unsorted":
         what = f"no minimal trace, {counted(bug.open_jobs, 'job')} not yet ended"
+        what += "; it came back only on the skipping clock" if bug.is_by_skipping else ""
     elif bug.shapes > 1:
         what += f" ({bug.shapes} roads)"
     if bug.doubt:

@@ -159,6 +159,8 @@ class Job(Struct, frozen=True, kw_only=True):
     # again because its worker or its coordinator was lost before it had reported.
     unjudged_runs: int = 0
     lost_reports: int = 0
+    # It is not certified: it came back while idle time was skipped, and never in real time.
+    is_by_skipping: bool = False
 
     @property
     def is_open(self) -> bool:

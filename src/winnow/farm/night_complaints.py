@@ -41,6 +41,13 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
         complaints += [f'The invariant "{name}" had nothing to judge in any run.' for name in idle]
     if report.missing_failures:
         complaints.append(f"The farm lacks {counted(report.missing_failures, 'failing trace')}.")
+    # A failure that Winnow's own clock may have caused is no bug, and yet its run was not clean.
+    complaints += [
+        f"The failures under {bug.bug} came back only while idle time was skipped, and never in "
+        "real time. Fuzz this controller in real time (WINNOW_REAL_TIME=1)."
+        for bug, _ in report.bugs
+        if bug.is_by_skipping
+    ]
     failed = (f"{counted(times, 'campaign')} failed: {why}" for why, times in report.setbacks)
     return [*complaints, *failed]
 

@@ -186,6 +186,7 @@ class Finished(_Entry, frozen=True):
     certified: bool
     reason: str
     uncertified: Uncertified | None = None
+    is_by_skipping: bool = False  # it came back while idle time was skipped, and never in real time
 
 
 Entry = Started | Ended | Lost | Sealed | Reported | Finished

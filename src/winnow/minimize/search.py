@@ -355,16 +355,18 @@ class Search:
             return [*verdicts, Finished(True, reason)]
         attempts = (each for trial in self._evidence.leads for each in trial.attempts)
         real = [each.outcome for each in attempts if not each.skipped_s]
+        real = [outcome for outcome in real if outcome != "inconclusive"]
         # One that seldom hit while skipping may just as well have missed by chance.
         was_steady = any(each.hits > BATCH_SIZE for each in self._evidence.flaky)
-        if was_steady and "reproduced" not in real:
+        is_by_skipping = was_steady and bool(real) and "reproduced" not in real
+        if is_by_skipping:
             reason = (
                 f"{reason}; it came back only while idle time was skipped, and in none of "
                 f"{len(real)} replays in real time, so the skipping may have caused it"
             )
         if self.outline.doubt:
             reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
-        return [*verdicts, Finished(False, reason, self._uncertified(lead))]
+        return [*verdicts, Finished(False, reason, self._uncertified(lead), is_by_skipping)]
 
     def _why_wrap_up(self) -> str | None:
         if self._replays >= self._replays_to_explore:

@@ -1,12 +1,14 @@
 import random
 from itertools import permutations
+from typing import Any
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.triage.failures import failure
-from winnow.diagnosis.record import Circumstance, digest
+from winnow.diagnosis.record import Circumstance, Diagnosis, digest
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import (
     BugEdit,
@@ -211,3 +213,22 @@ def test_a_failure_with_no_result_is_known_only_if_some_result_looked_like_it() 
     sorter = sorted_from(_result("a", "takeover"), like, unlike)
     assert sorter.unlike_any_result("ab") == set()
     assert sorter.unlike_any_result("abc") == {"dead-link"}
+
+
+@pytest.mark.parametrize(
+    ("other", "is_by_skipping"),
+    [
+        ({"state": "not-certified"}, True),  # it was left out for looking like the first
+        ({"state": "not-certified", "first_guess": Diagnosis("blackhole", "other")}, False),
+        ({"state": "not-certified", "tenure": 1}, False),  # it came back, but too seldom
+        ({"state": "duplicate"}, False),
+        ({"state": "queued"}, False),
+        ({"state": "failed"}, False),
+    ],
+)
+def test_a_failure_that_never_came_in_real_time_excuses_no_other(
+    other: dict[str, Any], is_by_skipping: bool
+) -> None:
+    first = failure("a", None, state="not-certified", tenure=1, is_by_skipping=True)
+    (pile,) = sorted_from(first, failure("b", None, **other)).bugs(0)
+    assert pile.is_by_skipping == is_by_skipping

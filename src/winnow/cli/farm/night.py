@@ -132,8 +132,11 @@ def night(
         for bug, n in [*report.bugs, *((bug, 0) for bug in others)]
     ]
     only_news = fail_on == "new"
-    alarms = {bug.bug for bug, _ in bugs if fails_a_night(bug, every, only_news)}
-    alarms |= {bug.bug for bug, _ in bugs if bug.state == "unsorted"} & {*report.unlike_any}
+    alarms = {
+        bug.bug
+        for bug, _ in bugs
+        if fails_a_night(bug, every, only_news and not _is_unheard_of(bug, report))
+    }
     complaints = complaints_about(report, [spec[-200:] for spec in topology_specs])
     complaints += [
         f"Whether this build has bug {each.bug.bug} could not be told: {each.reason}"
@@ -164,6 +167,11 @@ def night(
     }
     status = Status.REFUSED if outcome.complaints else Status.DONE
     finish(_describe(outcome), result, Status.VIOLATION if alarms else status)
+
+
+def _is_unheard_of(bug: Bug, report: "NightReport") -> bool:
+    """Whether these are failures with no result, one of which looks like no result of any build."""
+    return bug.state == "unsorted" and bug.bug in report.unlike_any
 
 
 def _follow(client: "Client", job: Job) -> "NightReport":

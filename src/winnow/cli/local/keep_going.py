@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from winnow.cli.bug_line import describe_bug
 from winnow.cli.output import Status, finish, note
@@ -66,7 +67,9 @@ def keep_going(
     coverage, bugs = report.coverage, night.bugs(report.job.submitted_unix_s)
     traces = {bug.bug: night.file_of(bug.job) for bug in bugs}
     unsettled = sum(job.is_open for job in night.failures.values())
-    complaints = complaints_about(report)
+    # These bugs include what an earlier command in this folder left unfinished.
+    complaints = complaints_about(replace(report, bugs=[(it, it.recent_failures) for it in bugs]))
+    alarms = [bug for bug in bugs if not bug.is_by_skipping]
     lines = [*remarks_on(report), *complaints]
     for bug in bugs:
         lines += ["", describe_bug(bug), f"  {bug.recent_failures:,} tonight. {traces[bug.bug]}"]
@@ -79,14 +82,14 @@ def keep_going(
         "coverage": coverage,
         "events": coverage.events,
         "inputs": sum(coverage.faults.values()),
-        "violation": {"invariant": bugs[0].invariant} if bugs else None,
+        "violation": {"invariant": alarms[0].invariant} if alarms else None,
         "seconds": round(time.monotonic() - began_s, 1),
         "seed": seed,
         "folder": str(folder),
         "failures": [str(night.original_of(job)) for job in night.failures],
     }
     status = Status.NOT_CERTIFIED if complaints else Status.DONE
-    finish("\n".join(lines), result, Status.VIOLATION if bugs else status)
+    finish("\n".join(lines), result, Status.VIOLATION if alarms else status)
 
 
 def _tell_of(told: Counter[object], failure: Job) -> None:

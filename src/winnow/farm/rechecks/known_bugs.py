@@ -241,6 +241,8 @@ def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
     """
     if bug.muted or bug.state == "muted":
         return False
+    if bug.is_by_skipping:
+        return False  # the night has a complaint for it, and so does not pass either
     if bug.state == "unsorted" and only_news:
         # A failure with no result may be any bug. It counts as new if no old bug looks like it.
         old = ("ongoing", "muted")

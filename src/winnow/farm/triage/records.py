@@ -38,6 +38,7 @@ class Failure(Struct, frozen=True, gc=False):
     is_in_doubt: bool = False  # its result may be of another bug than its trace
     is_unexamined: bool = False  # it ended with no replay, on its first diagnosis alone
     ended_unix_s: float = 0.0  # while its job is open, the time of its submission
+    is_by_skipping: bool = False  # it came back while idle time was skipped, and never in real time
 
 
 class Road(Struct, frozen=True):
@@ -104,6 +105,8 @@ class Bug(Struct, frozen=True, kw_only=True):
     brought_in: tuple[Build, ...] = ()  # the first bad build is one of these, by bisection
     doubt: str = ""  # why its best result may show another bug than its failure did, if it may
     listed_unix_s: float | None = None  # when it got its first result, and so became a bug
+    # It is unsorted, and its failures came back only while idle time was skipped.
+    is_by_skipping: bool = False
 
     @property
     def name(self) -> str:

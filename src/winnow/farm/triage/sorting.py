@@ -277,6 +277,7 @@ class Sorter:
             merged=tuple(merged),
             doubt=best.doubt,
             listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
+            is_by_skipping=bug == best.group and _are_by_skipping(members),
         )
         summary, news = self.states.complete(summary, failures, self._pile_of)
         return _Summary(summary, failures, news)
@@ -305,11 +306,27 @@ def _member_of(job: Job) -> _Member:
         is_in_doubt=bool(job.doubt),
         is_unexamined=job.state in ("duplicate", "not-certified") and not job.tenure,
         ended_unix_s=job.ended_unix_s or job.submitted_unix_s,
+        is_by_skipping=job.is_by_skipping,
     )
     has_stack = bool(job.first_guess and job.first_guess.stack)
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""
     return _Member(look_alikes_of(job), job.traits, has_stack, failure, *map(intern, words + names))
+
+
+def _are_by_skipping(members: list[_Member]) -> bool:
+    """Whether nothing shows that any of these failures can happen in real time.
+
+    One that was never replayed counts only if it was left out for looking like one that was.
+    """
+    looks = {each.look_alikes for each in members if each.failure.is_by_skipping}
+    others = (each for each in members if not each.failure.is_by_skipping)
+    return all(
+        each.failure.is_unexamined
+        and each.failure.state == "not-certified"
+        and each.look_alikes in looks
+        for each in others
+    )
 
 
 def _size_of(failure: Failure) -> tuple[bool, bool, float, int]:

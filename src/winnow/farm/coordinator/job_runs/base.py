@@ -149,6 +149,7 @@ class JobProgress(Struct, frozen=True):
     clean_runs: int | None = None
     unjudged_runs: int | None = None
     lost_reports: int | None = None
+    is_by_skipping: bool | None = None
 
 
 class JobRun(ABC):

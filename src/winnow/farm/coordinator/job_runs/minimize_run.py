@@ -421,4 +421,5 @@ class MinimizeRun(LoggedRun):
             uncertified=self._logs.get(uncertified.attempt_number) if uncertified else None,
             lead=lead if lead.lead_rate.hits else None,
             replays=ledger.replays,
+            is_by_skipping=ledger.finished.is_by_skipping if ledger.finished else None,
         )
