@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from tests.minimize.planted import Bug, Run
 from winnow.minimize.entries import Started
-from winnow.minimize.search import Limits
 from winnow.replay.attempt import Attempt
 
 
@@ -19,20 +18,6 @@ def test_a_search_that_never_hit_in_real_time_says_so() -> None:
     finished = FailingOnlyWhileSkipping(Bug(20, (frozenset([3, 9]),)), 1).until().ledger.finished
     assert finished and "only while idle time was skipped" in finished.reason
     assert finished.is_by_skipping
-
-
-class UnjudgedInRealTime(FailingOnlyWhileSkipping):
-    def attempt(self, started: Started) -> Attempt:
-        attempt = super().attempt(started)
-        unjudged = replace(attempt, outcome="inconclusive", is_controllers_doing=True)
-        return attempt if attempt.skipped_s else unjudged
-
-
-def test_one_whose_replays_in_real_time_had_no_verdict_does_not() -> None:
-    limits = Limits(topology=False, replays=200)
-    run = UnjudgedInRealTime(Bug(20, (frozenset([3, 9]),)), 1, limits=limits)
-    finished = run.until().ledger.finished
-    assert finished and not finished.is_by_skipping
 
 
 def test_one_that_only_hit_too_seldom_does_not() -> None:

@@ -56,3 +56,21 @@ def test_a_bug_with_no_result_is_filed_with_its_symptom(monkeypatch: pytest.Monk
         as_json("split", "job1", "job1")
         assert as_json("tickets", REPOSITORY)["tickets"][0]["done"] == ["filed"]
         assert "A frame is lost." in github.issues[0]["body"]
+
+
+def test_a_result_that_cannot_be_fetched_holds_up_no_other_bug(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    contents = Contents()
+    lost, other = failure("job1", "flap", result="0" * 64), failure("job2", None, state="failed")
+    asyncio.run(save(MemoryStorage(contents).ledger, lost, other))
+    with served(contents) as api, serving() as github:
+        settings = {"WINNOW_URL": api.url, "WINNOW_TOKEN": "s", "GITHUB_API_URL": github.url}
+        for name, value in (settings | {"GITHUB_TOKEN": TOKEN}).items():
+            monkeypatch.setenv(name, value)
+        as_json("split", "job2", "job2")
+        rows = as_json("tickets", REPOSITORY, status=3)["tickets"]
+        assert sorted((row["done"], bool(row["error"])) for row in rows) == [
+            ([], True),
+            (["filed"], False),
+        ]

@@ -175,3 +175,46 @@ def test_an_issue_is_reopened_each_time_that_its_bug_comes_back_in_one_build(tea
         assert team.run() == ["closed"]
         team.set("a", state="came-back")
         assert team.run() == ["reopened"]
+
+
+@pytest.mark.parametrize("closed_by", ["a pull request", "a command that could not comment"])
+def test_a_second_return_reopens_an_issue_that_was_closed_with_no_word_of_winnows(
+    team: Team, closed_by: str
+) -> None:
+    team.set("a", last_build=Build("", "v1"), state="fixed", fixed_unix_s=1.0)
+    team.run()
+    team.set("a", state="came-back")
+    assert team.run() == ["reopened"]
+    team.set("a", state="fixed", fixed_unix_s=2.0)
+    if closed_by == "a pull request":
+        team.github.change(1, state="closed", state_reason="completed")
+    else:
+        team.github.answers_to_lose = 1
+        with pytest.raises(GitHubError):
+            team.run()
+    team.run()
+    team.set("a", state="came-back")
+    assert team.run() == ["reopened"]
+
+
+def test_a_person_who_closes_an_issue_in_winnows_words_is_not_overruled(team: Team) -> None:
+    team.set("a")
+    team.run()
+    team.github.comments[1].append("This is the same bug as #7.")
+    team.github.change(1, state="closed", state_reason="not_planned")
+    assert team.run() == []
+
+
+def test_a_reopening_names_the_build_in_which_the_bug_came_back(team: Team) -> None:
+    """The fix was taken out by going back to a build that is not the newest to have the bug."""
+    team.set("a", state="fixed", last_build=Build("", "v3"))
+    team.run()
+    team.set("a", state="came-back", back_build=Build("", "v1"))
+    team.run()
+    assert "again, in `v1`" in team.github.comments[1][-1]
+
+
+def test_a_ticket_on_another_host_is_not_taken_for_the_issue_with_its_number(team: Team) -> None:
+    team.github.file("Something else", "It has nothing to do with this bug.", labels=[])
+    team.set("a", state="fixed", ticket=f"https://forge.example/{REPOSITORY}/issues/1")
+    assert (team.run(), team.github.writes) == ([], 0)

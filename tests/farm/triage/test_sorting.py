@@ -10,12 +10,14 @@ from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.triage.failures import failure
 from winnow.diagnosis.record import Circumstance, Diagnosis, digest
 from winnow.farm.jobs import Job
+from winnow.farm.triage import sorting
 from winnow.farm.triage.records import (
     BugEdit,
     Checked,
     Decision,
     Edited,
     Entry,
+    Failure,
     FixCheck,
     Merged,
     Road,
@@ -232,3 +234,22 @@ def test_a_failure_that_never_came_in_real_time_excuses_no_other(
     first = failure("a", None, state="not-certified", tenure=1, is_by_skipping=True)
     (pile,) = sorted_from(first, failure("b", None, **other)).bugs(0)
     assert pile.is_by_skipping == is_by_skipping
+
+
+@pytest.mark.xfail(reason="a bug is summed up anew from all of its failures", strict=True)
+def test_one_more_duplicate_costs_no_more_for_a_bug_that_has_thousands(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """That work holds a coordinator's loop, and at some millions outlasts its lease."""
+    sorter, looked_at, size_of = Sorter(), [], sorting._size_of
+    for number in range(2000):
+        sorter.take_job(failure(str(number), None, state="duplicate"))
+    sorter.bugs(0)
+
+    def spy(each: Failure) -> object:
+        looked_at.append(each)
+        return size_of(each)
+
+    monkeypatch.setattr(sorting, "_size_of", spy)
+    sorter.take_job(failure("last", None, state="duplicate"))
+    assert sorter.bugs(0)[0].failures == 2001 and len(looked_at) < 100

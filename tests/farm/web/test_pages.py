@@ -307,3 +307,11 @@ def test_a_night_that_never_ran_does_not_look_like_a_clean_one() -> None:
     page = night_of(broken, broken, {"state": "done"})
     assert "2 of 3 fuzzing runs came to no verdict" in page
     assert page.count("ImportError: no module named &lt;x&gt;") == 1
+
+
+def test_the_list_of_bugs_says_which_are_in_doubt(contents: Contents) -> None:
+    slipped = failure("f", "slipped", time.time(), doubt="the recording had no takeover")
+    asyncio.run(save(MemoryStorage(contents).ledger, slipped))
+    with served(contents) as farm:
+        text = httpx.get(farm.url, headers={"Authorization": "Bearer s"}).text
+    assert text.count(">in doubt<") == 1

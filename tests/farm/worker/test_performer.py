@@ -29,6 +29,7 @@ from winnow.farm.messages import (
     Task,
 )
 from winnow.farm.store.interface import Blobs
+from winnow.farm.worker.child_requests import ChildAnswer
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -182,3 +183,17 @@ def test_a_sound_result_is_rejected_if_it_would_join_the_wrong_bug(tmp_path: Pat
 
     assert not asyncio.run(objection_to(diagnose(shown)))
     assert "another diagnosis" in asyncio.run(objection_to(Diagnosis("loop", "another")))
+
+
+def test_a_campaign_that_outgrows_its_trace_says_so_and_does_not_claim_to_be_clean(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Other machines would reject that claim, and take each honest worker for a liar."""
+
+    async def end_early(*_: object) -> ChildAnswer:
+        return ChildAnswer(events=60, clean_trace=b"all that there was room for")
+
+    monkeypatch.setattr(SandboxedPerformer, "_ask", end_early)
+    outcome = asyncio.run(_fuzz("true", tmp_path))
+    assert isinstance(outcome, Fuzzed) and not outcome.is_clean
+    assert "room for only 60 of its 100 events" in outcome.unjudged

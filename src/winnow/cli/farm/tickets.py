@@ -35,6 +35,7 @@ def tickets(
     Run it after each night. It needs a token that may write the repository's issues, in
     GITHUB_TOKEN. For GitHub Enterprise Server, set GITHUB_API_URL as well.
     """
+    from winnow.farm.client import RefusedError
     from winnow.farm.tickets.github import GitHub, GitHubError
     from winnow.farm.tickets.keeping import TicketKeeper
     from winnow.minimize.certificate import read_certificate
@@ -66,7 +67,8 @@ def tickets(
         try:
             kept, done = keeper.keep(bug, may_file=is_wanted and most_new > 0)
             refusal = ""
-        except GitHubError as error:  # one bad owner must not hold up the other bugs
+        except (GitHubError, BadInputError, RefusedError) as error:
+            # One bad owner, or one lost result, must not hold up the other bugs.
             kept, done, refusal = client.bug(bug.bug).bug, [], str(error)
         most_new -= kept.ticket != bug.ticket or bool(refusal and not kept.ticket)
         if kept.ticket or is_wanted:

@@ -31,12 +31,16 @@ class _Turn(NamedTuple):
 
     state: str
     reason: str
-    comment: str
+    words: str
+    fixed_unix_s: float | None = None  # which fix it follows, since the same words may come again
+
+    @property
+    def comment(self) -> str:
+        return f"{self.words}\n\n{_TURN_MARKER} fixed={self.fixed_unix_s} -->"
 
 
+_TURN_MARKER = "<!-- winnow turn"  # people may write the same words, but not this
 _SAME_BUG = "This is the same bug as"
-_FIXED_IN = "Winnow finds this fixed in"
-_SEEN_IN = "Winnow has seen this again, in"
 _UNMERGED = _Turn("open", "reopened", "The merge was undone, so this is a bug of its own again.")
 
 
@@ -97,7 +101,8 @@ class TicketKeeper:
         if link is None:
             return None
         known = (each for each in issues if each.number == int(link[1]))
-        return next(known, None) or self._github.issue(int(link[1]))
+        issue = next(known, None) or self._github.issue(int(link[1]))
+        return issue if _host_of(issue.html_url) == _host_of(bug.ticket) else None
 
     def _file(self, bug: Bug) -> Issue:
         """Creates a GitHub issue for the bug.
@@ -120,9 +125,8 @@ class TicketKeeper:
 
     def _last_word_on(self, issue: Issue) -> str:
         """The comment with which Winnow last closed or reopened the issue, if it ever has."""
-        ours = (_SAME_BUG, _FIXED_IN, _SEEN_IN, _UNMERGED.comment)
         comments = reversed(self._github.comments(issue))
-        return next((each for each in comments if each.startswith(ours)), "")
+        return next((each for each in comments if _TURN_MARKER in each), "")
 
     def _update(self, bug: Bug, issue: Issue, done: list[str]) -> Bug:
         """Rewrites Winnow's part of the issue's text, and keeps the assignee and the bug's owner
@@ -183,6 +187,10 @@ class TicketKeeper:
         )
 
 
+def _host_of(url: str) -> str:
+    return url.split("/")[2].casefold().removeprefix("www.")
+
+
 def _title_of(bug: Bug) -> str:
     return (bug.title or f"{bug.target}: {bug.name}")[:_LONGEST_TITLE]
 
@@ -193,11 +201,15 @@ def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
     Returns None to leave it alone. An issue that was closed as "not planned" is not reopened.
     """
     if bug.state == "fixed":
-        return _Turn("closed", "completed", f"{_FIXED_IN} `{bug.fixed_build}`.")
+        words = f"Winnow finds this fixed in `{bug.fixed_build}`."
+        return _Turn("closed", "completed", words, bug.fixed_unix_s)
     if bug.muted or issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
         return None
     was_found = bug.check is not None and bug.check.verdict == "still-there"
     seen_unix_s = max(bug.last_unix_s, bug.checked_unix_s or 0 if was_found else 0)
     if bug.state == "came-back" or seen_unix_s > issue.closed_at.timestamp():
-        return _Turn("open", "reopened", f"{_SEEN_IN} `{bug.last_build}`.")
+        words = f"Winnow has seen this again, in `{bug.back_build or bug.last_build}`."
+        if bug.back_build not in (None, bug.last_build):
+            words += f" The newest build that has shown it is `{bug.last_build}`."
+        return _Turn("open", "reopened", words, bug.fixed_unix_s)
     return None

@@ -101,6 +101,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     first_build: Build | None = None  # the oldest build in which it was seen
     last_build: Build | None = None
     fixed_build: Build | None = None  # the build of its latest fix, even if it has come back
+    fixed_unix_s: float | None = None  # when that fix was checked
     back_build: Build | None = None  # the build in which it came back
     brought_in: tuple[Build, ...] = ()  # the first bad build is one of these, by bisection
     doubt: str = ""  # why its best result may show another bug than its failure did, if it may

@@ -145,6 +145,7 @@ class BugStates:
             first_build=builds[0] if builds else None,
             last_build=builds[-1] if builds else None,
             fixed_build=fix.build if fix else None,
+            fixed_unix_s=fix.unix_s if fix else None,
             back_build=news[-1].build if is_back else None,
             brought_in=notes.brought_in,
             check=latest,

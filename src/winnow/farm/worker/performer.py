@@ -239,6 +239,11 @@ class SandboxedPerformer:
         answer = await self._ask(
             task, child_requests.RunFuzzer(plan, campaign.seed, campaign.events)
         )
+        if not (answer.file or answer.unjudged) and answer.events < campaign.events:
+            room = (
+                f"its trace had room for only {answer.events:,} of its {campaign.events:,} events"
+            )
+            return Fuzzed(answer.events, unjudged=f"{room} (ask for fewer, and for more runs)")
         return await _seen_through(self._hand_in_run(task, answer))
 
     async def _hand_in_run(self, task: Task, answer: ChildAnswer) -> Fuzzed:
