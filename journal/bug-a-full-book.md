@@ -2,6 +2,8 @@
 
 **How it showed.** With made-up reports, an independent check had 20,000 new situations in a night's last quarter counted as none.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A night counts 40,000 situations at most, and dropped the rest in silence.
 
 **Fix.** A night that has reached the limit says so, counts as still finding, and makes no claims of what never happened. That old builds filled the book had already ended, since no night inherits one.

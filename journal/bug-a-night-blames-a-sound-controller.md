@@ -3,6 +3,8 @@
 **How it showed.** An independent check asked for `ring:9,routed`, and the night failed a sound router on a plain `ring:6`. A second controller in one folder of `fuzz --keep-going` exited with 1 for the first one's failure.
 It also found that a killed night left processes behind, and that the next command gave a failure up for good. Review found that a full disk made the command hang or end in a traceback.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The smaller topologies dropped the options. A night on one machine took up every open failure in its folder as its own. Its storage let errors of the disk through as errors of Winnow's.
 
 **Fix.** The options are kept. Only failures of the same build count, including those of a night that was killed before it could report them. After an error of the disk nothing more is written, so no job is blamed, and the command exits with 2.

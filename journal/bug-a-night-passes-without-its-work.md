@@ -4,6 +4,8 @@
 A trial of 11 s stood in for the same day's night of 8 hours. A crash within `grace` of a run's last input went unseen, by `winnow check` too.
 Review added more. A run whose start-up outlasted its shift was clean with no input at all. A fuzzing process that died took its run with it. And an invariant whose state was never logged passed all night.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** What could not be judged was dropped, and what was left was called good. The farm's night and `fuzz --keep-going` each had a partial list of checks of its own.
 
 **Fix.** Each run is now counted as clean, as failing, as unfinished by the controller's doing, or as spoilt by the machine. One function, in `farm/night_complaints.py`, says for both commands and for the page whether the evidence is enough.

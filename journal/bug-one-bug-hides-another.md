@@ -4,6 +4,8 @@
 To mute or fix that other bug then silenced both. A bug that had been seen once was filed under a simpler known one, and crashes with one error and no stack were one entry if any change to the wiring led to each.
 An independent check also showed that two complaints of one invariant of the user's own were one bug.
 
+**Found by.** The project's own earlier notes. An independent review of `422eb5c`.
+
 **Cause.** The list was tuned to be short, so each of these guesses went towards merging. The group of a failure kept the words of its witness only for a crash.
 
 **Fix.** A result in doubt gets a pattern of its own, which also holds the recorded mistake, and its entry says that it is in doubt, on the pages too. The rule for lone results is gone. A crash with no stack is listed by its inputs too, and takes two results to file a duplicate.

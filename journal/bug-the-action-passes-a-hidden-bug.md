@@ -2,6 +2,8 @@
 
 **How it showed.** If the base of a pull request failed often, the job passed with the remark that a new bug might hide among the failures that it had not looked at.
 
+**Found by.** Its author, while reading the code for other cases.
+
 **Cause.** It bisected one failure of each entry in the list, and which failures are one bug is a guess. It also took exit status 1 for a full answer, though the fuzzing may have been cut short.
 
 **Fix.** Before it passes, it replays every failure on the base, and bisects each that does not come back there. A complaint of the fuzzer's fails the job too.
