@@ -36,6 +36,19 @@ def run_action(folder: Path, action: Path = ROOT, /, **given: str) -> tuple[int,
     return ended.returncode, (folder / "summary").read_text()
 
 
+def action_that_finds(folder: Path) -> Path:
+    """A copy of the action whose fuzzer prints the folder's found.json, and exits with 1."""
+    action = folder / "action"
+    shutil.copytree(ROOT / "deploy/github", action / "deploy/github")
+    stand_in = action / ".venv/bin/winnow"
+    stand_in.parent.mkdir(parents=True)
+    stand_in.write_text(
+        f'#!/bin/sh\n[ "$1" = fuzz ] || exec {WINNOW} "$@"\ncat {folder}/found.json\nexit 1\n'
+    )
+    stand_in.chmod(0o755)
+    return action
+
+
 def test_a_change_that_brings_a_fixed_bug_back_fails(trace: Path, tmp_path: Path) -> None:  # noqa: F811
     commit("culprit", BAD)
     status, summary = run_action(tmp_path, fixed_bugs=str(trace), minutes="0", base="v1")
@@ -72,17 +85,27 @@ def test_a_new_bug_that_is_listed_under_one_of_the_base_fails_the_change(tmp_pat
     new = record_cuts(head, tmp_path / "new.trace", (1, 2))
     found = {"bugs": [{"bug": "one", "trace": str(known), "failures": 2}], "complaints": []}
     (tmp_path / "found.json").write_text(json.dumps(found | {"failures": [str(known), str(new)]}))
-    action = tmp_path / "action"
-    shutil.copytree(ROOT / "deploy/github", action / "deploy/github")
-    stand_in = action / ".venv/bin/winnow"
-    stand_in.parent.mkdir(parents=True)
-    stand_in.write_text(
-        f'#!/bin/sh\n[ "$1" = fuzz ] || exec {WINNOW} "$@"\ncat {tmp_path}/found.json\nexit 1\n'
-    )
-    stand_in.chmod(0o755)
-    status, summary = run_action(tmp_path, action, base=base)
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base)
     assert "the base has too: one.html" in summary
     assert (status, f"came in with commit {culprit}: new.html" in summary) == (1, True), summary
+
+
+def test_a_failure_fails_the_change_if_git_cannot_read_the_checkout(
+    trace: Path,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    commit("culprit", BAD)
+    found = {"bugs": [{"bug": "one", "trace": str(trace)}], "failures": [str(trace)]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    shutil.rmtree(".git")
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), base="v1")
+    assert (status, "could not be traced" in summary) == (1, True), summary
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_fuzzer_that_dies_with_no_answer_fails_the_change(tmp_path: Path) -> None:
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), base="v1")
+    assert (status, "could not judge" in summary) == (1, True), summary
 
 
 def test_the_guide_names_only_the_actions_own_inputs() -> None:

@@ -218,3 +218,34 @@ def test_a_ticket_on_another_host_is_not_taken_for_the_issue_with_its_number(tea
     team.github.file("Something else", "It has nothing to do with this bug.", labels=[])
     team.set("a", state="fixed", ticket=f"https://forge.example/{REPOSITORY}/issues/1")
     assert (team.run(), team.github.writes) == ([], 0)
+
+
+def test_a_duplicates_issue_is_reopened_though_its_closing_got_no_comment(team: Team) -> None:
+    team.set("a")
+    team.set("b")
+    team.run()
+    merged = team.bugs.pop("a")
+    team.set("b", merged=("a",))
+    team.github.answers_to_lose = 1
+    with pytest.raises(GitHubError):
+        team.run()
+    team.bugs["a"] = merged
+    team.set("b", merged=())
+    assert team.run() == ["reopened"]
+
+
+@pytest.mark.parametrize("state", ["ongoing", "fixed"])
+def test_what_a_person_writes_while_the_command_runs_is_kept(team: Team, state: str) -> None:
+    team.set("a")
+    team.run()
+    team.set("a", state=state)
+    (issue,) = team.github.issues
+
+    def slow_story(_: Bug) -> str:
+        issue["body"] += "\nAnd later."
+        return "a shorter story"
+
+    keeper = TicketKeeper(GitHub(team.github.url, REPOSITORY, TOKEN), "", slow_story, team.edit)
+    issue["body"] += "\nMy notes."
+    keeper.keep(team.bugs["a"], True)
+    assert all(it in issue["body"] for it in ("a shorter story", "My notes.", "And later."))

@@ -122,19 +122,19 @@ REBOOT_FIXED = at(700, Checked(REBOOT, FixCheck("fixed", V4.label, "", V4.digest
 
 
 @pytest.mark.parametrize(
-    ("steps", "fixed_in", "alone"),
+    ("steps", "state", "fixed_in", "alone"),
     [
-        ([REBOOT_FIXED], V4, "fixed"),
-        ([], None, "fixed"),
-        ([seen(V3, 600), REBOOT_FIXED], None, "came-back"),
+        ([REBOOT_FIXED], "fixed", V4, "fixed"),
+        ([], "new", V2, "fixed"),
+        ([seen(V3, 600), REBOOT_FIXED], "came-back", V2, "came-back"),
     ],
 )
 def test_a_merged_bug_is_fixed_only_if_each_part_was_and_undoing_that_restores_each(
-    steps: list[Job | Entry], fixed_in: Build | None, alone: str
+    steps: list[Job | Entry], state: str, fixed_in: Build, alone: str
 ) -> None:
     sorter = after(REBOOT_SEEN, *steps, at(800, Merged(REBOOT, FLAP)))
     merged = sorter.bug(FLAP, 0)
-    assert (merged.state == "fixed", merged.fixed_build) == (fixed_in is not None, fixed_in)
+    assert (merged.state, merged.fixed_build) == (state, fixed_in)
     sorter.take_entry(at(900, Unmerged(FLAP)))
     assert (sorter.bug(FLAP, 0).state, sorter.bug(FLAP, 0).fixed_build) == (alone, V2)
 

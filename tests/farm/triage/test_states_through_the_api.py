@@ -1,19 +1,25 @@
 """The states of bugs, as a client of the real HTTP API sees them."""
 
 import asyncio
+import time
 from collections.abc import Iterator
+from types import SimpleNamespace
 
 import pytest
 
 from tests.farm.api.served import Served, served
 from tests.farm.store.memory import Contents, MemoryStorage
 from tests.farm.triage.failures import failure, save
-from winnow.farm.client import Client
+from winnow.cli.farm import fixes
+from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
+from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.triage.records import BugEdit, FixCheck, FixVerdict
+from winnow.fixes.checking import FixReport
 from winnow.trace.targets.build import Build
+from winnow.trace.targets.target import Target
 
-V1, V2 = (Build(str(number) * 64, f"v{number}") for number in (1, 2))
+V1, V2, V3 = (Build(str(number) * 64, f"v{number}") for number in (1, 2, 3))
 
 
 @pytest.fixture
@@ -101,3 +107,40 @@ def test_a_duplicate_is_counted_under_the_bug_of_the_job_that_it_duplicates(
         f"job2 is of bug {new}, and its duplicate is counted under {found.bug}, which is "
         f"{found.state}"
     )
+
+
+@pytest.mark.parametrize("has_come_back", [True, False])
+def test_a_bug_that_is_merged_with_an_entry_of_a_later_build_has_come_back(
+    client: Client, contents: Contents, has_come_back: bool
+) -> None:
+    """So `winnow regress` still replays it, and it is news to a night."""
+    _save(contents, failure("job1", "flap", build=V1))
+    bug = client.bug("job1").bug.bug
+    client.note_check(bug, _check("fixed", V2))
+    later_s = time.time() + 1
+    _save(contents, failure("job2", "reboot", later_s, build=V3))
+    if has_come_back:
+        _save(contents, failure("job3", "flap", later_s, build=V3))
+    merged = client.merge(client.bug("job2").bug.bug, bug)
+    assert (merged.state, merged.fixed_build, merged.back_build) == ("came-back", V2, V3)
+
+
+@pytest.mark.parametrize("mishap", ["its own failure fails", "the farm goes down"])
+def test_a_fix_is_not_recorded_unless_the_bugs_other_failures_are_gone_or_set_apart(
+    client: Client, contents: Contents, monkeypatch: pytest.MonkeyPatch, mishap: str
+) -> None:
+    """The smallest result came with a merge, and a bug cannot be split from all that is its own."""
+    _save(contents, failure("job1", "flap", build=V1), failure("job2", "reboot", 200, build=V1))
+    bug = client.merge(*(client.bug(job).bug.bug for job in ("job1", "job2"))).bug
+
+    def still_failing(*_: object) -> tuple[list[str], int]:
+        if mishap == "the farm goes down":
+            raise FarmError("no coordinator answers")
+        return ["job2"], 0
+
+    monkeypatch.setattr(FarmReplays, "still_failing", still_failing)
+    monkeypatch.setattr(Client, "farm", lambda _: SimpleNamespace(workers=1))
+    monkeypatch.setattr(fixes, "connect", lambda: client)
+    told = fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
+    assert client.bug(bug).bug.fixed_build is None
+    assert told.verdict == ("fixed" if mishap == "the farm goes down" else "still-there")

@@ -107,9 +107,9 @@ def fixed(
         options.install_aloud(recorded)
         finding = check_build(traces, target, replays_here(jobs), assurance)
     seconds = time.monotonic() - began_s
-    write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     if bug_id is not None:
-        _tell_the_farm(bug_id, finding, target)
+        finding = _tell_the_farm(bug_id, finding, target)
+    write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
     finish(_describe(finding), result, _STATUSES.get(finding.verdict, Status.NOT_CERTIFIED))
 
@@ -194,19 +194,23 @@ def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seco
         save(path, junit_of(suite, cases, seconds))
 
 
-def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:
+def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
     """Records on the farm whether a build has fixed the bug. If that fails, it only warns.
 
-    It fails with a read-only token, for example.
+    It fails with a read-only token, for example. A fix is recorded only once the bug's other
+    failures have been replayed. Returns the finding, which those replays may have overturned.
     """
     from winnow.farm.client import FarmError
     from winnow.farm.rechecks.farm_replays import FarmReplays
-    from winnow.farm.rechecks.leftovers import is_gone_by_its_own_road, sort_leftovers
+    from winnow.farm.rechecks.leftovers import (
+        StillThereError,
+        is_gone_by_its_own_road,
+        sort_leftovers,
+    )
     from winnow.farm.triage.records import FixCheck
     from winnow.trace.targets.build import build_of
 
-    build = build_of(target)
-    check = FixCheck(finding.verdict, build.label, finding.reason[:1000], build.digest)
+    build, verdict, reason = build_of(target), finding.verdict, finding.reason
     try:
         client = connect()
         known = client.bug(bug).bug
@@ -215,10 +219,13 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:
                 note("The farm is replaying the bug's other failures on this build.")
                 note(sort_leftovers(client, known, target, FarmReplays(client)) or "None fails.")
                 # What failed is then another bug's. To note it here would keep this one open.
-                if check.verdict == "still-there" and client.bug(bug).bug.shapes < known.shapes:
+                if verdict == "still-there" and client.bug(bug).bug.shapes < known.shapes:
+                    verdict = "inconclusive"
                     reason = "only roads that have now been split off still failed"
-                    check = FixCheck("inconclusive", build.label, reason, build.digest)
-        finally:
-            client.note_check(bug, check)
+        except StillThereError as error:
+            verdict, reason = "still-there", str(error)
+            finding = msgspec.structs.replace(finding, verdict=verdict, reason=reason)
+        client.note_check(bug, FixCheck(verdict, build.label, reason[:1000], build.digest))
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
+    return finding

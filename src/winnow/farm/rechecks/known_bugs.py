@@ -22,7 +22,7 @@ from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.rechecks.leftovers import is_gone_by_its_own_road, sort_leftovers
+from winnow.farm.rechecks.leftovers import StillThereError, is_gone_by_its_own_road, sort_leftovers
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
@@ -143,7 +143,10 @@ class KnownBugs:
             ).values()
         verdict, reason = report.verdict, report.reason
         if not was_fixed and is_gone_by_its_own_road(report):
-            leftovers = sort_leftovers(self._client, bug, self._target, site)
+            try:
+                leftovers = sort_leftovers(self._client, bug, self._target, site)
+            except StillThereError as error:
+                verdict, reason, leftovers = "still-there", str(error), ""
             if verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
                 return self._recheck(self._client.bug(bug.bug).bug, site)
             reason = f"{reason}. {leftovers}".rstrip(". ")

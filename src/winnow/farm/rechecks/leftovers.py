@@ -14,6 +14,7 @@ from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, FixCheck
 from winnow.fixes.checking import FixReport
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
 from winnow.trace.words import counted
@@ -22,6 +23,10 @@ from winnow.trace.words import counted
 _REPLAYS_OF_A_ROAD = 5
 # There may be thousands of these. One that is missed is found again by fuzzing the fixed build.
 _REPLAYS_OF_AN_ORIGINAL = 2
+
+
+class StillThereError(Exception):
+    """Some of a bug's failures still fail, and cannot be made a bug of their own."""
 
 
 def is_gone_by_its_own_road(report: FixReport) -> bool:
@@ -39,7 +44,8 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
     """Replays a fixed bug's other failures on the fixed build, and separates those that still fail.
 
     Such failures were never that bug, so they become a new one. Returns sentences that say what was
-    done, or "" if every one of them has passed.
+    done, or "" if every one of them has passed. Raises StillThereError if they must stay in the
+    bug, as when they are all that it had before a merge.
     """
     build, told = build_of(fixed), []
 
@@ -47,7 +53,13 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
         jobs, unjudged = site.still_failing(blobs, fixed, times)
         if jobs:
             key = f"leftovers {what} {jobs[0]}"
-            made = client.split(bug.bug, jobs[:MAX_SPLIT_JOBS], key, with_roads=what == "road")
+            try:
+                made = client.split(bug.bug, jobs[:MAX_SPLIT_JOBS], key, with_roads=what == "road")
+            except BadInputError as error:
+                raise StillThereError(
+                    f"the failure of job {jobs[0]} still fails, and cannot be split off (if it is "
+                    f"another bug, `winnow split {bug.bug}` undoes the merge)"
+                ) from error
             reason = f"it still fails, now that bug {bug.bug} is fixed"
             check = FixCheck("still-there", build.label, reason, build.digest)
             client.note_check(made.bug, check, key)

@@ -65,9 +65,6 @@ class GitHub:
     def update(self, issue: Issue, **fields: object) -> None:
         self._call("PATCH", f"{self._issues_url}/{issue.number}", fields)
 
-    def comments(self, issue: Issue) -> list[str]:
-        return [each["body"] for each in self._list(f"/{issue.number}/comments?per_page=100")]
-
     def comment(self, issue: Issue, body: str) -> None:
         self._call("POST", f"{self._issues_url}/{issue.number}/comments", {"body": body})
 

@@ -6,7 +6,8 @@ before the farm has noted the link, the next command finds that issue and does n
 
 Winnow closes an issue when a check has found the bug fixed, and reopens it when the bug is seen
 again, with a comment that names the build. It never makes the same turn twice in a row. So a person
-who overrules it has the last word, until there is other news.
+who overrules it has the last word, until there is other news. It notes its latest turn in another
+hidden marker, by the very call that makes the turn, since the comment may fail to follow.
 """
 
 import re
@@ -21,6 +22,7 @@ from winnow.trace.words import counted
 # The first marker also holds the owner on whom the farm and GitHub last agreed. That is how Winnow
 # can tell on which of the two a person has changed the owner since.
 _SECTION = re.compile(r"<!-- winnow bug=(\S+) owner=(\S*) -->.*?<!-- /winnow -->", re.DOTALL)
+_LAST_TURN = re.compile(r"\s*(<!-- winnow turn=\S* fixed=\S* -->)")
 # GitHub takes a title of 256 characters, and a text of 65,536.
 _LONGEST_TITLE = 200
 _LONGEST_STORY = 30_000
@@ -31,15 +33,14 @@ class _Turn(NamedTuple):
 
     state: str
     reason: str
-    words: str
+    comment: str
     fixed_unix_s: float | None = None  # which fix it follows, since the same words may come again
 
     @property
-    def comment(self) -> str:
-        return f"{self.words}\n\n{_TURN_MARKER} fixed={self.fixed_unix_s} -->"
+    def marker(self) -> str:
+        return f"<!-- winnow turn={quote(self.comment)} fixed={self.fixed_unix_s} -->"
 
 
-_TURN_MARKER = "<!-- winnow turn"  # people may write the same words, but not this
 _SAME_BUG = "This is the same bug as"
 _UNMERGED = _Turn("open", "reopened", "The merge was undone, so this is a bug of its own again.")
 
@@ -61,7 +62,7 @@ class TicketKeeper:
         self._github, self._farm_url = github, farm_url
         self._story_of, self._edit_bug = story_of, edit_bug
         self._filed = [
-            (section[1], issue)
+            (section[1], issue.number)
             for issue in github.labelled_issues()
             if (section := _SECTION.search(issue.body or ""))
         ]
@@ -72,7 +73,8 @@ class TicketKeeper:
 
         Returns the bug as it now is on the farm, and a few words for each thing that was done.
         """
-        issues = [issue for name, issue in self._filed if name in (bug.bug, *bug.merged)]
+        # People go on writing while the command runs, so each issue is read just before its change.
+        issues = [self._github.issue(at) for it, at in self._filed if it in (bug.bug, *bug.merged)]
         issue, done = self._linked_issue(bug, issues), list[str]()
         section = _SECTION.search(issue.body or "") if issue else None
         if section and section[1] not in (bug.bug, *bug.merged):
@@ -89,7 +91,7 @@ class TicketKeeper:
                 done.append(f"closed #{other.number} as its duplicate")
         turn = _turn_for(bug, issue)
         if not (turn or bug.muted) and issue.state_reason == "not_planned":
-            turn = _UNMERGED if self._last_word_on(issue).startswith(_SAME_BUG) else None
+            turn = _UNMERGED if f"turn={quote(_SAME_BUG)}" in _last_turn_of(issue) else None
         if turn and self._turn(issue, turn):
             done.append("closed" if turn.state == "closed" else "reopened")
         return self._update(bug, issue, done), done
@@ -110,23 +112,20 @@ class TicketKeeper:
         It has no assignee at first, so that an owner whom GitHub does not know cannot make this
         fail.
         """
-        return self._github.create(_title_of(bug), self._section_for(bug, bug.bug, owner=""))
+        section = self._section_for(bug, self._story_of(bug), bug.bug, owner="")
+        return self._github.create(_title_of(bug), section)
 
     def _turn(self, issue: Issue, turn: _Turn) -> bool:
         """Closes or reopens the issue with a comment, and returns whether it did.
 
         It does not if that was Winnow's latest turn, so a person who undid it has the last word.
         """
-        if issue.state == turn.state or turn.comment == self._last_word_on(issue):
+        if issue.state == turn.state or turn.marker == _last_turn_of(issue):
             return False
-        self._github.update(issue, state=turn.state, state_reason=turn.reason)
+        body = f"{_LAST_TURN.sub('', issue.body or '')}\n\n{turn.marker}"
+        self._github.update(issue, state=turn.state, state_reason=turn.reason, body=body)
         self._github.comment(issue, turn.comment)
         return True
-
-    def _last_word_on(self, issue: Issue) -> str:
-        """The comment with which Winnow last closed or reopened the issue, if it ever has."""
-        comments = reversed(self._github.comments(issue))
-        return next((each for each in comments if _TURN_MARKER in each), "")
 
     def _update(self, bug: Bug, issue: Issue, done: list[str]) -> Bug:
         """Rewrites Winnow's part of the issue's text, and keeps the assignee and the bug's owner
@@ -134,6 +133,8 @@ class TicketKeeper:
 
         Whichever of those two a person has changed is copied to the other.
         """
+        story = self._story_of(bug)  # which may take a while
+        issue = self._github.issue(issue.number)
         body, fields = issue.body or "", dict[str, object]()
         section = _SECTION.search(body)
         agreed = unquote(section[2]) if section else ""
@@ -144,7 +145,7 @@ class TicketKeeper:
             else:
                 bug = self._edit_bug(bug.bug, BugEdit(owner=assignees[0] if assignees else ""))
             done.append(f"assigned to {bug.owner or 'nobody'}")
-        ours = self._section_for(bug, section[1] if section else bug.bug, bug.owner)
+        ours = self._section_for(bug, story, section[1] if section else bug.bug, bug.owner)
         if not section:
             fields["body"] = f"{body}\n\n{ours}"
         elif section[0].splitlines() != ours.splitlines():  # GitHub's editor changes line endings
@@ -156,7 +157,7 @@ class TicketKeeper:
             done += [] if done else ["updated"]
         return bug
 
-    def _section_for(self, bug: Bug, filed_for: str, owner: str) -> str:
+    def _section_for(self, bug: Bug, story: str, filed_for: str, owner: str) -> str:
         """The Markdown for the part of an issue that Winnow maintains.
 
         Text that comes from a trace is set as code, so that it cannot mention anyone. `filed_for`
@@ -171,7 +172,7 @@ class TicketKeeper:
             "Came back in": bug.back_build,
         }
         told = "\n".join(f"{name + ':':15}{value}" for name, value in facts.items() if value)
-        text = f"{told}\n\n{self._story_of(bug)[:_LONGEST_STORY]}".replace("<!--", "<!- -")
+        text = f"{told}\n\n{story[:_LONGEST_STORY]}".replace("<!--", "<!- -")
         return "\n".join(
             [
                 f"<!-- winnow bug={filed_for} owner={quote(owner)} -->",
@@ -185,6 +186,12 @@ class TicketKeeper:
                 "<!-- /winnow -->",
             ]
         )
+
+
+def _last_turn_of(issue: Issue) -> str:
+    """The marker of Winnow's latest closing or reopening of the issue, if it has made any."""
+    found = _LAST_TURN.search(issue.body or "")
+    return found[1] if found else ""
 
 
 def _host_of(url: str) -> str:

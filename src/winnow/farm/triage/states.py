@@ -52,6 +52,14 @@ class _Regrouping(NamedTuple):
 _Checks = list[tuple[FixCheck, float]]  # each with its time, the oldest first
 
 
+class _Part(NamedTuple):
+    """One of the piles of a merged bug, as it was when they were merged."""
+
+    checks: _Checks
+    news: list[News]
+    fix: _Fix | None
+
+
 @dataclass
 class _Notes:
     """What has been recorded about one bug: users' edits, checks of fixes, and suspect builds."""
@@ -129,9 +137,13 @@ class BugStates:
         the pile of each failure's job.
         """
         notes = self._notes.get(bug.bug) or _Notes()
-        checks = [*self._fix_from_before_the_merge(notes, failures, pile_of), *notes.checks]
+        parts = self._parts_before_the_merge(notes, failures, pile_of)
+        checks = [*_check_that_fixed_all(parts), *notes.checks]
         seen = _sightings(failures, checks)
         news, fix = self._follow(bug.bug, seen, checks, notes.regroupings)
+        is_fixed = bool(news) and news[-1].event == "fixed"
+        if fix is None:
+            news, fix = self._fix_of_a_part(bug.bug, parts, seen)
         builds = sorted({each.build for each in seen if each.build}, key=self._age)
         latest, checked_unix_s = checks[-1] if checks else (None, None)
         is_back = bool(news) and news[-1].event == "came-back"
@@ -140,7 +152,7 @@ class BugStates:
         )
         completed = replace(
             bug,
-            state="fixed" if fix and not is_back else state,
+            state="fixed" if is_fixed else state,
             **notes.edits,
             first_build=builds[0] if builds else None,
             last_build=builds[-1] if builds else None,
@@ -158,22 +170,33 @@ class BugStates:
         earlier = notes.checks_of_piles or {bug: []}
         return {pile: [*checks, *notes.checks] for pile, checks in earlier.items()}
 
-    def _fix_from_before_the_merge(
+    def _parts_before_the_merge(
         self, notes: _Notes, failures: Sequence[Failure], pile_of: Mapping[str, str]
-    ) -> _Checks:
-        """The check that fixed the last part of a merged bug, if each part was fixed by then.
-
-        Otherwise there is none, since a check of one part says nothing of another.
-        """
-        fixed_by: _Checks = []
+    ) -> list[_Part]:
+        parts = []
         earlier = [each for each in failures if each.submitted_unix_s <= notes.merged_unix_s]
         for pile, checks in notes.checks_of_piles.items():
             own = [each for each in earlier if pile_of[each.job] == pile]
-            news, fix = self._follow(pile, _sightings(own, checks), checks)
-            if fix is None or news[-1].event == "came-back":
-                return []
-            fixed_by += [each for each in checks if each[1] == fix.unix_s]
-        return sorted(fixed_by, key=lambda each: each[1])[-1:]
+            parts.append(_Part(checks, *self._follow(pile, _sightings(own, checks), checks)))
+        return parts
+
+    def _fix_of_a_part(
+        self, bug: str, parts: list[_Part], seen: list[_Sighting]
+    ) -> tuple[list[News], _Fix | None]:
+        """For a merged bug that is not fixed as a whole: a fix that one of its parts had, and the
+        news that the bug has come back since, if it has.
+
+        The merge says that they are one bug, so a failure of any part can undo the fix of another.
+        """
+        fixed = sorted(
+            ((it.fix, it.checks) for it in parts if it.fix), key=lambda it: -it[0].unix_s
+        )
+        for fix, checks in fixed:
+            own = [each for each in checks if each[1] == fix.unix_s]
+            news, _ = self._follow(bug, [*seen, *_sightings((), checks)], own)
+            if news and news[-1].event == "came-back":
+                return news[-1:], fix
+        return [], fixed[0][0] if fixed else None
 
     def _follow(
         self, bug: str, seen: list[_Sighting], checks: _Checks, others: Iterable[_Regrouping] = ()
@@ -238,6 +261,19 @@ class BugStates:
         if is_earlier:
             self._appeared_unix_s[build] = unix_s
         return is_earlier
+
+
+def _check_that_fixed_all(parts: list[_Part]) -> _Checks:
+    """The check that fixed the last part of a merged bug, if each part was fixed by then.
+
+    Otherwise there is none, since a check of one part says nothing of another.
+    """
+    fixed_by: _Checks = []
+    for checks, news, fix in parts:
+        if fix is None or news[-1].event == "came-back":
+            return []
+        fixed_by += [each for each in checks if each[1] == fix.unix_s]
+    return sorted(fixed_by, key=lambda each: each[1])[-1:]
 
 
 def _sightings(failures: Iterable[Failure], checks: _Checks) -> list[_Sighting]:
