@@ -86,6 +86,20 @@ def test_an_input_without_which_no_replay_is_judged_is_not_called_needed(slots: 
     assert run.search.was_hindered
 
 
+def test_an_early_result_is_not_called_minimal_when_no_smaller_one_could_be_certified() -> None:
+    class FailingSmallBatches(Run):
+        def attempt(self, started: Started) -> Attempt:
+            attempt = super().attempt(started)
+            if started.in_batch and len(started.subsequence.inputs) <= 12:
+                return Attempt("missed", attempt.subsequence, seconds=attempt.seconds)
+            return attempt
+
+    bug = Bug(200, (frozenset(range(3, 200, 20)),))
+    inputs, reason = outcome_of(FailingSmallBatches(bug, 0, 4).until())
+    assert inputs is not None and len(inputs) > 12
+    assert reason == "a smaller lead could not be certified"
+
+
 def test_replays_that_flood_count_against_a_batch_though_they_are_replaced() -> None:
     assert SeldomHitting(BUG, 1, 1, trouble=FLOODED).until().ledger.best is None
 

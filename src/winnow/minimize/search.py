@@ -277,9 +277,11 @@ class Search:
         passes them, and then finishes. Returns the log entries that are due, if any.
         """
         certifying, best = self._certifying, self.ledger.best
+        shrunk_inputs = lead.subsequence.inputs  # `why` is true only of a trace with these
         if not certifying.may_have_batch(lead):
             # One may have passed its batch while this simpler one was still being replayed.
             lead = next((it for it in self._evidence.leads if it.verdict == "certified"), lead)
+        is_shrunk = lead.subsequence.inputs == shrunk_inputs
         self._busy(_CERTIFYING, lead)
         if certifying.improves(lead) and certifying.may_have_batch(lead):
             certifying.ask_for_batch(lead, scheduler)
@@ -289,13 +291,13 @@ class Search:
                 scheduler.want(each, 1, keep_log=True)
             if lead.verdict is None or unlogged:
                 return []
-            is_final = not (self.is_wrapping_up or self._has_unjudged_cuts(lead))
+            is_final = is_shrunk and not (self.is_wrapping_up or self._has_unjudged_cuts(lead))
             return [certifying.report(lead, near, is_final)]
         if best is None:
             if self._ask_for_a_log(lead, scheduler):
                 return []
             why = self._why_wrap_up() or self._why_not_certified(lead)
-        elif best.subsequence != lead.subsequence:
+        elif best.subsequence != lead.subsequence or not is_shrunk:
             why = self._why_wrap_up() or "a smaller lead could not be certified"
         self.was_hindered = self._has_unjudged_cuts(lead)
         return self._finish(why, lead)
