@@ -117,3 +117,18 @@ def test_a_search_keeps_to_the_recorded_stack_when_that_comes_back_every_time(
         "two inputs always bring the recorded crash at main.go:12, but the result is another bug: "
         f"{found['mistake']} {found['doubt']}"
     )
+
+
+def test_an_exit_with_another_plain_complaint_is_not_the_recorded_crash(tmp_path: Path) -> None:
+    """Like Go's `log.Fatal`, `sys.exit` prints its words with no stack and no word of alarm."""
+    code = f"""
+        def react(switch):
+            if switch == 7:
+                sys.exit(open({str(tmp_path / "complaint")!r}).read())
+    """
+    (tmp_path / "complaint").write_text("no route to switch 7")
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code))
+    (tmp_path / "complaint").write_text("no route to switch 8")
+    assert winnow("replay", trace, "--times", 3)[1]["reproduced"]
+    (tmp_path / "complaint").write_text("the lease went backwards")
+    assert not winnow("replay", trace)[1]["reproduced"]

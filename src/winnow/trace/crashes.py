@@ -12,6 +12,9 @@ as its error and the innermost function that is the program's own:
 That is "Exception in thread # java.util.NoSuchElementException: port # in Routes.withdraw". What
 can differ between two runs of one bug is masked: numbers, dates, quoted values and lists. Lines of
 the source are left out too, since they move from one build to the next.
+
+Go's `log.Fatal` and Python's `sys.exit` print a plain line, which cannot be told from one that is
+last by chance. So such a line never has to come back, but two different ones make two crashes.
 """
 
 import re
@@ -109,10 +112,20 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
     reports = fresh or reports
     names = "; ".join(dict.fromkeys(each.name for each in reports))
     last_words = LastWords(names, is_stale=bool(reports) and not fresh)
+    if not (fresh or kind.startswith("signal")):
+        last_words = replace(last_words, last_line=_new_last_line(entries, stale_lines))
     if not reports:
         return Reading(last_words, "", len(log))
     shown = next((each for each in reversed(reports) if each.function), reports[-1])
     return Reading(last_words, shown.line.strip(), shown.at)
+
+
+def _new_last_line(entries: Sequence[_LogEntry], stale_lines: int) -> str:
+    """The log's last line, masked, unless it is from before the latest inputs or is routine."""
+    if not entries or entries[-1].at < stale_lines or entries[-1].function:
+        return ""
+    name = entries[-1].name
+    return "" if any(each.name == name for each in reversed(entries[:-1])) else name
 
 
 def _entries_of(log: Sequence[str]) -> list[_LogEntry]:
@@ -188,6 +201,8 @@ def is_same_crash(one: Witness, other: Witness) -> bool:
     less, more = sorted(map(_words_of, (one, other)), key=lambda each: len(_bare(each)))
     if less.process != more.process:
         return False
+    if len({_unmasked(each.last_line) for each in (less, more)} - {""}) > 1:
+        return False
     if _bare(less) == _bare(more) or (less.is_cut and _bare(more).endswith(_bare(less))):
         return True
     return more.is_stale and not _bare(less)
@@ -201,8 +216,12 @@ def _words_of(witness: Witness) -> LastWords:
 
 
 def _bare(words: LastWords) -> str:
+    return _unmasked(words.names)
+
+
+def _unmasked(text: str) -> str:
     """Leaves out the masks, since a list of values may as well be empty."""
-    return re.sub(r"[#\s]", "", words.names)
+    return re.sub(r"[#\s]", "", text)
 
 
 def with_crash_read_anew(summary: Summary) -> Summary:
@@ -223,7 +242,7 @@ def with_crash_read_anew(summary: Summary) -> Summary:
     # If hardly anything stands above its last words, their beginning may be missing.
     above = sum(each.at < reading.at for each in _entries_of(log))
     is_cut = len(log) == TAIL_LINES and above < _MOST_REPORTS
-    words = replace(reading.last_words, process=process, is_cut=is_cut)
+    words = replace(reading.last_words, process=process, is_cut=is_cut, last_line="")
     if any(map(_GOROUTINE.match, log)) and not _GO_PANIC.match(reading.error):
         words = LastWords("", process, is_cut=True)  # only the end of Go's stacks was kept
     is_its_log = bool(tail) and witness.text.partition(f"{witness.kind}: ")[2] in tail

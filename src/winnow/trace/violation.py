@@ -17,6 +17,7 @@ class LastWords(Struct, frozen=True, omit_defaults=True):
     process: str = ""  # its name, if the target has several
     is_stale: bool = False  # the process lived on after them for a while, so they may be harmless
     is_cut: bool = False  # an older trace has kept so little of the log that there may be more
+    last_line: str = ""  # masked, if it exited with no report, just after saying something new
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

@@ -111,6 +111,7 @@ def crash(log: str) -> Violation:
         "terminate called after throwing an instance of 'std::out_of_range'\n  what():  WORD",
         '{"level":"fatal","ts":"2027-01-05","msg":"WORD failed"}',
         "F0105 12:00:01.5 routes.go:12] WORD failed",
+        "2027/01/05 12:00:00 serving\n2027/01/05 12:00:01 cannot WORD switch 7",  # Go's log.Fatal
     ],
 )
 def test_crashes_that_differ_only_in_their_function_are_two(log: str) -> None:
@@ -140,6 +141,18 @@ def test_only_words_from_before_the_latest_inputs_may_fail_to_come_back() -> Non
     assert same_violation(stale, silent) and same_violation(stale, crash(*log))
     assert not same_violation(crash(*log), silent)
     assert not same_violation(stale, crash("FATAL: no leader"))
+
+
+def test_a_last_line_that_may_be_there_by_chance_need_not_come_back() -> None:
+    other = ["rerouted round link 3"]
+    for status, log, stale_lines in (
+        (1, ["leader is 1", "leader is 2"], 0),  # it says that all the time
+        (1, ["leader is 2"], 1),  # it lived on after that
+        (-9, ["leader is 2"], 0),  # it did not choose to end
+        (1, [], 0),
+    ):
+        recorded = crash_violation(0, status, log, stale_lines=stale_lines)
+        assert same_violation(recorded, crash_violation(0, status, other))
 
 
 def as_once_recorded(log: str, place: str, error: str) -> Violation:
