@@ -13,6 +13,7 @@ from typing import Any
 import pytest
 
 from tests.cli.test_commands import KESTREL, as_json, winnow
+from tests.fixes import scripted
 from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
 from winnow.cli import connection
 from winnow.farm.operate import readiness
@@ -151,6 +152,28 @@ def test_a_fixed_bug_is_back_in_a_build_that_fails_only_its_original(
     (known,) = night(new, "v3")["known"]
     assert (row["verdict"], known["finding"]) == ("back", "back")
     assert "original" in known["reason"]
+
+
+def test_a_bug_that_came_back_by_the_same_shape_is_checked_by_the_result_of_its_return(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """v1 crashes when a port of switch 1 changes, v3 for switch 3, and v5 as v3 does."""
+
+    def crashing_for(switch: int, label: str) -> Path:
+        program = scripted.build(tmp_path / label, "crash()") / "toy.py"
+        program.write_text(program.read_text().replace("get(1)", f"get({switch})"))
+        return program.parent
+
+    bug = bug_found_in(crashing_for(1, "v1"), "v1", [{"do": "link-down", "a": 1, "b": 2}])
+    connection.connect().note_check(bug, FixCheck("fixed", "v2", "it passed", "22" * 32))
+    back = crashing_for(3, "v3")
+    assert bug_found_in(back, "v3", [{"do": "link-down", "a": 3, "b": 4}]) == bug
+    quickly = ("--confidence", "0.75")
+    assert "failure in v3" in as_json("fixed", bug, "--target", back, *quickly, status=1)["reason"]
+    connection.connect().note_check(bug, FixCheck("fixed", "v4", "it passed", "44" * 32))
+    again = crashing_for(3, "v5")
+    assert as_json("regress", again, "--here", *quickly, status=1)["back"] == 1
+    assert [each["finding"] for each in night(again, "v5")["known"]] == ["back"]
 
 
 def bundled_build(folder: Path, mode: str) -> Path:

@@ -89,7 +89,11 @@ def fixed(
     began_s = time.monotonic()
     target = options.load_target_with(target_path, env, build)
     traces, bug_id = traces_of(
-        bug, with_original=not original, other_shapes=MOST_OTHER_SHAPES, to_run_here=not on_farm
+        bug,
+        with_original=not original,
+        other_shapes=MOST_OTHER_SHAPES,
+        to_run_here=not on_farm,
+        to_check=target,
     )
     result_trace = traces.found[0]
     if original is not None:
@@ -122,7 +126,12 @@ def with_workers(client: "Client") -> "Client":
 
 
 def traces_of(
-    bug: str, *, with_original: bool, other_shapes: int, to_run_here: bool
+    bug: str,
+    *,
+    with_original: bool,
+    other_shapes: int,
+    to_run_here: bool,
+    to_check: Target | None = None,
 ) -> tuple["TracesOfBug", str | None]:
     """Loads the traces to replay for `bug`, which is a file or the id of a bug on the farm.
 
@@ -140,7 +149,12 @@ def traces_of(
     found = client.bug(bug).bug
     traces = TracesOfBug(
         traces_of_bug(
-            client, found, with_original=with_original, other_shapes=other_shapes, warn=note
+            client,
+            found,
+            with_original=with_original,
+            other_shapes=other_shapes,
+            to_check=to_check,
+            warn=note,
         )
     )
     if traces.error and not traces.found:

@@ -146,7 +146,12 @@ def _traces_of(
         traces = TracesOfBug(
             dataclasses.replace(each, name=f"{each.name} of {bug.bug}")
             for each in traces_of_bug(
-                client, bug, with_original=False, other_shapes=MOST_OTHER_SHAPES, warn=note
+                client,
+                bug,
+                with_original=False,
+                other_shapes=MOST_OTHER_SHAPES,
+                to_check=target,
+                warn=note,
             )
         )
         if traces.found:

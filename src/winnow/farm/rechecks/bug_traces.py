@@ -4,12 +4,15 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 from winnow.farm.client import Client
-from winnow.farm.triage.records import Bug
+from winnow.farm.triage.records import Bug, Failure
 from winnow.fixes.replaying import FailingTrace
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import Target
 
 # Any of a bug's other shapes may be another bug, so the check of a fix replays them too.
 MOST_OTHER_SHAPES = 8
+_MOST_OTHER_BUILDS = 8
 
 
 def traces_of_bug(
@@ -18,12 +21,14 @@ def traces_of_bug(
     *,
     with_original: bool,
     other_shapes: int,
+    to_check: Target | None = None,
     warn: Callable[[str], None] = lambda text: None,
 ) -> Iterator[FailingTrace]:
     """Fetches the traces to replay when looking for a bug in another build.
 
     First comes the bug's smallest minimized trace. Then comes the original recording, if
     `with_original`, and up to `other_shapes` minimized traces that reach the bug by other inputs.
+    For the check of one build (`to_check`), the bug's failures in other builds come last.
 
     If one of them is gone, it raises BadInputError after giving all the others. A check that lacks
     a trace can still find the bug, but cannot call it fixed.
@@ -35,11 +40,16 @@ def traces_of_bug(
     assert first is not None
     yield FailingTrace(name, client.fetch(first), first)
     blobs = {"original": job.trace} if with_original and job.result else {}
-    others = _latest_of_each_other_shape(client, bug) if other_shapes and bug.shapes > 1 else []
+    failures = client.bug(bug.bug).failures if bug.failures > 1 else []
+    others = _latest_of_each_other_shape(failures, bug) if other_shapes else []
     for other in others[:other_shapes]:
         blobs[f"result of job {other}"] = client.status(other).result
     if others[other_shapes:]:
         warn(f"Of its {len(others)} other shapes, {other_shapes} are replayed.")
+    for failure in _of_other_builds(failures, bug, to_check) if to_check else ():
+        if failure.job not in others[:other_shapes]:
+            its = client.status(failure.job)
+            blobs[f"failure in {failure.build}"] = its.result if failure.shape else its.trace
     gone = []
     for name, blob in blobs.items():
         try:
@@ -60,13 +70,34 @@ def fetch_bundles(client: Client, traces: Iterable[FailingTrace]) -> None:
             client.fetch_bundle_of(trace.data)
 
 
-def _latest_of_each_other_shape(client: Client, bug: Bug) -> list[str]:
+def _latest_of_each_other_shape(failures: list[Failure], bug: Bug) -> list[str]:
     """The newest job for each other sequence of inputs that has led to this bug.
 
     They are given newest first, so that the way in which a bug came back is replayed early.
     """
     latest: dict[str, str] = {}
-    for failure in client.bug(bug.bug).failures:
+    for failure in failures:
         if failure.shape and failure.shape != bug.shape:
             latest.setdefault(failure.shape, failure.job)
     return list(latest.values())
+
+
+def _of_other_builds(failures: list[Failure], bug: Bug, to_check: Target) -> list[Failure]:
+    """Picks one failure for each of the latest builds that have a result of this bug, and for the
+    build that is being checked. The build of the bug's best job needs none.
+
+    A shape is only words, such as "link A down". A bug may come back by the same shape, and yet in
+    another place or with other timing, so that its first result no longer shows it.
+    """
+
+    def rank(failure: Failure) -> tuple[bool, ...]:
+        return failure.job != bug.job, failure.shape != bug.shape, not failure.shape
+
+    latest: dict[str, Failure] = {}
+    for failure in sorted(failures, key=rank):
+        if failure.build:
+            latest.setdefault(failure.build.digest, failure)
+    own = latest.pop(build_of(to_check).digest, None)
+    others = [each for each in latest.values() if each.shape == bug.shape and each.shape]
+    picked = [each for each in (own, *others) if each and each.job != bug.job]
+    return picked[:_MOST_OTHER_BUILDS]

@@ -134,7 +134,11 @@ class KnownBugs:
     def _recheck(self, bug: Bug, site: FarmReplays) -> Recheck:
         was_fixed = bug.state == "fixed"
         traces = traces_of_bug(
-            self._client, bug, with_original=not was_fixed, other_shapes=MOST_OTHER_SHAPES
+            self._client,
+            bug,
+            with_original=not was_fixed,
+            other_shapes=MOST_OTHER_SHAPES,
+            to_check=self._target,
         )
         report = check_build(traces, self._target, site, Assurance())
         if was_fixed:
