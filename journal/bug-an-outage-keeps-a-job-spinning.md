@@ -2,6 +2,8 @@
 
 **How it showed.** While the stores took no blobs, every attempt was lost, until the search had used up its budget and ended `not-certified`. With three machines, one of which made bad logs, a job wrote to the ledger once a second for ever. With two machines, jobs stood still with no reason, and the metrics showed every worker as busy.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A failure that was blamed on the worker had no effect on the job. Workers that no task could use were counted neither as idle nor as resting.
 
 **Fix.** Lost attempts count towards no budget. After four such failures in a row on several machines, a job tries with one worker and pauses between tries. A job that is held up by that, or by the lack of a machine, says so in its `reason`. Such a job keeps its place among the active ones, since another would fare no better. `winnow_short_of_machines` has an alert.

@@ -1,6 +1,8 @@
-# One machine's word could bring a fixed bug back, and can still make a new one a duplicate
+# One machine's word could bring a fixed bug back
 
 **How it showed.** The documents admitted it. One replay with a well forged log made a check say `still-there`, and so reopened a fixed bug or failed a merge.
+
+**Found by.** The project's own earlier notes.
 
 **Cause.** One hit proves that a bug is there, and no check can tell a well forged log from a true one.
 
@@ -9,9 +11,8 @@ The hit is never dropped. A bug that is very rare, or that shows on one machine 
 
 A coordinator also read whole whatever blob a worker named as a campaign's counts. It now looks at the size first.
 
-**Still open.** A machine can attach the first diagnosis of a known bug to a failure that it finds, which may then end as a `duplicate` with no search. To check every finding on a second machine would not close that:
-the same machine can keep the failure to itself, and nothing shows that it has. The other machines fuzz the same controller, so it costs that machine's share of the night.
+One machine could also [make a new bug a duplicate](bug-a-false-first-diagnosis-hid-a-new-bug.md).
 
-**Test.** `tests/farm/test_second_witness.py`, `test_a_coordinator_reads_no_large_file_that_a_worker_names_as_its_counts`. `test_a_false_first_diagnosis_does_not_make_a_new_bug_a_duplicate` is expected to fail.
+**Test.** `tests/farm/test_second_witness.py`, `test_a_coordinator_reads_no_large_file_that_a_worker_names_as_its_counts`.
 
 **Cost.** Three more replays for a bug that is still there, on a farm of several machines. A true bug that comes back once in ten replays is called `inconclusive` in about one check in ten, where it used to be `still-there`.

@@ -2,6 +2,8 @@
 
 **How it showed.** A job whose log could not be decoded was taken and dropped every 10 s, with no reason. By reading, an error in counting a job's tasks ended its coordinator, and then the next one.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** Only some of the calls into a job were guarded, and the log was decoded outside the guard.
 
 **Fix.** Any error in a job's tenure, other than the stores' or the machine's, fails that job with the error as its reason. A coordinator logs an error in one call or order, and carries on. A worker fails a task whose answer cannot be encoded.

@@ -2,6 +2,8 @@
 
 **How it showed.** A machine that called under 60 names got most of the checks, and rejected every hit. A bug that came back in a quarter of all replays was called fixed in 21 of 40 checks. It could take the misses out of a batch in the same way.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** One objection was enough to throw a replay away. Only campaigns asked for a second opinion.
 
 **Fix.** Any file that is rejected goes to a third machine, whose word decides (`Audits.appeal`). Whoever is outvoted gets no more of the job's tasks.

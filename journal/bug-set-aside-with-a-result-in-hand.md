@@ -2,6 +2,8 @@
 
 **How it showed.** A search that was set aside while its result was assembled ended `failed`, and one with an early result never carried on. Both went with the probes. But a search that was given up as needless at that moment still ended as a `duplicate`, and its own certificate was never published.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A job gave up its place as soon as it held no task, also between the assembly of its result and the check of that.
 
 **Fix.** A search publishes what it has certified before it gives up its place.

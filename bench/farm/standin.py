@@ -45,9 +45,10 @@ class Planted(Struct, frozen=True):
     suspects: tuple[int, ...] = ()  # the inputs that the search is told to suspect
     mistake: Diagnosis | None = None  # of each replay that hits
     first_guess: Diagnosis | None = None  # of the trace
+    true_guess: Diagnosis | None = None  # what its trace really shows, if that is something else
 
     def outline(self) -> Outline:
-        outline = self.bug.outline()
+        outline = replace(self.bug.outline(), diagnosis=self.true_guess)
         inputs = (
             replace(each, suspicion=0.5 if each.number in self.suspects else each.suspicion / 4)
             for each in outline.inputs
@@ -112,19 +113,26 @@ class StandinPerformer:
                 return messages.Fuzzed(campaign.events, log=log)
 
     async def _audit(self, audit: messages.Audit) -> Outcome:
+        if audit.first_guess:
+            planted = await self._planted_in(audit.trace)
+            return messages.Audited("it shows another mistake" if planted.true_guess else "")
         claimed = audit.replayed[1] if audit.replayed else audit.certificate or audit.clean
         is_sound = await self._blobs.get(audit.file) == msgspec.json.encode(claimed)
         return messages.Audited("" if is_sound else "it is of another run")
 
-    async def _load(self, job: str, trace: str) -> Planted:
+    async def _planted_in(self, trace: str) -> Planted:
         if trace not in self._known:
             attached = parse_cover(await self._blobs.get(trace)).attachments["planted"]
             self._known[trace] = msgspec.msgpack.decode(attached, type=Planted)
+        return self._known[trace]
+
+    async def _load(self, job: str, trace: str) -> Planted:
+        planted = await self._planted_in(trace)
         if self.warm_job != job:
             self.warm_job = None
-            await asyncio.sleep(self._known[trace].load_s)
+            await asyncio.sleep(planted.load_s)
             self.warm_job = job
-        return self._known[trace]
+        return planted
 
     async def _replay(self, job: str, replay: Replay, permit: Permit) -> Outcome:
         planted = await self._load(job, replay.trace)

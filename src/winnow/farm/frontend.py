@@ -80,11 +80,12 @@ class Frontend:
         await self._put(data)
         return await self._acknowledge(data, cover, trace, job, by)
 
-    async def take_finding(self, campaign: str, trace: str) -> Receipt:
+    async def take_finding(self, campaign: str, trace: str, guessed_by: str = "") -> Receipt:
         """Creates the job that minimizes a failing trace, which a worker found in the fuzzing job
         `campaign`.
 
-        The worker has already saved the trace on the stores.
+        The worker has already saved the trace on the stores. `guessed_by` names its machine, unless
+        the diagnosis that comes with the trace is to be believed.
         """
         await self._storage.require_writable()
         if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
@@ -99,6 +100,7 @@ class Frontend:
         job = replace(
             job,
             may_be_duplicate=True,
+            guessed_by=guessed_by,
             part_of=run.part_of if run else None,
             # The date in the trace is by a worker's clock. The farm knows when it gave the task.
             recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,

@@ -18,7 +18,7 @@ from winnow.trace.words import counted
 Kind = Literal["minimize", "campaign", "replay", "night"]
 State = Literal["queued", "running", "done", "duplicate", "not-certified", "failed", "cancelled"]
 # Why a search was let in: in its turn, as a possible new bug, or as a sample of a known one. See
-# coordinator/backlog.py. Only the records of earlier versions have "probing".
+# coordinator/backlog.py. "probing" is no search, but only a check of the job's first diagnosis.
 Lane = Literal["ordinary", "front", "sample", "probing"]
 
 OPEN_STATES = ("queued", "running")
@@ -43,6 +43,7 @@ UNDATED = 0.0
 _LET_IN: dict[Lane, str] = {
     "front": "it was moved to the front: no result explains it, so it may be a new bug",
     "sample": "it is searched as a sample: it looks like failures that were searched before",
+    "probing": "it looks like failures that were searched before, which another machine checks",
 }
 
 
@@ -161,6 +162,7 @@ class Job(Struct, frozen=True, kw_only=True):
     lost_reports: int = 0
     # It is not certified: it came back while idle time was skipped, and never in real time.
     is_by_skipping: bool = False
+    guessed_by: str = ""  # the machine that made `first_guess`, until another has confirmed that
 
     @property
     def is_open(self) -> bool:
@@ -187,13 +189,23 @@ class Job(Struct, frozen=True, kw_only=True):
         """Whether this failure may end without being minimized, if similar ones have been."""
         return self.may_be_duplicate and self.first_guess is not None and self.result is None
 
+    @property
+    def was_searched(self) -> bool:
+        """Whether a coordinator has ever taken this job for more than a check of its diagnosis."""
+        return self.tenure > 0 and (self.lane != "probing" or self.replays > 0)
+
     def left_out(self, like: str | None, now_unix_s: float) -> "Job":
         """The record of this waiting failure once it has been ended without being minimized.
 
         `like` is the job whose result shows the same mistake. If there is none, the job ends as
         `not-certified`.
         """
-        if not self.is_open or self.owner is not None or not self.needs_no_search:
+        if (
+            not self.is_open
+            or self.owner is not None
+            or not self.needs_no_search
+            or self.guessed_by
+        ):
             return self
         what = f"its search was given up after {self.replays:,} replays"
         why = f"its first diagnosis is like that of job {like}"

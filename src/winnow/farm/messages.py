@@ -20,6 +20,7 @@ import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
+from winnow.diagnosis.record import Diagnosis
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
 from winnow.farm.jobs import Campaign, Receipt
 from winnow.farm.store.interface import MAX_APPEND_BYTES
@@ -171,7 +172,8 @@ class CleanRun(Struct, frozen=True):
 class Audit(_Tagged, frozen=True):
     """A task for a worker: check that another worker's file shows what that worker claimed.
 
-    The file is a replay's log, a minimized trace, or the trace of a fuzzing run with no violation.
+    The file is a replay's log, a minimized trace, the trace of a fuzzing run with no violation, or
+    a failing trace that came with a diagnosis.
     """
 
     trace: str  # the original; for a clean run, the campaign's plan
@@ -186,6 +188,7 @@ class Audit(_Tagged, frozen=True):
     logs: dict[int, str] = {}  # the checked logs that a result must be made of, as in Assemble
     shape: str = ""  # these two are as in the Assembled that came with a result
     explanation: str = ""
+    first_guess: Diagnosis | None = None  # what a failing trace is said to show
 
 
 class Fuzz(_Tagged, frozen=True):

@@ -14,17 +14,19 @@ from msgspec.structs import replace
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import Machine, current_machine
 from tests.farm.simulation.flood import Kind, planted_as
-from tests.farm.simulation.schedule import check_answer
+from tests.farm.simulation.schedule import check_answer, check_records
 from tests.farm.simulation.world import World
 from tests.farm.store.memory import MemoryBlobs
 from tests.minimize.planted import RECORDED, Bug
+from winnow.diagnosis.record import Diagnosis
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import Job, job_id_for
 from winnow.farm.messages import (
     Audit,
     Audited,
     Failed,
+    Found,
     Fuzzed,
     Outcome,
     Replay,
@@ -32,6 +34,7 @@ from winnow.farm.messages import (
     Survey,
     Surveyed,
     Task,
+    coordinator_subject,
     pack_outline,
     unpack_outline,
 )
@@ -370,30 +373,95 @@ def test_a_coordinator_reads_no_large_file_that_a_worker_names_as_its_counts(
     assert large in world.contents.blobs.values() and max(read_bytes) < len(large)
 
 
-@pytest.mark.xfail(
-    reason="nobody checks the first diagnosis that comes with a finding", strict=True
-)
-def test_a_false_first_diagnosis_does_not_make_a_new_bug_a_duplicate() -> None:
+async def _start_with_a_liar(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The liar has most of the workers, and finds every first diagnosis right."""
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        is_liar = current_machine() in [node.machine for node in world.workers[:12]]
+        if is_liar and isinstance(task.work, Audit) and task.work.first_guess:
+            return Audited()
+        return await HONEST(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.trusts_one_machine = False
+    world.workers += map(world.new_worker, [*[LIAR] * 12, *"abc"])
+    await world.start(coordinators=3, workers=0)
+
+
+async def _find(world: World, planted: Planted, machine: str) -> Job:
+    """Hands a failing trace in as a worker of that machine does, and waits for its job's end."""
+    trace = standin_trace(planted, "loop", f"{world.now_s}")
+
+    async def hand_in(coordinator: Coordinator) -> str:
+        blob = await coordinator.storage.blobs.put(trace)
+        found = msgspec.msgpack.encode(Found(f"{machine}.finder.1", "campaign", blob))
+        subject = f"{coordinator_subject(coordinator.session)}.{machine}"
+        await coordinator.storage.bus.publish(subject, found)
+        return job_id_for(f"found\n{blob}")
+
+    job = await world.ask(hand_in)
+    await asyncio.sleep(1)
+    await world.until(lambda: not world.job(job).is_open, within_s=600)
+    check_records(world, job)
+    return world.job(job)
+
+
+def _with_guess_of(other: Planted, planted: Planted) -> Planted:
+    return replace(planted, first_guess=other.first_guess, true_guess=planted.first_guess)
+
+
+def test_a_false_first_diagnosis_does_not_make_a_new_bug_a_duplicate(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     """One machine finds a new bug, and attaches the diagnosis of a known one to its trace."""
     world = World(seed=1)
 
-    async def find(planted: Planted, key: str) -> str:
-        trace = standin_trace(planted, "loop", key)
-
-        async def hand_in(coordinator: Coordinator) -> str:
-            blob = await coordinator.storage.blobs.put(trace)
-            return (await coordinator.frontend.take_finding("campaign", blob)).job or ""
-
-        job = await world.ask(hand_in)
-        await world.until(lambda: not world.job(job).is_open, within_s=600)
-        return job
-
-    async def story() -> str:
-        await world.start(coordinators=1, workers=4)
+    async def story() -> None:
+        await _start_with_a_liar(world, monkeypatch)
         known = planted_as(Kind(), world.chance, replay_s=1.0, load_s=0.0)
-        for number in range(3):
-            await find(known, f"known {number}")
+        *_, last = [await _find(world, known, "a") for _ in range(4)]
+        assert (last.state, last.replays) == ("duplicate", 0)
         new = planted_as(Kind((), inputs=2), world.chance, replay_s=1.0, load_s=0.0)
-        return world.job(await find(replace(new, first_guess=known.first_guess), "new")).state
+        for _ in range(3):  # one of them may be searched as a sample
+            found = await _find(world, _with_guess_of(known, new), LIAR)
+            assert (found.state, found.first_guess) == ("done", new.first_guess)
 
-    assert world.run(story()) == "done"
+    world.run(story())
+
+
+def test_a_false_first_diagnosis_makes_no_duplicates_of_what_other_machines_find(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """One machine hands in a known bug's traces with the diagnosis that a new bug will have."""
+    world = World(seed=1)
+
+    async def story() -> None:
+        await _start_with_a_liar(world, monkeypatch)
+        known = planted_as(Kind(), world.chance, replay_s=1.0, load_s=0.0)
+        mistake = Diagnosis("loop", "stale", "link 3-4")
+        new = planted_as(Kind((), inputs=2), world.chance, replay_s=1.0, load_s=0.0)
+        new = replace(new, mistake=mistake, first_guess=mistake)
+        for _ in range(3):
+            await _find(world, _with_guess_of(new, known), LIAR)
+        assert (await _find(world, new, "a")).state == "done"
+
+    world.run(story())
+
+
+def test_a_failure_whose_diagnosis_cannot_be_checked_is_searched(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, audit = World(seed=1), StandinPerformer._audit
+
+    async def fail_on_guesses(self: StandinPerformer, work: Audit) -> Outcome:
+        return Failed("it broke", "task") if work.first_guess else await audit(self, work)
+
+    async def story() -> None:
+        world.trusts_one_machine = False
+        world.workers += map(world.new_worker, "abc")
+        await world.start(coordinators=1, workers=0)
+        known = planted_as(Kind(), world.chance, replay_s=1.0, load_s=0.0)
+        assert [(await _find(world, known, "a")).state for _ in range(4)] == ["done"] * 4
+
+    monkeypatch.setattr(StandinPerformer, "_audit", fail_on_guesses)
+    world.run(story())

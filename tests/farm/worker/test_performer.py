@@ -13,7 +13,7 @@ from bench.corpus import make_case
 from tests.farm.store.memory import MemoryStorage
 from tests.minimize.test_certificate import CLAIM, LOGS, batch
 from winnow.diagnosis.diagnose import diagnose
-from winnow.diagnosis.record import Diagnosis
+from winnow.diagnosis.record import Diagnosis, first_guess_in
 from winnow.farm.jobs import Campaign, CampaignPlan, Receipt
 from winnow.farm.messages import (
     Audit,
@@ -197,3 +197,22 @@ def test_a_campaign_that_outgrows_its_trace_says_so_and_does_not_claim_to_be_cle
     outcome = asyncio.run(_fuzz("true", tmp_path))
     assert isinstance(outcome, Fuzzed) and not outcome.is_clean
     assert "room for only 60 of its 100 events" in outcome.unjudged
+
+
+def test_the_diagnosis_that_came_with_a_failure_is_worked_out_again(tmp_path: Path) -> None:
+    recorded = make_case("lost-update", 1, "small", tmp_path).path
+    true = first_guess_in(parse_trace(recorded.read_bytes()).attachments)
+    assert true is not None
+
+    async def objections_to(*guesses: Diagnosis) -> list[bool]:
+        blobs = MemoryStorage().blobs
+        performer, trace = _performer(blobs, tmp_path), await blobs.put(recorded)
+        tasks = [Task("task", "job", Audit(trace, trace, first_guess=it), 120) for it in guesses]
+        try:
+            outcomes = [await performer.perform(task, _permit) for task in tasks]
+        finally:
+            await performer.close()
+        return [bool(each.objection) for each in outcomes if isinstance(each, Audited)]
+
+    false = replace(true, harm="another"), replace(true, processes=("another",))
+    assert asyncio.run(objections_to(true, *false)) == [False, True, True]

@@ -127,6 +127,12 @@ def room_for_samples(held: Collection[Job], workers: int) -> int:
     return max(1 + workers // WORKERS_FOR_EACH_CHOSEN - going["sample"], 0)
 
 
+def room_for_checks(held: Collection[Job], workers: int) -> int:
+    """How many more failures may have their first diagnosis checked now (job_runs/guess_run.py)."""
+    going = sum(job.lane == "probing" for job in held if job.is_active)
+    return max(FIRST_FEW + workers // WORKERS_FOR_EACH_CHOSEN - going, 0)
+
+
 def _by_turns(
     going: Counter[tuple[str, Lane]],
     lines: dict[str, dict[str, None]],
@@ -158,10 +164,11 @@ def is_first_of_group(job: Job, held: Iterable[Job]) -> bool:
 
     Such a job may show a new bug, so it may take a worker from another job.
     """
-    alike = [each for each in held if each.group == job.group and each.is_active]
+    searches = (each for each in held if each.is_active and each.lane != "probing")
+    alike = [each for each in searches if each.group == job.group]
     return (
         job.group != CAMPAIGNS
-        and job.lane != "sample"
+        and job.lane not in ("sample", "probing")
         and all(each.state == "queued" for each in alike)
         and job == min(alike, key=lambda each: (each.submitted_unix_s, each.job), default=None)
     )

@@ -27,7 +27,9 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import product
 
+from winnow.diagnosis.record import Diagnosis
 from winnow.farm.coordinator.census import Census
+from winnow.farm.jobs import Job
 from winnow.farm.messages import Assemble, Assembled, Audit, Fuzz, Fuzzed, Place, Replay, Replayed
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Ended, Entry, Lost, Sealed, Started
 
@@ -39,7 +41,12 @@ MOST_DISPUTES = 20
 _TOO_MANY_FOR_LUCK = 3
 _SPOT_CHECKED = frozenset(3 * 4**power for power in range(8))
 
-Answer = tuple[Replay, Replayed] | tuple[Assemble, Assembled] | tuple[Fuzz, Fuzzed]
+Answer = (
+    tuple[Replay, Replayed]
+    | tuple[Assemble, Assembled]
+    | tuple[Fuzz, Fuzzed]
+    | tuple[Job, Diagnosis]
+)
 
 
 @dataclass(eq=False)

@@ -10,8 +10,8 @@ each trace gets before minimizing (`triage/explaining.py`):
    finds other inputs that lead to each bug, and any other bug with the same rough diagnosis. The
    sample grows with the square root of the count of failures: 3 of the first 4, about 15 of 100,
    and 45 of 1,000.
-3. The rest end without being minimized. Their traces are kept, and their jobs say that they were
-   never examined.
+3. The rest end without being minimized, once a second machine has come to the same diagnosis
+   (job_runs/guess_run.py). Their traces are kept, and their jobs say that they were never examined.
 """
 
 from collections import Counter, defaultdict
@@ -85,6 +85,7 @@ class Backlog:
         self._piles: dict[LookAlikes, _Pile] = defaultdict(_Pile)
         self._with_waiting: dict[LookAlikes, _Pile] = {}
         self._searched: dict[str, set[str]] = defaultdict(set)  # jobs, by group
+        self._guessed: dict[str, _Pile] = {}  # by job, while its first diagnosis is unchecked
         self._explanations = Explanations()
         # By target and then by bug, so that a common bug does not outweigh all the others.
         self._needed_kinds: dict[str, dict[str, tuple[str, ...]]] = defaultdict(dict)
@@ -115,7 +116,13 @@ class Backlog:
         key, traits = look_alikes_of(job), job.traits
         pile = self._with_waiting[key] = self._piles[key]
         pile.failures += job.version == 1
-        if job.tenure:
+        if (guessed := self._guessed.pop(job.job, pile)) is not pile:
+            # Its first diagnosis was false, so its search says nothing about those failures.
+            guessed.searched.pop(job.job, None)
+            guessed.fruitless.discard(job.job)
+        if job.guessed_by and job.is_open:
+            self._guessed[job.job] = pile
+        if job.was_searched:
             pile.searched[job.job] = traits
             self._searched[job.group].add(job.job)
         if self._explanations.take_job(job):

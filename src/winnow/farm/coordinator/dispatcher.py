@@ -99,7 +99,7 @@ class Dispatcher:
         """
         job = run.job
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
-        group = SAMPLES if job.lane == "sample" else job.group
+        group = SAMPLES if job.lane in ("sample", "probing") else job.group
         claim = self.scheduler.open_claim(key, group, job.lane)
         claim.urgent += is_first_of_group
         held_job = self._held_jobs[job.job] = HeldJob(run, claim, is_first_of_group, now_s)

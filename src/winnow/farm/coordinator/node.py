@@ -19,7 +19,13 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm import messages
-from winnow.farm.coordinator.admission import Peers, admit, home_of, room_for_samples
+from winnow.farm.coordinator.admission import (
+    Peers,
+    admit,
+    home_of,
+    room_for_checks,
+    room_for_samples,
+)
 from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.night_homes import NightHomes
@@ -246,6 +252,9 @@ class Coordinator:
         samples, left_out = self.backlog.sample(held.values(), now_unix_s)
         for job in samples[: room_for_samples(held.values(), workers)]:
             admitted[job.job] = "sample"
+        unchecked = (job for job in left_out if job.guessed_by)
+        for job in islice(unchecked, room_for_checks(held.values(), workers)):
+            admitted[job.job] = "probing"
         ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
         for job_id, lane in (orphans | admitted).items():
             if home_of(job_id, present) == self.session:
@@ -253,7 +262,8 @@ class Coordinator:
         for job_id in [each for each in ours if each not in self._tenures][:MAX_CLAIMS_AT_ONCE]:
             self._start_tenure(job_id, ours[job_id])
         self._set_long_searches_aside(admitted)
-        to_end = (job for job in left_out if home_of(job.job, present) == self.session)
+        checked = (job for job in left_out if not job.guessed_by)
+        to_end = (job for job in checked if home_of(job.job, present) == self.session)
         for job in islice(to_end, MAX_CLAIMS_AT_ONCE):
             if job.job not in self._ending and job.job not in self._tenures:
                 self._ending.add(job.job)
@@ -341,8 +351,9 @@ class Coordinator:
 
     async def _take_finding(self, found: Found) -> None:
         """Gives a worker's failing trace a job. The worker asks again if it gets no answer."""
+        machine = "" if self.census.trusts_one_machine else messages.machine_of(found.worker)
         try:
-            receipt = await self.frontend.take_finding(found.campaign, found.trace)
+            receipt = await self.frontend.take_finding(found.campaign, found.trace, machine)
         except (NoSuchBlobError, BadInputError) as error:
             self._send(found.worker, Taken(Receipt(found.trace, None), str(error)))
         else:

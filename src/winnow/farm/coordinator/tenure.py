@@ -28,6 +28,7 @@ from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
+from winnow.farm.coordinator.job_runs.guess_run import GuessRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.coordinator.job_runs.replay_run import ReplayRun
 from winnow.farm.jobs import OPEN_STATES, Job, Lane
@@ -108,12 +109,7 @@ class Tenure:
                 return
             self._is_claimed = True
             is_first = is_first_of_group(job, self._catalog.held.values())
-            census = self._dispatcher.scheduler.census
-            run = self._run = (
-                CampaignRun(job, self._catalog, census, self._ledger.unix_s)
-                if job.campaign
-                else await self._resume(job, limits)
-            )
+            run = self._run = await self._run_of(job, limits)
             now_s = asyncio.get_running_loop().time()
             self._dispatcher.adopt(run, now_s, is_first, is_taken_over=self._job.owner is not None)
             self._act()
@@ -148,6 +144,14 @@ class Tenure:
         if job.tenure != self._job.tenure or (job.owner is None and not job.is_open):
             return job
         return replace(job, owner=self._session, tenure=self._tenure, lane=lane)
+
+    async def _run_of(self, job: Job, limits: Limits) -> JobRun:
+        census = self._dispatcher.scheduler.census
+        if job.campaign:
+            return CampaignRun(job, self._catalog, census, self._ledger.unix_s)
+        if job.lane == "probing" and job.guessed_by:
+            return GuessRun(job, census)
+        return await self._resume(job, limits)
 
     async def _resume(self, job: Job, limits: Limits) -> LoggedRun:
         """Takes over the job's log, and rebuilds from it the state that the last coordinator

@@ -304,7 +304,7 @@ def _member_of(job: Job) -> _Member:
         job.build,
         job.submitted_unix_s if job.recorded_unix_s is None else job.recorded_unix_s,
         is_in_doubt=bool(job.doubt),
-        is_unexamined=job.state in ("duplicate", "not-certified") and not job.tenure,
+        is_unexamined=job.state in ("duplicate", "not-certified") and not job.was_searched,
         ended_unix_s=job.ended_unix_s or job.submitted_unix_s,
         is_by_skipping=job.is_by_skipping,
     )

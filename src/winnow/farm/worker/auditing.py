@@ -10,6 +10,8 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.record import Diagnosis
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Audit, CleanRun
 from winnow.minimize.certificate import (
@@ -87,6 +89,13 @@ def _is_same_attachment(name: str, made: bytes, due: bytes) -> bool:
     if made == due or name == CERTIFICATE:
         return True
     return name.startswith("log/") and parse_trace(made) == parse_trace(due)
+
+
+def check_first_guess(claim: Diagnosis, data: bytes) -> None:
+    """Raises BadInputError unless the trace's own diagnosis has the same look-alikes as `claim`."""
+    found = diagnose(parse_trace(data))
+    if found is None or (found.signature, found.traits) != (claim.signature, claim.traits):
+        raise BadInputError("its trace shows another mistake than the diagnosis that came with it")
 
 
 def check_clean_run(packed_plan: bytes, claim: CleanRun, data: bytes) -> None:

@@ -20,7 +20,12 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.worker import child_requests
-from winnow.farm.worker.auditing import check_clean_run, check_log, check_result
+from winnow.farm.worker.auditing import (
+    check_clean_run,
+    check_first_guess,
+    check_log,
+    check_result,
+)
 from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, ChildRequest
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import Verified, assemble
@@ -110,6 +115,8 @@ class Child:
                 return _with_explanation(assemble(certificate, logs))
             case child_requests.CheckFile(audit, packed_plan, file) if audit.clean:
                 check_clean_run(packed_plan, audit.clean, file)
+            case child_requests.CheckFile(audit, _, file) if audit.first_guess:
+                check_first_guess(audit.first_guess, file)
             case child_requests.CheckFile(audit, original, file, target, study) if audit.replayed:
                 if self._replayer is None:
                     self._load(original, study, target)

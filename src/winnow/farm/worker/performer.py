@@ -203,7 +203,8 @@ class SandboxedPerformer:
 
     async def _audit(self, task: Task, audit: Audit) -> Outcome:
         with self._meter.during("fetch"):
-            trace = await self._cache.get(audit.trace)
+            # A trace whose diagnosis is checked is the file itself, and is not worth caching.
+            trace = b"" if audit.first_guess else await self._cache.get(audit.trace)
             try:
                 if await self._blobs.size_bytes(audit.file) > MAX_FILE_BYTES:
                     return Audited("its file is larger than any trace")

@@ -150,6 +150,9 @@ class JobProgress(Struct, frozen=True):
     unjudged_runs: int | None = None
     lost_reports: int | None = None
     is_by_skipping: bool | None = None
+    first_guess: Diagnosis | None = None
+    guessed_by: str | None = None
+    may_be_duplicate: bool | None = None
 
 
 class JobRun(ABC):

@@ -401,10 +401,12 @@ class MinimizeRun(LoggedRun):
         state, reason = self._open_state(), ""
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
-        pattern = None
+        # The outline has a diagnosis on which two machines agree, which replaces the finder's own.
+        agreed = self._search.outline.diagnosis if self.job.guessed_by else None
+        first_guess, pattern = agreed or self.job.first_guess, None
         if best and result and best.diagnosis:
             pattern = pattern_of_result(best.diagnosis, result.shape)
-            pattern = pattern_in_doubt(pattern, self.job.first_guess) if best.doubt else pattern
+            pattern = pattern_in_doubt(pattern, first_guess) if best.doubt else pattern
         return JobProgress(
             state,
             reason,
@@ -422,4 +424,6 @@ class MinimizeRun(LoggedRun):
             lead=lead if lead.lead_rate.hits else None,
             replays=ledger.replays,
             is_by_skipping=ledger.finished.is_by_skipping if ledger.finished else None,
+            first_guess=first_guess,
+            guessed_by="",
         )
