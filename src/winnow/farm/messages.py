@@ -149,6 +149,7 @@ class Replay(_Tagged, frozen=True):
     build: str | None = None  # the blob of a Target, in place of the one that the trace carries
     real_time: bool = False
     has_rival: bool = False  # a busy loop shares its core
+    in_batch: bool = False  # it is one of the five for a certificate
 
 
 class Assemble(_Tagged, frozen=True):

@@ -8,9 +8,10 @@ from itertools import pairwise
 
 import pytest
 
-from bench.farm.standin import hungry_trace, plan_for_ever
+from bench.farm.standin import Planted, hungry_trace, plan_for_ever, standin_trace
 from tests.farm.simulation.test_crowding import starve, submit
 from tests.farm.simulation.world import World
+from tests.minimize.planted import Bug
 from winnow.farm.store.bus import SILENCE_S
 from winnow.minimize.search import Search
 
@@ -107,5 +108,36 @@ def test_every_job_resumes_within_30_s_after_two_of_five_machines_are_lost(seed:
             starts = (each for each in world.sightings if each.job == job and each.event == "start")
             starts_s = [each.at_s for each in starts if lost_s < each.at_s < end_s]
             assert max(later - each for each, later in pairwise([lost_s, *starts_s, end_s])) <= 30
+
+    world.run(story())
+
+
+def test_jobs_with_small_shares_resume_within_30_s_on_a_crowded_farm(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Five jobs are each due a sixth of the farm, and 31 look-alikes share the last sixth.
+
+    The six workers that are left can give each job one replay in 12 s.
+    """
+    world = World(seed=0)
+    world.trusts_one_machine = False
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "aabbccddee")
+        await world.start(coordinators=3, workers=0)
+        planted = Planted(Bug(4, (frozenset([2]),)), replay_s=2.0)
+        traces = [standin_trace(planted, f"look{min(n, 5)}", f"run{n}") for n in range(36)]
+        jobs = {await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)}
+        await world.until(lambda: jobs == {each.job for each in world.sightings}, within_s=300)
+        lost_s, world.is_electing = world.now_s, True
+        for node in (world.coordinators[0], *world.workers[:4]):
+            node.machine.is_dead = True
+        await asyncio.sleep(9)
+        world.is_electing = False
+        await asyncio.sleep(21)
+        starts = (each for each in world.sightings if each.event == "start")
+        late = jobs - {each.job for each in starts if each.at_s > lost_s + 9}
+        assert not late, f"{len(late)} of {len(jobs)} jobs started no replay within 30 s"
 
     world.run(story())

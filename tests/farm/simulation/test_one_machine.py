@@ -1,10 +1,12 @@
 """One machine that lies, among many honest ones, decides no verdict and ends no job."""
 
 import asyncio
+import json
 import time
 import tracemalloc
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -40,6 +42,7 @@ from winnow.farm.messages import (
 )
 from winnow.farm.records import history
 from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.worker.disk import ReplayTimesLog
 from winnow.farm.worker.node import Permit
 from winnow.fixes.checking import Assurance, BugCheck, PairedReplays
 from winnow.minimize.entries import Reported
@@ -263,6 +266,23 @@ def test_no_search_rests_on_what_one_machine_says_of_its_trace(
     world, job = _search_beside(lie, monkeypatch)
     check_answer(world, job.job, CAUSE)
     assert lies and not any(each.replay.study for each in world.sightings)
+
+
+def test_a_workers_notes_say_of_just_the_replays_of_a_batch_that_they_are(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The logs of some other replays are kept too, to check their workers."""
+
+    async def truth(self: StandinPerformer, task: Task, true: Outcome) -> Outcome:
+        return true
+
+    world, job = _search_beside(truth, monkeypatch)
+    notes = ReplayTimesLog(tmp_path / "notes", "worker")
+    for each in world.sightings:
+        notes.write(each.event, each.job, each.replay, each.at_s)
+    lines = list(map(json.loads, (tmp_path / "notes").read_text().splitlines()))
+    in_batch = {row.number: row.in_batch for row in _history(world, job.job).attempts}
+    assert lines and all(line["in_batch"] == in_batch[line["attempt"]] for line in lines)
 
 
 def test_no_log_that_was_not_checked_goes_into_a_result(monkeypatch: pytest.MonkeyPatch) -> None:

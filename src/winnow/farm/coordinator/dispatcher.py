@@ -249,9 +249,12 @@ class Dispatcher:
         waited too long for one. An urgent job may stop another job's task.
         """
         self.scheduler.reckon(self._head_count(), now_s)
+        # A loss leaves the jobs with large shares in debt. To make that up must wait, or they would
+        # take nearly all workers from those that have had no replay at all since the loss.
+        is_any_overdue = any(each.overdue_s and each.waiting for each in self.scheduler.claims)
         for claim in self.scheduler.own.values():
             is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
-            if is_starving and claim.waiting and not claim.running:
+            if is_starving and claim.waiting and not (claim.running or is_any_overdue):
                 claim.urgent = max(claim.urgent, 1)
             if claim.urgent and claim.share:
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))

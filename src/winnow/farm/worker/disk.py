@@ -175,7 +175,7 @@ class ReplayTimesLog:
             "job": job,
             "attempt": replay.number,
             "subsequence": replay.subsequence.identity(),
-            "in_batch": replay.keep_log,
+            "in_batch": replay.in_batch,
         }
         with self._path.open("ab") as stream:
             stream.write(msgspec.json.encode(line | more) + b"\n")

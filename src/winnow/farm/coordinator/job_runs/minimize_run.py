@@ -209,8 +209,8 @@ class MinimizeRun(LoggedRun):
                     self._spot_checks.add(number)
                 keep_log = ask.keep_log or ask.in_batch or is_drawn
                 replay = Replay(self._trace, number, ask.subsequence, keep_log, self._study)
-                real_time = ledger.needs_real_time(ask.in_batch)
-                return replace(replay, real_time=real_time, has_rival=ask.has_rival), ask.limit_s
+                replay = replace(replay, has_rival=ask.has_rival, in_batch=ask.in_batch)
+                return replace(replay, real_time=ledger.needs_real_time(ask.in_batch)), ask.limit_s
         return None
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
