@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.record import FIRST_GUESS, first_guess_in
 from winnow.farm import jobs
-from winnow.farm.jobs import CampaignPlan, Job, NotFoundError, Receipt, job_id_for
+from winnow.farm.jobs import CampaignPlan, Job, NotFoundError, Receipt, job_id_for, night_id_for
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog, append_settled
@@ -41,8 +41,10 @@ CLOCKS_AGREE_S = 600.0
 
 
 class KeyInUseError(BadInputError):
-    def __init__(self, job: Job) -> None:
-        super().__init__(f"that key was used for something else, job {job.job} (choose another)")
+    def __init__(self, used_for: Job | str) -> None:
+        """`used_for` is the key's job, or the id of a trace that was only saved."""
+        what = f"job {used_for.job}" if isinstance(used_for, Job) else f"trace {used_for[:12]}"
+        super().__init__(f"that key was used for something else, {what} (choose another)")
 
 
 class Frontend:
@@ -75,10 +77,45 @@ class Frontend:
         if minimize:
             job = _minimization(cover, trace, build, job_id_for(key), by, self._farm_time())
             job = replace(job, may_be_duplicate=may_be_duplicate)
-            await self._catalog.refresh()
-            _require_same(self._catalog.get(job.job) or job, job)
+        existing = await self.require_key_for("minimize", key, trace)
+        if existing and existing.trace != trace:
+            raise KeyInUseError(existing)
+        if existing and job:
+            _require_same(existing, job)
         await self._put(data)
-        return await self._acknowledge(data, cover, trace, job, by)
+        await self._register(data, cover, trace, by)
+        with _partly_done():
+            if job:
+                existing = await self._create(job)
+            elif not existing:
+                await self._use_key_up(key, trace)
+        return Receipt(trace, existing.job if existing else None)
+
+    async def require_key_for(self, kind: jobs.Kind, key: str, trace: str = "") -> Job | None:
+        """Raises KeyInUseError if the key was used for another kind of request, or only to save
+        another trace than `trace`. Gives the first job that the key has, if any.
+        """
+        await self._catalog.refresh()
+        used = [*filter(None, map(self._catalog.get, (job_id_for(key), night_id_for(key))))]
+        if own := next((job for job in used if job.kind == kind), None):
+            return own
+        if used:
+            raise KeyInUseError(used[0])
+        await self._require_key_not_used_up(key, trace)
+        return None
+
+    async def _require_key_not_used_up(self, key: str, trace: str) -> None:
+        for saved in (await self._storage.ledger.read(_log_of_key(key))).entries:
+            if saved.decode() != trace:
+                raise KeyInUseError(saved.decode())
+
+    async def _use_key_up(self, key: str, trace: str) -> None:
+        """Records the key of a trace that is only saved, and so has no job to stand for its key."""
+        ledger = self._storage.ledger
+        try:
+            await append_settled(ledger, _log_of_key(key), trace.encode(), store.EMPTY)
+        except store.ConflictError:
+            await self._require_key_not_used_up(key, trace)
 
     async def take_finding(self, campaign: str, trace: str, guessed_by: str = "") -> Receipt:
         """Creates the job that minimizes a failing trace, which a worker found in the fuzzing job
@@ -105,13 +142,17 @@ class Frontend:
             # The date in the trace is by a worker's clock. The farm knows when it gave the task.
             recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
         )
-        return await self._acknowledge(data, cover, trace, job, by)
+        await self._register(data, cover, trace, by)
+        with _partly_done():
+            await self._catalog.create(job)
+        return Receipt(trace, job.job)
 
     async def start_campaign(
         self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str
     ) -> list[str]:
         """Creates one fuzzing job for each seed, and returns their ids."""
         await self.require_bundle(plan.target)
+        await self.require_key_for("campaign", key)
         blob = await self._put(msgspec.msgpack.encode(plan))
         build = await asyncio.to_thread(build_of, plan.target)
         runs = [
@@ -121,7 +162,7 @@ class Frontend:
                 target=plan.target.name[:MAX_NAME_LENGTH],
                 build=build,
                 group=jobs.CAMPAIGNS,
-                campaign=jobs.Campaign(blob, seed, events),
+                campaign=jobs.Campaign(blob, seed, events, count=len(seeds)),
                 submitted_by=by,
                 submitted_unix_s=self._farm_time(),
             )
@@ -170,6 +211,7 @@ class Frontend:
         another.
         """
         stored = wanted.build
+        await self.require_key_for("replay", key)
         # Checked now, since a job would wait for ever for a missing blob to come back.
         for blob in (wanted.trace, *([stored.blob] if stored else [])):
             try:
@@ -223,20 +265,10 @@ class Frontend:
         log = await read_history(self._storage, job.job)
         return await asyncio.to_thread(history.history_of, job.job, log)
 
-    async def _acknowledge(
-        self, data: bytes, cover: Cover, trace: str, job: Job | None, by: str
-    ) -> Receipt:
-        """Records that a trace is safely on the stores, and then creates its job, if it has one.
-
-        Returns the ids of both, which tell the sender that the farm has the trace.
-        """
+    async def _register(self, data: bytes, cover: Cover, trace: str, by: str) -> None:
+        """Records that a trace is safely on the stores. Its job is created only after that."""
         saved = Saved(self._farm_time(), by, is_kept_for_good=cover.header.made_by == "replay")
         await self.registry.register(trace, data, saved)
-        if job is None:
-            return Receipt(trace, None)
-        with _partly_done():
-            await self._create(job)
-        return Receipt(trace, job.job)
 
     async def _put(self, data: bytes | Path) -> str:
         with _nothing_changed():
@@ -299,11 +331,21 @@ def _require_same(existing: Job, wanted: Job) -> None:
 
     `existing` is the job that the key already has, and `wanted` the one that is asked for now.
     """
-    is_same = (existing.campaign, existing.replaying) == (wanted.campaign, wanted.replaying) and (
-        wanted.kind == "campaign" or existing.trace == wanted.trace
-    )
-    if not is_same:
+    if existing.campaign and wanted.campaign and not existing.campaign.count:
+        wanted = replace(wanted, campaign=replace(wanted.campaign, count=0))
+    if _request_of(existing) != _request_of(wanted):
         raise KeyInUseError(existing)
+
+
+def _request_of(job: Job) -> tuple[object, ...]:
+    """The parts of a job's record that its request has chosen."""
+    if job.kind == "minimize":
+        return job.kind, job.trace, job.build and job.build.label, job.may_be_duplicate
+    return job.kind, job.campaign, job.replaying, job.replaying and job.trace
+
+
+def _log_of_key(key: str) -> str:
+    return f"key.{job_id_for(key)}"
 
 
 @contextmanager

@@ -70,6 +70,7 @@ class Campaign(Struct, frozen=True):
     seed: int
     events: int
     topology: str = ""  # in a night, the name of the plan's topology, such as "fat-tree:20"
+    count: int = 0  # how many runs its request asked for; 0 in a night, and in earlier records
 
 
 class Night(Struct, frozen=True, kw_only=True):
@@ -273,6 +274,11 @@ class Receipt(Struct, frozen=True):
 def job_id_for(key: str, run: int = 0) -> str:
     """Makes a job's id from its request's key, so that a repeated request finds the same job."""
     return _short_hash(key, str(run))
+
+
+def night_id_for(key: str, attempt: int = 0) -> str:
+    """The same for a night, whose key may be tried again if the night came to nothing."""
+    return job_id_for(f"night\n{key}", attempt)  # no client's key holds a line break
 
 
 def group_of(target_name: str, violation: Violation) -> str:

@@ -39,6 +39,7 @@ from winnow.farm.jobs import (
     NotFoundError,
     State,
     job_id_for,
+    night_id_for,
 )
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.run_tally import tally_runs
@@ -156,7 +157,7 @@ class Nights:
         plans = {name: await asyncio.to_thread(blob_id, plan) for name, plan in packed.items()}
         await self._catalog.refresh()
         for attempt in count():
-            job_id = job_id_for(f"night\n{key}", attempt)  # no client's key holds a line break
+            job_id = night_id_for(key, attempt)
             job = self._catalog.get(job_id)
             if job is None:
                 break

@@ -18,7 +18,7 @@ from tests.farm.api.served import MAX_TRACE_BYTES, TOKENS, Served, served
 from tests.farm.store.memory import Contents
 from tests.minimize.planted import Bug
 from winnow.farm.api import intake
-from winnow.farm.api.shapes import CampaignRequest
+from winnow.farm.api.shapes import CampaignRequest, NightRequest
 from winnow.farm.client import Client
 from winnow.farm.config import Token
 from winnow.farm.records.tokens import TokenBook
@@ -72,6 +72,35 @@ def test_the_same_key_gives_the_same_job_and_serves_no_other_trace(http: httpx.C
         http.post("/v1/campaigns?key=k", content=msgspec.json.encode(CAMPAIGN)).status_code == 409
     )
     assert len(http.get("/v1/jobs").json()["jobs"]) == 1
+
+
+NIGHT = NightRequest(TARGET, {"only": TOPOLOGY}, 600, seed=1)
+REQUESTS = {
+    "a trace": ("traces?", TRACE),
+    "a labelled trace": ("traces?build=v2", TRACE),
+    "a trace that may be a duplicate": ("traces?may_be_duplicate=true", TRACE),
+    "another trace, only saved": ("traces?minimize=false", ANOTHER),
+    "three runs": ("campaigns?", msgspec.json.encode(CAMPAIGN)),
+    "five runs": ("campaigns?", msgspec.json.encode(replace(CAMPAIGN, count=5))),
+    "a night": ("nights?", msgspec.json.encode(NIGHT)),
+}
+
+
+@pytest.mark.parametrize("first", REQUESTS)
+def test_a_key_serves_only_the_request_that_first_had_it(first: str, http: httpx.Client) -> None:
+    def status_of(name: str) -> int:
+        path, body = REQUESTS[name]
+        return http.post(f"/v1/{path}&key=k", content=body).status_code
+
+    assert status_of(first) == 200
+    statuses = {name: status_of(name) for name in REQUESTS}
+    assert statuses == dict.fromkeys(REQUESTS, 409) | {first: 200}
+
+
+def test_a_trace_that_was_only_saved_can_get_a_job_under_the_same_key(http: httpx.Client) -> None:
+    paths = ("/v1/traces?key=k&minimize=false", "/v1/traces?key=k") * 2
+    none, job, *again = (http.post(path, content=TRACE).json()["job"] for path in paths)
+    assert none is None and job and again == [job, job]
 
 
 def test_each_run_of_a_campaign_gets_the_next_seed(http: httpx.Client) -> None:

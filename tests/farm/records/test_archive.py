@@ -44,6 +44,18 @@ async def test_an_ended_job_s_history_leaves_the_ledger_and_reads_as_before() ->
         await storage.ledger.append(history.log_name("ended"), ENTRIES[:1], versions["ended"])
 
 
+@pytest.mark.parametrize("log", ["job.broken", history.log_name("broken")])
+async def test_one_unreadable_record_keeps_no_other_history_in_the_ledger(log: str) -> None:
+    storage = MemoryStorage()
+    for job_id in ("broken", "sound"):
+        catalog = await new_job(storage, job_id)
+        await storage.ledger.append(history.log_name(job_id), ENTRIES, EMPTY)
+        await catalog.update(job_id, lambda job: replace(job, state="cancelled"))
+    await storage.ledger.append(log, [b"{}"], (await storage.ledger.read(log)).version)
+    await archive_ended_jobs(storage)
+    assert len((await storage.ledger.read(history.log_name("sound"))).entries) == 1
+
+
 async def test_a_count_of_replays_supersedes_only_the_count_before_it() -> None:
     storage = MemoryStorage()
     catalog = await new_job(storage, "job")

@@ -58,6 +58,7 @@ async def start_campaign(
 async def start_night(farm: Farm, token: Submitter, key: Key, wanted: NightRequest, _: Bugs) -> Job:
     """Keep the workers fuzzing a target for so many seconds. Cancel its job to end it sooner."""
     await farm.frontend.require_bundle(wanted.target)
+    await farm.frontend.require_key_for("night", key)
     now_unix_s = farm.storage.ledger.unix_s()
     return await farm.coordinator.nights.start(wanted, key, token.name, now_unix_s)
 

@@ -11,13 +11,17 @@ That append is a compare-and-set like any other, so nothing can be added in betw
 
 import asyncio
 import contextlib
+import logging
 
 import msgspec
 import zstandard
 
 from winnow.farm.jobs import Job
 from winnow.farm.records import history
+from winnow.farm.records.readable import UNREADABLE, salvage_job
 from winnow.farm.store.interface import EMPTY, ConflictError, Storage
+
+logger = logging.getLogger(__name__)
 
 # This log's last entry is the version of the ledger up to which ended jobs have been archived.
 CURSOR_LOG = "archive"
@@ -46,12 +50,15 @@ async def archive_ended_jobs(storage: Storage) -> None:
 
     async def archive(job_id: str) -> None:
         async with slots:
-            await _archive(storage, history.log_name(job_id))
+            try:
+                await _archive(storage, history.log_name(job_id))
+            except UNREADABLE as error:
+                logger.error("the history of job %s stays in the ledger: %s", job_id, error)
 
     cursor = await storage.ledger.read(CURSOR_LOG)
     done_up_to, version = int((cursor.entries or [b"0"])[-1]), cursor.version
     while (page := await storage.ledger.read("job.*", done_up_to, RECORDS_AT_ONCE)).appends:
-        jobs = [msgspec.json.decode(entry, type=Job) for entry in page.entries]
+        jobs = [_job_in(each.log.removeprefix("job."), each.entries[-1]) for each in page.appends]
         ended = {job.job for job in jobs if not job.is_open and job.owner is None}
         await asyncio.gather(*map(archive, ended))
         done_up_to = page.version
@@ -62,6 +69,13 @@ async def archive_ended_jobs(storage: Storage) -> None:
             return
         if len(page.appends) < RECORDS_AT_ONCE:
             return
+
+
+def _job_in(job_id: str, record: bytes) -> Job:
+    try:
+        return msgspec.json.decode(record, type=Job)
+    except UNREADABLE as error:
+        return salvage_job(job_id, record, None, str(error))
 
 
 async def _archive(storage: Storage, log: str) -> None:
