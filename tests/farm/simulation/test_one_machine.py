@@ -13,7 +13,14 @@ import pytest
 import zstandard
 from msgspec.structs import replace
 
-from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, standin_trace
+from bench.farm.standin import (
+    TARGET,
+    TOPOLOGY,
+    Planted,
+    StandinPerformer,
+    plan_for_ever,
+    standin_trace,
+)
 from tests.farm.simulation.clock import Machine, current_machine
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.schedule import check_answer, check_records
@@ -46,6 +53,8 @@ from winnow.farm.worker.disk import ReplayTimesLog
 from winnow.farm.worker.node import Permit
 from winnow.fixes.checking import Assurance, BugCheck, PairedReplays
 from winnow.minimize.entries import Reported
+from winnow.minimize.outline import Outline
+from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
 from winnow.trace.violation import Violation
 
@@ -220,6 +229,38 @@ def test_a_result_certified_after_a_revocation_has_no_replay_of_that_machine(
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
+
+
+def test_a_search_is_built_anew_only_once_for_all_the_workers_of_a_revoked_machine(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Each time holds a coordinator up for most of a second, if the job has had 5,000 replays."""
+    world, build = World(seed=1), Search.__init__
+    world.trusts_one_machine = False
+    built_on: Counter[Machine | None] = Counter()
+
+    def counted(self: Search, outline: Outline, limits: Limits) -> None:
+        built_on[current_machine()] += 1
+        build(self, outline, limits)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, [*[EVIL] * 12, *"abc"])
+        await world.start(coordinators=2, workers=0)
+        job = await world.submit(TRACE, "key")
+        await asyncio.sleep(5)
+        for node in world.coordinators:
+            assert node.coordinator is not None
+            await node.machine.run(node.coordinator.roster.revoke(EVIL))
+        await asyncio.sleep(10)
+        (owner,) = (it.machine for it in world.coordinators if it.machine in built_on)
+        owner.is_dead, lost_s = True, world.now_s
+        await world.until(lambda: world.sightings[-1].at_s > lost_s + 8, within_s=30)
+        assert world.job(job).tenure == 2
+
+    monkeypatch.setattr(Search, "__init__", counted)
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+    world.run(story())
+    assert list(built_on.values()) == [2, 2]
 
 
 Lie = Callable[[StandinPerformer, Task, Outcome], Awaitable[Outcome]]

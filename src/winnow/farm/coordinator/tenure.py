@@ -160,9 +160,11 @@ class Tenure:
         taken_s = asyncio.get_running_loop().time()
         census = self._dispatcher.scheduler.census
         run = ReplayRun(job, census) if job.replaying else MinimizeRun(job, limits, census)
-        for start in range(0, len(entries), 200):
-            run.restore(entries[start : start + 200])
-            await asyncio.sleep(0)
+        for position, entry in enumerate(entries):
+            run.restore([entry])
+            # After a Discredited entry the search is built anew, which takes long.
+            if position % 200 == 0 or isinstance(entry, history.Discredited):
+                await asyncio.sleep(0)
         if orphans := run.orphans:
             # Every permit of the old owner was asked for before we took the log. Once those have
             # run out, its unanswered replays can no longer start, and may be given up.

@@ -68,6 +68,9 @@ class MinimizeRun(LoggedRun):
         self._run_ids: set[str] = set()  # of the logs so far, since a batch needs five fresh runs
         self._flooded_on: set[str] = set()  # machines
         self._voids_open_batches = False  # as the latest Discredited entry says
+        # To forget a worker's answers takes a long search most of a second. So all the workers that
+        # are discredited together, as those of a revoked machine are, are forgotten in one go.
+        self._has_new_doubts = False
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}  # True: speculative
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
         self._answers = 0  # that have come since that plan
@@ -109,6 +112,8 @@ class MinimizeRun(LoggedRun):
         in advance, so that the next call can come later.
         """
         self._discredit_faulty_workers()
+        if self._has_new_doubts:
+            self._forget_doubtful_answers()
         search = self._search
         assert search is not None
         # Replays beyond the first NEEDED_WIDTH are speculative, and a busy farm would not run them.
@@ -349,7 +354,7 @@ class MinimizeRun(LoggedRun):
                 self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)
             case history.Discredited():
                 self._voids_open_batches = entry.voids_open_batches
-                self._forget_doubtful_answers()
+                self._has_new_doubts = True
             case history.Logged(number, blob):
                 self._logs[number] = blob
             case history.Published(subsequence):
@@ -364,7 +369,7 @@ class MinimizeRun(LoggedRun):
         workers.
         """
         assert self._search is not None
-        faulty = self._audits.discredited
+        faulty, self._has_new_doubts = self._audits.discredited, False
         doubtful = {number for number, maker in self._makers.items() if maker.worker in faulty}
         self._searched = list(without_answers(self._searched, doubtful, self._voids_open_batches))
         self._search = Search(self._search.outline, self._limits)
@@ -372,6 +377,8 @@ class MinimizeRun(LoggedRun):
             self._search.record(entry)
 
     def _tell_the_search(self, entry: entries.Entry) -> None:
+        if self._has_new_doubts:
+            self._forget_doubtful_answers()
         assert self._search is not None
         self._search.record(entry)
         self._searched.append(entry)
