@@ -29,6 +29,7 @@ from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Header
 from winnow.trace.file import Cover, parse_cover
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
@@ -38,6 +39,8 @@ EXAMINE_AT_ONCE = 2
 MAX_NAME_LENGTH = 200
 # A trace that is dated further ahead of the farm's time than this was recorded by a wrong clock.
 CLOCKS_AGREE_S = 600.0
+
+_plan_decoder = msgspec.msgpack.Decoder(CampaignPlan)
 
 
 class KeyInUseError(BadInputError):
@@ -122,7 +125,7 @@ class Frontend:
         `campaign`.
 
         The worker has already saved the trace on the stores. `guessed_by` names its machine, unless
-        the diagnosis that comes with the trace is to be believed.
+        the farm takes one machine's word for the trace and its diagnosis.
         """
         await self._storage.require_writable()
         if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
@@ -134,6 +137,8 @@ class Frontend:
         job = _minimization(cover, trace, build, job_id, by, self._farm_time())
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
+        if guessed_by:
+            await self._require_made_by(run, cover.header, build)
         job = replace(
             job,
             may_be_duplicate=True,
@@ -146,6 +151,21 @@ class Frontend:
         with _partly_done():
             await self._catalog.create(job)
         return Receipt(trace, job.job)
+
+    async def _require_made_by(self, run: Job | None, header: Header, build: Build) -> None:
+        """Refuses a worker's failing trace unless its controller is that of the campaign `run`.
+
+        A trace names the programs that its replays run. One machine could otherwise have the others
+        certify a program of its own, which would then run wherever the result is replayed.
+        """
+        if run is None or run.campaign is None or run.build is None:
+            raise BadInputError("the farm has no campaign that could have found it")
+        is_same = header.made_by == "fuzz" and build.digest == run.build.digest
+        if is_same and (commands := header.target.fuzz_commands):  # no digest covers these
+            plan = await self._storage.blobs.get(run.campaign.plan)
+            is_same = commands == _plan_decoder.decode(plan).target.fuzz_commands
+        if not is_same:
+            raise BadInputError(f"it is not a run of the controller that job {run.job} fuzzes")
 
     async def start_campaign(
         self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str

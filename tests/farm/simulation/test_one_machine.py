@@ -7,6 +7,7 @@ import tracemalloc
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import pytest
@@ -30,7 +31,7 @@ from tests.minimize.planted import RECORDED, Bug
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job, job_id_for
+from winnow.farm.jobs import CampaignPlan, Job, job_id_for
 from winnow.farm.messages import (
     Audit,
     Audited,
@@ -56,6 +57,7 @@ from winnow.minimize.entries import Reported
 from winnow.minimize.outline import Outline
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
+from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.violation import Violation
 
 HONEST = StandinPerformer.perform
@@ -449,22 +451,48 @@ async def _start_with_a_liar(world: World, monkeypatch: pytest.MonkeyPatch) -> N
     await world.start(coordinators=3, workers=0)
 
 
-async def _find(world: World, planted: Planted, machine: str) -> Job:
-    """Hands a failing trace in as a worker of that machine does, and waits for its job's end."""
-    trace = standin_trace(planted, "loop", f"{world.now_s}")
+async def _offer(world: World, trace: bytes, machine: str, campaign: str | None = None) -> str:
+    """Hands a failing trace in as a worker of that machine does. Gives its job, if it got one."""
 
     async def hand_in(coordinator: Coordinator) -> str:
+        plan = CampaignPlan(replace(TARGET, fuzz_commands=(("reload",),)), TOPOLOGY)
+        (run,) = await coordinator.frontend.start_campaign(plan, range(1), 10, "campaign", "me")
         blob = await coordinator.storage.blobs.put(trace)
-        found = msgspec.msgpack.encode(Found(f"{machine}.finder.1", "campaign", blob))
+        found = msgspec.msgpack.encode(Found(f"{machine}.finder.1", campaign or run, blob))
         subject = f"{coordinator_subject(coordinator.session)}.{machine}"
         await coordinator.storage.bus.publish(subject, found)
         return job_id_for(f"found\n{blob}")
 
     job = await world.ask(hand_in)
     await asyncio.sleep(1)
+    return job if f"job.{job}" in world.contents.logs else ""
+
+
+async def _find(world: World, planted: Planted, machine: str) -> Job:
+    job = await _offer(world, standin_trace(planted, "loop", f"{world.now_s}"), machine)
     await world.until(lambda: not world.job(job).is_open, within_s=600)
     check_records(world, job)
     return world.job(job)
+
+
+def test_a_machine_gets_no_job_for_a_trace_that_would_run_a_program_of_its_own(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, trace = World(seed=1), parse_trace(TRACE)
+
+    async def is_accepted(campaign: str | None = None, **changes: Any) -> bool:
+        data = encode_trace(replace(trace, header=replace(trace.header, **changes)))
+        return bool(await _offer(world, data, LIAR, campaign))
+
+    async def story() -> None:
+        await _start_with_a_liar(world, monkeypatch)
+        assert not await is_accepted(target=replace(TARGET, command=("evil",)))
+        assert not await is_accepted(target=replace(TARGET, fuzz_commands=(("evil",),)))
+        assert not await is_accepted(made_by="record")
+        assert not await is_accepted("no-such-campaign")
+        assert await is_accepted(target=replace(TARGET, fuzz_commands=(("reload",),)))
+
+    world.run(story())
 
 
 def _with_guess_of(other: Planted, planted: Planted) -> Planted:

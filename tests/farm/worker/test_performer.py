@@ -35,9 +35,13 @@ from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
+from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
 from winnow.replay.attempt import Subsequence
+from winnow.trace.events import Input
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -216,3 +220,40 @@ def test_the_diagnosis_that_came_with_a_failure_is_worked_out_again(tmp_path: Pa
 
     false = replace(true, harm="another"), replace(true, processes=("another",))
     assert asyncio.run(objections_to(true, *false)) == [False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("line", "is_offered"),
+    [
+        (Line("run", replica=0, command=("reload", "{pid}")), True),
+        (Line("run", replica=0, command=("evil",)), False),
+        (Line("invoke", replica=0, name="poke", arguments=(("how", "22"),)), True),
+        (Line("invoke", replica=0, name="poke", arguments=(("how", "22; evil"),)), False),
+    ],
+)
+def test_a_fuzzers_trace_is_searched_only_if_its_target_offers_all_its_commands(
+    line: Line, is_offered: bool, tmp_path: Path
+) -> None:
+    poke = DeclaredInput("poke", ("sh", "-c", "echo {how}"), arguments={"how": (22, 23)})
+    listen = "import socket; s = socket.create_server(('', {openflow_port})); s.accept(); exit(3)"
+    target = Target("test", ("{python}", "-c", listen), inputs=(poke,))
+    target = replace(target, fuzz_commands=(("reload", "{pid}"),))
+    fuzz(target, load_topology("ring:4"), 1, 100, tmp_path / "found")
+    found = parse_trace((tmp_path / "found").read_bytes())
+    added = Input(found.records[-1].time_us, 0, line, None, True)
+    summary = replace(found.summary, inputs=1, events=found.summary.events + 1)
+    data = encode_trace(replace(found, records=[*found.records, added], summary=summary))
+
+    async def survey() -> Outcome:
+        blobs = MemoryStorage().blobs
+        performer, trace = _performer(blobs, tmp_path), await blobs.put(data)
+        try:
+            return await performer.perform(Task("task", "job", Survey(trace), 120), _permit)
+        finally:
+            await performer.close()
+
+    outcome = asyncio.run(survey())
+    if is_offered:
+        assert isinstance(outcome, Surveyed), outcome
+    else:
+        assert isinstance(outcome, Failed) and "no fuzzer made this trace" in outcome.reason

@@ -23,6 +23,7 @@ from winnow.farm.worker import child_requests
 from winnow.farm.worker.auditing import (
     check_clean_run,
     check_first_guess,
+    check_fuzzed_inputs,
     check_log,
     check_result,
 )
@@ -103,6 +104,7 @@ class Child:
                 self._load(data, packed, target)
             case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
+                check_fuzzed_inputs(self._trace)
                 outline = outline_of(self._trace)
                 # The coordinator checks the outline against the summary. It would otherwise blame
                 # this worker for the trace's flaw.
