@@ -104,8 +104,9 @@ def _verdict_on_an_unchanged_build(seed: int, monkeypatch: pytest.MonkeyPatch) -
         world.workers += [world.new_worker(f"host{number}") for number in range(8)]
         await world.start(coordinators=1, workers=0)
         for is_old in (False, True):
-            trace = standin_trace(planted, "loop", f"{is_old}")
-            receipt = await world.ask(lambda each: each.frontend.submit(trace, "", False, "me"))  # noqa: B023
+            key = f"{is_old}"
+            trace = standin_trace(planted, "loop", key)
+            receipt = await world.ask(lambda each: each.frontend.submit(trace, key, False, "me"))  # noqa: B023
             blobs[is_old] = receipt.trace
         trial = PairedReplays("result", RECORDED)
         check = BugCheck([trial], Assurance())
