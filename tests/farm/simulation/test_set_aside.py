@@ -31,7 +31,7 @@ async def _find(world: World, planted: Planted, key: str) -> str:
 
 def _hard(world: World) -> Planted:
     """Its search takes some 550 replays, and reports results along the way."""
-    return Planted(Bug(600, (frozenset(world.chance.sample(range(600), 30)),)), replay_s=2.0)
+    return Planted(Bug(600, (frozenset(world.chance.sample(range(600), 40)),)), replay_s=2.0)
 
 
 def test_a_search_with_an_early_result_carries_on_after_it_was_set_aside(
