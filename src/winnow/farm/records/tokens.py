@@ -32,6 +32,7 @@ READ_EVERY_S = 1.5
 FRESH_S = 3.0
 # One that only reads should ride out an election, so for that this is recent enough.
 RECENT_S = 30.0
+REVOKED_AT_ONCE = 1000
 
 
 class TokenHolder(Struct, frozen=True, tag="made"):
@@ -79,6 +80,8 @@ class TokenBook:
         # By the hash of the secret, so that the time of a look-up tells an attacker nothing.
         self._holders = {holder.digest: holder for holder in map(holder_of, from_file)}
         self._revoked: set[str] = set()
+        # The digests of the tokens that a rotation has voided, though the ledger does not say so.
+        self._voided: set[str] = set()
         self._version = EMPTY
         self._read_s = -math.inf
         self._reads = SharedRead(self._read)
@@ -104,6 +107,7 @@ class TokenBook:
         while True:
             with contextlib.suppress(StoreError):
                 await self.refresh()
+                await self._revoke_the_voided()
             await asyncio.sleep(READ_EVERY_S)
 
     async def make(self, token: Token, by: str) -> TokenHolder:
@@ -130,6 +134,16 @@ class TokenBook:
             await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s()))
             await self.refresh()
 
+    async def _revoke_the_voided(self) -> None:
+        """Puts a rotation's effect in the ledger, since a backup may be restored to a new farm,
+        whose configuration knows nothing of that rotation.
+        """
+        while digests := sorted(self._voided)[:REVOKED_AT_ONCE]:
+            revoked = (_Revoked(each, "a rotation", self._ledger.unix_s()) for each in digests)
+            with contextlib.suppress(ConflictError):
+                await self._ledger.append(LOG, [*map(encode_readable, revoked)], self._version)
+            await self.refresh()
+
     async def _try_to_write(self, entry: TokenHolder | _Revoked) -> None:
         with contextlib.suppress(ConflictError):
             await append_settled(self._ledger, LOG, encode_readable(entry), self._version)
@@ -138,9 +152,13 @@ class TokenBook:
         began_s = time.monotonic()
         page = await self._ledger.read(LOG, self._version)
         for entry in map(_decoder.decode, page.entries):
-            if isinstance(entry, TokenHolder) and entry.rotation == self._rotation:
+            if isinstance(entry, TokenHolder) and self._rotation in ("", entry.rotation):
                 self._holders[entry.digest] = entry
+                continue
+            self._holders.pop(entry.digest, None)
+            self._revoked.add(entry.digest)
+            if isinstance(entry, TokenHolder):
+                self._voided.add(entry.digest)
             else:
-                self._holders.pop(entry.digest, None)
-                self._revoked.add(entry.digest)
+                self._voided.discard(entry.digest)
         self._version, self._read_s = page.version, began_s
