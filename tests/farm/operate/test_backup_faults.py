@@ -23,9 +23,10 @@ from tests.minimize.planted import Bug
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.blobs.client import StoredBlobs
 from winnow.farm.blobs.remote import by_preference
+from winnow.farm.config import Access
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Receipt
-from winnow.farm.launcher import copy
+from winnow.farm.launcher import copy, epochs
 from winnow.farm.operate import backup
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.records.catalog import Catalog
@@ -227,6 +228,48 @@ async def test_a_restored_trace_is_not_deleted_by_the_tombstone_of_its_earlier_l
     await until(lambda: not [*rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.0")])
     async with rig.client("reader") as storage:
         assert await patiently(lambda: storage.blobs.get(trace)) == data
+
+
+async def test_a_restore_does_not_bring_back_what_the_retention_had_deleted(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The folder keeps every trace that it ever got, which may be more than any farm can hold."""
+    saved = tmp_path / "saved"
+    old = (await submit(rig, a_trace(0), "old", minimize=False)).trace
+    needed = (await submit(rig, a_trace(1), "needed")).trace
+    access = rig.farm.config().coordinator.access
+    await back_up(access, saved)
+    async with rig.client() as storage:
+        registry = Frontend(storage, Catalog(storage.ledger)).registry
+        await patiently(lambda: registry.sweep(time.time() + 60))
+    await back_up(access, saved)
+    await lose_every_disk(rig)
+
+    assert not (await restore(access, saved, may_replace=False)).missing
+    assert holders(rig, needed) and not holders(rig, old)
+    assert (saved / "blobs" / old[:2] / old).exists()
+
+
+async def test_a_restore_puts_back_what_the_farm_deletes_until_it_is_replaced(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The farm's retention still goes by the ledger that is about to be replaced."""
+    saved, access, decree = tmp_path / "saved", rig.farm.config().coordinator.access, epochs.decree
+    receipt = await submit(rig, a_trace(0), "key")
+    await back_up(access, saved)
+
+    async def sweep_first(access: Access, ledger: copy.Copy) -> epochs.EpochStarted:
+        async with rig.client() as storage:
+            frontend = Frontend(storage, Catalog(storage.ledger))
+            await patiently(lambda: frontend.cancel(str(receipt.job), "alice"))
+            await patiently(lambda: frontend.registry.sweep(time.time() + 60))
+        await until(lambda: not holders(rig, receipt.trace))
+        return await decree(access, ledger)
+
+    monkeypatch.setattr(epochs, "decree", sweep_first)
+    assert not (await restore(access, saved, may_replace=True)).missing
+    async with rig.client("reader") as storage:
+        assert await patiently(lambda: storage.blobs.get(receipt.trace)) == a_trace(0)
 
 
 async def test_a_backup_gets_through_with_one_store_down_though_a_blob_is_deleted_meanwhile(

@@ -273,19 +273,26 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         if not may_replace:
             await _require_unused(access)
         async with connect_blobs(access) as blobs:
-            await _put_back(blobs, source, named, transfer)
-        if not may_replace:
-            await _require_unused(access)
-        await backup.open()
-        with contextlib.closing(backup):
-            await epochs.decree(access, backup)
+            restored = await _put_back(blobs, source, named, transfer)
+            if not may_replace:
+                await _require_unused(access)
+            await backup.open()
+            with contextlib.closing(backup):
+                await epochs.decree(access, backup)
+            # Until now, the farm's retention and its nights went on deleting by the old ledger.
+            at_risk = restored & named.perishable() if may_replace else set()
+            await _for_each(at_risk, partial(_put_back_if_gone, blobs, source, named))
     return transfer
 
 
 async def _put_back(
     blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer
-) -> None:
-    """Uploads a backup's blobs, and notes those that neither it nor the farm has a good copy of."""
+) -> set[str]:
+    """Uploads a backup's blobs, and notes those that neither it nor the farm has a good copy of.
+
+    It returns those that it has uploaded. The folder also has every trace that the retention has
+    deleted since the first backup. Those are left out, since nothing would delete them again.
+    """
     restored: set[str] = set()
     unsound: set[str] = set()
 
@@ -305,10 +312,24 @@ async def _put_back(
         except StoreError:
             transfer.missing.append(blob_id)
 
-    await _for_each((each for each in source.glob("blobs/*/*") if is_blob_id(each.name)), put)
+    paths = {each.name: each for each in source.glob("blobs/*/*") if is_blob_id(each.name)}
+    # The archives go first, since they name more blobs.
+    await _for_each(map(paths.__getitem__, paths.keys() & named.archives), put)
+    others = paths.keys() - restored - unsound - named.deleted()
+    await _for_each(map(paths.__getitem__, others), put)
     await _for_each(named.all() - restored - unsound, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing.sort()
+    return restored
+
+
+async def _put_back_if_gone(
+    blobs: StoredBlobs, source: Path, named: NamedBlobs, blob_id: str
+) -> None:
+    try:
+        await blobs.size_bytes(blob_id)
+    except StoreError:
+        await blobs.put(_path_in(source, blob_id), named.generations.get(blob_id, 0))
 
 
 def _copy_ledger(source: Path, draft: Path) -> Head:

@@ -92,9 +92,17 @@ class NamedBlobs:
             blobs |= {lesson for lesson, version in lessons.items() if version > booked_up_to}
         return _ids_among(blobs)
 
-    def all(self) -> set[str]:
+    def perishable(self) -> set[str]:
+        """Those that a night or the retention may delete some day."""
         traces = {*self.generations, *self._of_open_jobs.values()} - self._deleted
-        return self._for_good | _ids_among(traces) | self.fleeting()
+        return _ids_among(traces) | self.fleeting()
+
+    def all(self) -> set[str]:
+        return self._for_good | self.perishable()
+
+    def deleted(self) -> set[str]:
+        """The traces that the retention has deleted, and that nothing else names."""
+        return self._deleted - self.all()
 
     def read_ledger(self, path: Path) -> None:
         """Takes in the rows that have been added since the last call. It blocks."""

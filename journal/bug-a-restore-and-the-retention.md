@@ -1,0 +1,13 @@
+# A restore brought back deleted traces, and could lose one that it had put back
+
+**How it showed.** A backup's folder keeps every trace that it ever got, and a restore uploaded them all. Those that the retention had deleted were never deleted again, and could be more than the farm had room for. And under `--replace`, the running farm could delete a trace between its upload and the change of ledgers. The restore then exited with 0, and an open job had no trace.
+
+**Found by.** Its author, while reading the code for other cases.
+
+**Cause.** A restore went by the folder's files, and took a blob for safe once it was uploaded.
+
+**Fix.** It leaves out the traces that its ledger calls deleted. Once the ledger is replaced, it looks for every blob that the old farm could have deleted, and uploads those that are gone. A deletion that is still on its way at that moment can be missed; the next backup names that trace, unless its folder has it.
+
+**Test.** `test_a_restore_does_not_bring_back_what_the_retention_had_deleted` and `test_a_restore_puts_back_what_the_farm_deletes_until_it_is_replaced` in `tests/farm/operate/test_backup_faults.py`.
+
+**Cost.** With `--replace`, one more call for each trace.
