@@ -63,10 +63,13 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
     timed = {each.job for each in catalog.nights() if each.night and not each.night.most_campaigns}
     counts: Counter[str] = Counter()
     alike: dict[tuple[str, str], list[Job]] = {}
+    uncounted: dict[str, list[Job]] = {}  # by night
     for run in campaigns:
         failures = catalog.count_found_by(run.job)
         if run.part_of in timed:
-            counts.update(clean=run.clean_runs, failing=failures, unjudged=run.unjudged_runs)
+            counts.update(clean=run.clean_runs or 0, failing=failures, unjudged=run.unjudged_runs)
+            if _is_uncounted(run):
+                uncounted.setdefault(run.part_of, []).append(run)
         elif failures or run.state == "done":
             counts["failing" if failures or run.invariant else "clean"] += 1
             continue
@@ -77,6 +80,8 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
             # Reasons are compared by their last line, which is usually the controller's error.
             last_line = run.reason.strip().rpartition("\n")[2]
             alike.setdefault((run.target, last_line), []).append(run)
+    for night, shifts in uncounted.items():
+        counts["clean"] += _least_clean_runs(catalog, night, shifts)
     setbacks = tuple(
         Setback(len(some), some[0].target, some[0].reason or some[0].state, some[0].job)
         for some in sorted(alike.values(), key=len, reverse=True)[:MOST_REASONS]
@@ -84,3 +89,24 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
     return RunTally(
         counts["clean"], counts["failing"], counts["open"], counts["unjudged"], setbacks
     )
+
+
+def _is_uncounted(shift: Job) -> bool:
+    """Whether an earlier release ended this shift, and left no count of its clean runs."""
+    return shift.state == "done" and shift.clean_runs is None
+
+
+def _least_clean_runs(catalog: "Catalog", night_id: str, uncounted: list[Job]) -> int:
+    """How many clean runs these shifts of one night must have made, though they did not say.
+
+    They handed in each failure before they reported their runs. So the night's runs that nothing
+    else accounts for were clean. That is of no help for only a part of the night.
+    """
+    job, shifts = catalog.get(night_id), list(catalog.jobs(part_of=night_id, kind="campaign"))
+    if job is None or job.night is None or len(uncounted) < sum(map(_is_uncounted, shifts)):
+        return sum(not shift.invariant for shift in uncounted)
+    accounted = 0
+    for shift in shifts:
+        failures = max(catalog.count_found_by(shift.job), bool(shift.invariant))
+        accounted += failures + (shift.clean_runs or 0) + shift.unjudged_runs
+    return max(job.night.runs - accounted, 0)

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -73,6 +74,22 @@ def test_the_stores_are_whole_as_soon_as_up_returns(folder: Path) -> None:
 
     reports = asyncio.run(bring_up_and_look())
     assert [report.detail for report in reports.values() if not report.is_whole] == []
+
+
+def test_up_waits_longer_for_a_farm_with_a_large_ledger(
+    folder: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """In the foreground it stops a farm that it gives up, which could then never be started."""
+    monkeypatch.setattr(readiness, "READY_S", 0.0)
+    farm = LocalFarm(folder)
+    farm.create_if_new()
+    ledger = farm.folder_of("store1") / "ledger" / "farm-of-five-megabytes.sqlite"
+    ledger.parent.mkdir(parents=True)
+    ledger.write_bytes(bytes(5 * 10**6))
+    began_s = time.monotonic()
+    with pytest.raises(readiness.NotReadyError):
+        asyncio.run(readiness.bring_up(farm, []))
+    assert time.monotonic() - began_s > 5
 
 
 def test_a_farm_in_the_foreground_stops_with_its_command(folder: Path) -> None:

@@ -23,6 +23,7 @@ from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.tokens import TokenBook
+from winnow.farm.run_tally import tally_runs
 from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY
 from winnow.farm.triage.service import Triage
@@ -123,12 +124,14 @@ def test_a_night_keeps_its_totals() -> None:
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="its shifts did not record their clean runs", strict=True)
 def test_a_night_keeps_its_count_of_clean_runs() -> None:
     async def story() -> None:
         farm = await farm_of("422eb5c")
         report = await farm.nights.report(await farm.frontend.status(NIGHT))
         assert (report.failing_runs, report.clean_runs) == (8, 5)
+        shifts = list(farm.catalog.jobs(part_of=NIGHT, kind="campaign"))
+        failing = next(shift for shift in shifts if shift.invariant)
+        assert tally_runs(farm.catalog, [failing]).clean == 0
 
     asyncio.run(story())
 

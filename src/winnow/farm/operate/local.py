@@ -116,6 +116,14 @@ class LocalFarm:
     def log_of(self, name: str) -> Path:
         return self.folder / "logs" / f"{name}.log"
 
+    def ledger_size_bytes(self) -> int:
+        """The size of the largest copy of the ledger that any store has."""
+        sizes = [0]
+        for path in self.folder.glob("nodes/*/ledger/farm-*.sqlite"):
+            with contextlib.suppress(OSError):
+                sizes.append(path.stat().st_size)
+        return max(sizes)
+
     def nodes(self) -> list[Node]:
         """The nodes as they were last started, whether or not they still run."""
         for child in self._children:

@@ -13,6 +13,9 @@ from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.store.calls import OTHER_RELEASE, Caller, Report
 
 READY_S = 60.0
+# The stores check the ledger as they start, and the coordinators read it. They get time for that
+# too, as if all of it together went at this rate.
+SLOWEST_LEDGER_BYTES_PER_S = 1e6
 LEAST_WAIT_S = 1.0
 # Once the farm is usable, how long to wait for the last stores. One that has to fetch all its blobs
 # again may take much longer, and is not waited for.
@@ -55,8 +58,9 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
     access = config.coordinator.access
     trust = ssl.create_default_context(cadata=access.authority) if access.authority else False
     first_pids = {node.name: node.pid for node in farm.nodes()}
+    ledger_s = farm.ledger_size_bytes() / SLOWEST_LEDGER_BYTES_PER_S
     farm.start(wanted)
-    began_s = time.monotonic()
+    deadline_s = time.monotonic() + READY_S + ledger_s
     usable_since_s = None
     async with (
         contextlib.aclosing(Caller(access)) as caller,
@@ -92,7 +96,7 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
                 has_waited = time.monotonic() - usable_since_s > STRAGGLERS_S
                 if (is_whole and not late_stores) or has_waited:
                     return
-            elif time.monotonic() - began_s > READY_S:
+            elif time.monotonic() > deadline_s:
                 late = late_stores | late_coordinators
                 late |= {node.name: "paused" for node in nodes if node.paused}
                 reasons = (f"{name}: {reason}" for name, reason in late.items())
