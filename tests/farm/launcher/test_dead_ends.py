@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import pytest
 
 from bench.storage.rig import STORES, Rig, patiently
-from winnow.farm.store.calls import LedgerCall, Reply, Write
+from winnow.farm.store.calls import LedgerCall, Reply, Report, Write
 from winnow.farm.store.interface import EMPTY, StoreError
 from winnow.farm.store.lease import Lease
 
@@ -27,6 +27,7 @@ class Split:
     minority: list[str]  # their servers are frozen, and each has a dead end in its log
     leader: str  # of the three that went on
     followers: list[str]
+    frozen: list[int]  # the minority's servers
 
 
 def signal_servers(rig: Rig, number: int, names: Sequence[str]) -> None:
@@ -64,10 +65,11 @@ async def split(rig: Rig) -> Split:
     signal_servers(rig, signal.SIGSTOP, majority)
     await write_in_vain(rig, [deposed, companion])
     signal_servers(rig, signal.SIGSTOP, [deposed, companion])
+    frozen = rig.server_pids(deposed) + rig.server_pids(companion)
     signal_servers(rig, signal.SIGCONT, majority)
     await append(rig, "during", DURING)
     leader = await rig.leader()
-    return Split([deposed, companion], leader, sorted(set(majority) - {leader}))
+    return Split([deposed, companion], leader, sorted(set(majority) - {leader}), frozen)
 
 
 async def assert_nothing_is_lost(rig: Rig) -> None:
@@ -80,9 +82,12 @@ async def assert_nothing_is_lost(rig: Rig) -> None:
 async def test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up(
     rig: Rig, split: Split
 ) -> None:
-    head = (await rig.wait_for(lambda report: not report.in_touch, *split.minority))[
-        split.leader
-    ].head
+    def is_cut_off_or_replaced(report: Report) -> bool:
+        """On a busy machine the split may last for so long that the stores end it themselves."""
+        return not report.in_touch or not {*rig.server_pids(report.name)} & {*split.frozen}
+
+    await rig.wait_for(is_cut_off_or_replaced, *split.minority)
+    head = (await rig.wait_for(lambda report: report.is_confirmed, split.leader))[split.leader].head
     signal_servers(rig, signal.SIGCONT, split.minority)
     whole: set[str] = set()
     async with asyncio.timeout(120):
