@@ -2,6 +2,8 @@
 
 **How it showed.** A scheduled backup of a farm whose five disks had just been replaced put an empty ledger in the place of the saved one. And on a disk with room for one more ledger but not for two, it left one that a restore called damaged.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The ledger's file was replaced without a look at it. SQLite says nothing when it cannot empty its journal as it closes, and the main file alone was moved.
 
 **Fix.** The new copy must hold every append of the earlier one, or one that supersedes it; otherwise nothing is changed. That also tells another farm from this one, however long its ledger is. The new file is synced and read back before it is moved. A damaged earlier ledger is kept under another name, and two backups to one folder cannot run at once.

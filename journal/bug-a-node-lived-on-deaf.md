@@ -3,6 +3,8 @@
 **How it showed.** After one TCP reset during its login, a worker never dialled again, logged nothing, and stayed alive. Once that was mended, a greeting that was cut short or garbled
 ended the whole node instead. So did a message that was too large for the bus, which one hostile bundle could bring about on every worker.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** `StoreBus.run` expected only the errors that NATS's client documents, and nothing watched its task. `publish` let the client's errors out, though it promises never to fail.
 
 **Fix.** Every long-lived task is started through `farm/tasks.py`, and the process ends if one does. Any error of one connection now costs only that connection. `publish` drops

@@ -7,6 +7,8 @@
 - the snapshot was taken as it returned; or
 - it went back by less than a hundredth of the time that they had been away.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** [The first rules](stuck-and-reverted-stores.md#the-revert) took a store for sound unless a peer had evidence against it, and turned the safe rules down for their cost.
 
 **Fix.** A store now needs evidence that it has lost no time.

@@ -4,6 +4,8 @@
 once two other stores were lost. If it was the bus's, coordinators at the two stores took each other's jobs every 8 s. `winnow stores` exited with 0 throughout.
 `test_dead_ends.py` [failed now and then](where-recovery-went-slow.md#a-connection-that-never-came-back) for this reason.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** If a route is closed while its handshake is being handled, nats-server 2.15.1 registers the closed connection, never removes it, and turns each later one away as a duplicate.
 Three older releases do the same. Winnow asked only whether three stores were in touch on the ledger's route, and watched neither of the other two.
 

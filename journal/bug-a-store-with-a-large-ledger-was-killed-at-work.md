@@ -3,6 +3,8 @@
 **How it showed.** From about a gigabyte, the watchdog killed a store that was checking its ledger on a cold cache, and the store began again. An empty store was killed in the same way as it wrote the
 ledger that it had fetched. Once copying a ledger took 10 s, `winnow restore --replace` failed or left the farm down, and a store that had missed a restore never returned.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** Pulses came from SQLite's progress handler, which is not called during a check of its trees, a checkpoint or a sync. And a copy was set aside, emptied and committed on the event loop,
 so the store answered nobody, and left its source waiting.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A retention deleted a trace, it was submitted again and backed up, and three disks were lost. The restore exited with 0, and within seconds the stores had deleted the trace, whose job was open. A new submission could go the same way once a restore had taken the ledger back past a deletion.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A put learns of a tombstone only from the three stores that it writes to. If they had lost or missed it, any other store's tombstone then made them drop their copies.
 
 **Fix.** A store follows another's tombstone only if its own copy is older than every tombstone for it. Each store measures an age by its own clock, so clocks need not agree. A newer copy is renamed to the next generation, as it would have been named if the put had met the tombstone. A restore also saves each trace under the generation that its ledger names. To copy every tombstone to more stores was considered: it leaves the gap open while a disk refills, and tombstones would never expire.

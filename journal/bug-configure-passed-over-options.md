@@ -2,6 +2,8 @@
 
 **How it showed.** On a folder that held a farm, `configure --tls --rotate-secrets` exited with 0, and the new passwords crossed the network in the clear.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The options that describe a new farm were read only for a new one.
 
 **Fix.** Each of them is refused unless the farm is that way already. `--bucket-endpoint` without `--bucket` is refused too, here and by `up`.

@@ -2,6 +2,8 @@
 
 **How it showed.** The documents admit it. A machine whose key was stolen can fill a tenth of each store's free room a day, and revoking it gives none of that back.
 
+**Found by.** The project's own earlier notes.
+
 **Cause.** A store does not record who wrote a blob, and only traces that the ledger names are ever deleted.
 
 **Fix.** None yet. Backups now work out which blobs a ledger names, so a sweep of all the others was considered. It would delete what is promised to stay: the traces of a ledger that was set aside, those submitted after a backup that has been restored, and a finding that its worker has uploaded but not yet handed in. A safe sweep needs each store to record which machine wrote each blob.

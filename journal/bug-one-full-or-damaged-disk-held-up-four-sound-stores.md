@@ -2,6 +2,8 @@
 
 **How it showed.** At a cold start, one store could not open its ledger. All five said "a new epoch is being started", without end. `winnow stores --go-on` failed too, and on a farm that was working with four stores it left all of them fenced.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** A new epoch failed if any store failed any step.
 
 **Fix.** Such a store says that it is unfit, and why, and is left out of the steps that it cannot take, so long as three remain. It is still fenced and asked, since that proves that it has not voted meanwhile.

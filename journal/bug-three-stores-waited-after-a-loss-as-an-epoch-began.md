@@ -2,6 +2,8 @@
 
 **How it showed.** All five had taken the same ledger, and two machines were lost before the first election. The other three waited until an operator spoke.
 
+**Found by.** The project's own earlier notes.
+
 **Cause.** A new NATS cluster elects no leader until all its founders have met, and only all five stores could start another.
 
 **Fix.** All five are needed only because a store that has restarted may have an old disk. Three stores that have run without a break have none, and one of any three has each acknowledged write.

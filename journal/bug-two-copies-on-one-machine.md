@@ -2,6 +2,8 @@
 
 **How it showed.** `winnow configure --add-stores s6` was run twice, or named a machine that had a store. Every store was whole, and 13 of 60 blobs were on only two machines.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** Copies are placed by store, and nothing kept a machine from having two.
 
 **Fix.** In a farm whose first five stores are on five machines, `configure` refuses a repeated host, for a new farm too. A farm that has one already is not whole, and `winnow stores` names the machine. Two names for one machine cannot be told apart.

@@ -2,6 +2,8 @@
 
 **How it showed.** After SIGTERM to `winnow up --detach`, `down` said that it had stopped 0 nodes, and the next `up` failed on their ports.
 
+**Found by.** An independent review of `422eb5c`.
+
 **Cause.** The list of processes was saved after the last had been started.
 
 **Fix.** Each node waits for a line on its input, which it gets once the list has its process. If `up` dies before that, by any signal, the node exits.

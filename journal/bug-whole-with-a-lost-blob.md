@@ -2,6 +2,8 @@
 
 **How it showed.** `winnow stores` printed `LOST` and exited with 0, so no script would ever have noticed.
 
+**Found by.** The project's own earlier notes.
+
 **Cause.** It was made a warning on purpose, so that a rolling restart could go on.
 
 **Fix.** It is a reason not to be whole, and so is a damaged copy that is still being pieced together. To submit the trace again, or to delete its `.damaged` files, ends it.

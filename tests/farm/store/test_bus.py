@@ -20,6 +20,7 @@ import uvloop
 
 from bench.storage.rig import STORES, running_stores, until
 from winnow.farm.config import Access, StoreAddress
+from winnow.farm.machines import keys
 from winnow.farm.operate import configure
 from winnow.farm.operate.ports import claim_block
 from winnow.farm.store.bus import BEACON_EVERY_S, SILENCE_S, StoreBus
@@ -171,3 +172,21 @@ def test_a_message_that_is_too_large_is_dropped_and_its_sender_lives() -> None:
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         uvloop.run(story(listener))
+
+
+@pytest.mark.xfail(reason="NATS cannot limit a sender's rate", raises=AssertionError)
+def test_one_machine_cannot_flood_a_coordinator(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_stores(tmp_path) as rig, rig.client() as storage:
+            heard: list[bytes] = []
+            subject, access = "winnow.coordinator.one", rig.farm.config().new_worker_access()
+            await storage.bus.hear_machines(subject, lambda _, data: heard.append(data))
+            subject += f".{keys.machine_named_in(access.password)}"
+            async with connect(access, tmp_path) as hostile:
+                for _ in range(300):
+                    for _ in range(1000):
+                        await hostile.bus.publish(subject, b"junk")
+                    await asyncio.sleep(0.05)
+                    assert len(heard) < 20_000
+
+    uvloop.run(story())
