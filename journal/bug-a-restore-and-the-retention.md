@@ -2,7 +2,7 @@
 
 **How it showed.** A backup's folder keeps every trace that it ever got, and a restore uploaded them all. Those that the retention had deleted were never deleted again, and could be more than the farm had room for. And under `--replace`, the running farm could delete a trace between its upload and the change of ledgers. The restore then exited with 0, and an open job had no trace.
 
-**Found by.** Its author, while reading the code for other cases.
+**Found by.** Its author, while reading the code for other cases. An independent check of the operator's tools found the first too.
 
 **Cause.** A restore went by the folder's files, and took a blob for safe once it was uploaded.
 

@@ -145,7 +145,7 @@ class Job(Struct, frozen=True, kw_only=True):
     found_job: str | None = None  # the minimization of what a campaign found
     night: Night | None = None
     part_of: str | None = None  # the night that this campaign or failure belongs to
-    clean_runs: int | None = None  # of a night's campaign that makes many, once it has reported
+    clean_runs: int = 0  # of a night's campaign that makes many runs
     lesson: str | None = None  # the blob of what a campaign learned, until its night has read it
     may_be_duplicate: bool = False  # whether it may end without a search, if its bug is known
     duplicate_of: str | None = None  # the job whose result explains it

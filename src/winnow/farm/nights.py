@@ -341,7 +341,7 @@ class Nights:
         if lesson is None and job.state != "cancelled":
             why = "the counts of its shift, with the reason, were lost"
             lesson = ShiftCounts.of_unjudged(job.unjudged_runs, why)
-            lesson.runs = (job.clean_runs or 0) + bool(job.found_job)
+            lesson.runs = job.clean_runs + bool(job.found_job)
         if lesson:
             draft.book.take_shift(job.campaign.topology, lesson)
 

@@ -63,12 +63,12 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
     timed = {each.job for each in catalog.nights() if each.night and not each.night.most_campaigns}
     counts: Counter[str] = Counter()
     alike: dict[tuple[str, str], list[Job]] = {}
-    uncounted: dict[str, list[Job]] = {}  # by night
+    uncounted: dict[str, list[Job]] = {}  # by night, the shifts that an earlier release ended
     for run in campaigns:
         failures = catalog.count_found_by(run.job)
         if run.part_of in timed:
-            counts.update(clean=run.clean_runs or 0, failing=failures, unjudged=run.unjudged_runs)
-            if _is_uncounted(run):
+            counts.update(clean=run.clean_runs, failing=failures, unjudged=run.unjudged_runs)
+            if run.state == "done" and catalog.lacks_field(run.job, "clean_runs"):
                 uncounted.setdefault(run.part_of, []).append(run)
         elif failures or run.state == "done":
             counts["failing" if failures or run.invariant else "clean"] += 1
@@ -91,11 +91,6 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
     )
 
 
-def _is_uncounted(shift: Job) -> bool:
-    """Whether an earlier release ended this shift, and left no count of its clean runs."""
-    return shift.state == "done" and shift.clean_runs is None
-
-
 def _least_clean_runs(catalog: "Catalog", night_id: str, uncounted: list[Job]) -> int:
     """How many clean runs these shifts of one night must have made, though they did not say.
 
@@ -103,10 +98,11 @@ def _least_clean_runs(catalog: "Catalog", night_id: str, uncounted: list[Job]) -
     else accounts for were clean. That is of no help for only a part of the night.
     """
     job, shifts = catalog.get(night_id), list(catalog.jobs(part_of=night_id, kind="campaign"))
-    if job is None or job.night is None or len(uncounted) < sum(map(_is_uncounted, shifts)):
+    earlier = sum(it.state == "done" and catalog.lacks_field(it.job, "clean_runs") for it in shifts)
+    if job is None or job.night is None or len(uncounted) < earlier:
         return sum(not shift.invariant for shift in uncounted)
     accounted = 0
     for shift in shifts:
         failures = max(catalog.count_found_by(shift.job), bool(shift.invariant))
-        accounted += failures + (shift.clean_runs or 0) + shift.unjudged_runs
+        accounted += failures + shift.clean_runs + shift.unjudged_runs
     return max(job.night.runs - accounted, 0)

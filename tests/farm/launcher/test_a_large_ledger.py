@@ -187,3 +187,13 @@ async def test_a_restore_leaves_the_farm_running_if_one_store_has_a_quicker_disk
         " still down, though all five stores run. store1 has set its ledger aside"
         f" {times_logged(rig, 'store1', 'is kept as set-aside')} times, and taken no other"
     )
+
+
+async def test_stores_that_check_their_ledgers_for_a_new_epoch_are_not_called_damaged(
+    rig: Rig,
+) -> None:
+    """An operator who was told so would give up writes, or restore a backup."""
+    slow_down(rig, "pread64", whole_ledger_s=8, names=STORES[:3])
+    await winnow(rig, "stores", "--go-on")
+    await rig.serving(*STORES)
+    assert not any(times_logged(rig, name, "empty or damaged") for name in STORES)

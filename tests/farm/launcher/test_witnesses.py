@@ -184,3 +184,20 @@ def test_nor_a_long_partition_between_clocks_that_drift() -> None:
     farm.run(1000, LAGGARDS, ("store3", *HOLDERS))
     farm.run(10, STORES)
     assert farm.are_in_touch(*STORES)
+
+
+@pytest.mark.xfail(reason="drift could hide a revert", raises=WentBackError, strict=True)
+def test_three_stores_go_on_after_one_was_cut_off_for_two_minutes_while_two_were_lost() -> None:
+    farm = Farm()
+    farm.run(120, LAGGARDS, ["store3"])
+    farm.run(10, THE_THREE)
+    assert farm.are_in_touch(*THE_THREE)
+
+
+@pytest.mark.xfail(reason="a new run's clock proves nothing", raises=WentBackError, strict=True)
+def test_or_if_one_restarted_during_the_cut_and_two_are_lost_as_it_heals() -> None:
+    farm = Farm()
+    farm.restart("store1")
+    farm.run(30, (*LAGGARDS, *HOLDERS), ["store3"])
+    farm.run(10, THE_THREE)
+    assert farm.are_in_touch(*THE_THREE)

@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Iterator
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from bench.farm.rig import local_farm, wait_until
@@ -23,13 +24,14 @@ from tests.minimize.planted import Bug
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.blobs.client import StoredBlobs
 from winnow.farm.blobs.remote import by_preference
-from winnow.farm.config import Access
+from winnow.farm.config import Access, StoreAddress
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Receipt
 from winnow.farm.launcher import copy, epochs
 from winnow.farm.operate import backup
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.store import calls
 from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY, UnavailableError
 from winnow.trace.errors import BadInputError
@@ -228,6 +230,28 @@ async def test_a_restored_trace_is_not_deleted_by_the_tombstone_of_its_earlier_l
     await until(lambda: not [*rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.0")])
     async with rig.client("reader") as storage:
         assert await patiently(lambda: storage.blobs.get(trace)) == data
+
+
+async def test_a_restore_does_not_take_a_farm_that_does_not_show_its_ledger_for_unused(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    saved, access = tmp_path / "saved", rig.farm.config().coordinator.access
+    await back_up(access, saved)
+    await submit(rig, a_trace(0), "key")
+    monkeypatch.setattr(backup, "PATIENCE_S", 0.0)
+    report = calls.Caller.report
+
+    async def while_it_checks(caller: calls.Caller, store: StoreAddress) -> calls.Report | None:
+        return (own := await report(caller, store)) and msgspec.structs.replace(own, head=None)
+
+    with monkeypatch.context() as patches, pytest.raises(UnavailableError, match="--replace"):
+        patches.setattr(calls.Caller, "report", while_it_checks)
+        await restore(access, saved, may_replace=False)
+    monkeypatch.setattr(calls, "PROTOCOL", calls.PROTOCOL + 1)
+    for may_replace in (False, True):
+        with pytest.raises(UnavailableError, match="every node must stop"):
+            await restore(access, saved, may_replace)
+    assert not [*rig.farm.folder.glob("nodes/*/ledger/set-aside-*")]
 
 
 async def test_a_restore_does_not_bring_back_what_the_retention_had_deleted(

@@ -45,7 +45,7 @@ from msgspec import Struct
 
 from winnow.farm.config import QUORUM, REPLICAS, Access, StoreAddress
 from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
-from winnow.farm.store.calls import Caller, Epoch, Head, Report, UnfitError, framed
+from winnow.farm.store.calls import OTHER_RELEASE, Caller, Epoch, Head, Report, UnfitError, framed
 from winnow.farm.store.interface import UnavailableError
 from winnow.farm.tasks import stop
 
@@ -184,6 +184,11 @@ def has_voting_quorum(reports: Mapping[str, Report]) -> bool:
     return len(voting) >= QUORUM
 
 
+def require_this_release(reports: Mapping[str, Report]) -> None:
+    if others := [name for name, report in reports.items() if report.detail == OTHER_RELEASE]:
+        raise UnavailableError(f"{others[0]} will not do: {OTHER_RELEASE}")
+
+
 async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
     """Restarts the replicated log on an operator's order, with whichever stores answer.
 
@@ -192,6 +197,7 @@ async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
     """
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
+        require_this_release(reports)
         fit = [name for name, report in reports.items() if not report.is_unfit]
         present = [store for store in access.voters if store.name in fit]
         return await start_epoch(caller, present, is_decreed=True, backup=backup)

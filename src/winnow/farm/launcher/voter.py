@@ -63,6 +63,7 @@ MAJORITY_STALL_S = 15.0
 LEAST_FREE_BYTES = 16 * 2**20
 
 _CHECKING = "it is checking its disk"
+_STARTING = "a new epoch is being started"
 _FULL = "its disk is full"
 
 logger = logging.getLogger(__name__)
@@ -190,7 +191,7 @@ class Voter:
             await stop(self._life)
             pulse()
             self._run = None
-            self._wait_for("a new epoch is being started")
+            self._wait_for(_STARTING)
             try:
                 if epoch is not None and (unfit := self._unfitness):
                     raise UnfitError(f"{self._address.name} cannot do it: {unfit.reason}")
@@ -284,7 +285,9 @@ class Voter:
         if epochs.has_voting_quorum(reports):
             return f"it may not vote until {QUORUM} other stores have committed a fresh write"
         # A store that is still checking its disk has no head yet, and must not be reported as
-        # damaged.
+        # damaged. It checks again when it is fenced.
+        if any(each.is_fenced and each.head is None for each in reports.values()):
+            return _STARTING
         checked = {
             name: each for name, each in reports.items() if each.head or each.detail != _CHECKING
         }

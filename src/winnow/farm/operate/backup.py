@@ -31,7 +31,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.config import Access
+from winnow.farm.config import QUORUM, Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
 from winnow.farm.operate.named_blobs import NamedBlobs
@@ -271,11 +271,11 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         if named.newest_format > RECORD_FORMAT:
             raise BadInputError(f"a newer Winnow wrote {source}: upgrade this farm first")
         if not may_replace:
-            await _require_unused(access)
+            await _patiently(partial(_require_unused, access))
         async with connect_blobs(access) as blobs:
             restored = await _put_back(blobs, source, named, transfer)
             if not may_replace:
-                await _require_unused(access)
+                await _patiently(partial(_require_unused, access))
             await backup.open()
             with contextlib.closing(backup):
                 await epochs.decree(access, backup)
@@ -355,6 +355,16 @@ async def _require_unused(access: Access) -> None:
         raise BadInputError(
             f"this farm has a ledger of its own, with {version:,} writes. To drop every job and"
             " result that is not in the backup, add --replace"
+        )
+    epochs.require_this_release(reports)
+    # A store that is checking its ledger has no head yet. One of any three has each write.
+    unknown = [name for name, report in reports.items() if report.head is None]
+    if len(reports) < QUORUM:
+        unknown += [store.name for store in access.voters if store.name not in reports]
+    if unknown:
+        raise UnavailableError(
+            f"it is not known whether this farm has been used, since {unknown[0]} does not show its"
+            " ledger (`winnow stores` says why). To drop whatever it holds, add --replace"
         )
 
 

@@ -128,6 +128,11 @@ class Catalog:
         record, _ = self._look_up(job_id)
         return None if record is None else _decoder.decode(record)
 
+    def lacks_field(self, job_id: str, name: str) -> bool:
+        """Whether the job's record is from a release that did not have this field yet."""
+        record, _ = self._look_up(job_id)
+        return record is not None and f'"{name}":'.encode() not in record
+
     def starting_with(self, short: str, column: Literal["job", "trace"]) -> list[str]:
         """Up to five ids of jobs, or of their traces, that begin with `short`."""
         query = f"SELECT DISTINCT {column} FROM jobs WHERE {column} BETWEEN ? AND ? LIMIT 5"
