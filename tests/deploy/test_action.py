@@ -11,7 +11,7 @@ import pytest
 import yaml  # type: ignore[import-untyped]
 
 from tests.cli.test_commands import WINNOW
-from tests.fixes.test_commits import BAD, BUILD, commit, trace  # noqa: F401 (a fixture)
+from tests.fixes.test_commits import BAD, BUILD, commit, git, trace  # noqa: F401 (a fixture)
 from tests.night import toy
 from tests.night.toys import record_cuts, toy_target
 
@@ -106,6 +106,20 @@ def test_a_failure_fails_the_change_if_git_cannot_read_the_checkout(
 def test_a_fuzzer_that_dies_with_no_answer_fails_the_change(tmp_path: Path) -> None:
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), base="v1")
     assert (status, "could not judge" in summary) == (1, True), summary
+
+
+def test_an_old_bug_does_not_fail_a_change_whose_base_has_moved_on(
+    trace: Path,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    fork = commit("culprit", BAD)
+    base = commit("moved-on")
+    git("switch", "--create", "change", fork)
+    commit("innocent")
+    found = {"bugs": [{"bug": "one", "trace": str(trace)}], "failures": [str(trace)]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base)
+    assert (status, "the base has too" in summary) == (0, True), summary
 
 
 def test_the_guide_names_only_the_actions_own_inputs() -> None:

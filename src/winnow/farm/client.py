@@ -210,9 +210,14 @@ class Client:
         return self._post(f"bugs/{_segment(bug)}/merge", {"into": into}, Bug, key)
 
     def split(
-        self, bug: str, jobs: Sequence[str], key: str | None = None, with_roads: bool = False
+        self,
+        bug: str,
+        jobs: Sequence[str],
+        key: str | None = None,
+        with_roads: bool = False,
+        is_news: bool = False,
     ) -> Bug:
-        wanted = {"jobs": jobs, "with_roads": with_roads}
+        wanted = {"jobs": jobs, "with_roads": with_roads, "is_news": is_news}
         return self._post(f"bugs/{_segment(bug)}/split", wanted, Bug, key)
 
     def note_check(self, bug: str, check: records.FixCheck, key: str | None = None) -> Bug:

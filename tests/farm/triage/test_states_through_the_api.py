@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Iterator
 from types import SimpleNamespace
+from typing import Any
 
 import pytest
 
@@ -14,7 +15,10 @@ from winnow.cli.farm import fixes
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import BugEdit, FixCheck, FixVerdict
+from winnow.farm.rechecks.leftovers import sort_leftovers
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.triage.records import BugEdit, FixCheck, FixVerdict, News
+from winnow.farm.triage.service import Triage
 from winnow.fixes.checking import FixReport
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
@@ -144,3 +148,30 @@ def test_a_fix_is_not_recorded_unless_the_bugs_other_failures_are_gone_or_set_ap
     told = fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
     assert client.bug(bug).bug.fixed_build is None
     assert told.verdict == ("fixed" if mishap == "the farm goes down" else "still-there")
+
+
+def test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failures(
+    client: Client, contents: Contents, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Nothing would replay them later, since that is done only for a bug that is still open."""
+    _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
+    bug = client.bug("job1").bug.bug
+    monkeypatch.setattr(fixes, "connect", lambda: client)
+    fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
+    assert client.bug(bug).bug.fixed_build is None
+
+
+def test_a_bug_that_a_fix_has_set_apart_is_news(client: Client, contents: Contents) -> None:
+    """A night does that with nobody watching."""
+    _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
+    site: Any = SimpleNamespace(still_failing=lambda blobs, *_: ([*blobs], 0))
+    sort_leftovers(client, client.bug("job1").bug, Target("t", ("t",)), site)
+
+    async def news() -> list[News]:
+        ledger = MemoryStorage(contents).ledger
+        triage = Triage(ledger, Catalog(ledger))
+        await triage.refresh()
+        return triage.sorter.news()
+
+    made = client.bug("job2").bug.bug
+    assert made != client.bug("job1").bug.bug and News(made, "new-bug") in asyncio.run(news())

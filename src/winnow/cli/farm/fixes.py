@@ -229,7 +229,12 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
         client = connect()
         known = client.bug(bug).bug
         try:
-            if is_gone_by_its_own_road(finding) and known.failures > 1 and client.farm().workers:
+            has_more = is_gone_by_its_own_road(finding) and known.failures > 1
+            has_workers = has_more and client.farm().workers > 0
+            if has_more and not has_workers and verdict == "fixed":
+                note("The fix is not recorded: no worker can replay the bug's other failures.")
+                return finding
+            if has_workers:
                 note("The farm is replaying the bug's other failures on this build.")
                 note(sort_leftovers(client, known, target, FarmReplays(client)) or "None fails.")
                 # What failed is then another bug's. To note it here would keep this one open.

@@ -48,7 +48,7 @@ async def merge(wanted: MergeRequest, bugs: Bugs, token: Submitter, bug: Id, key
 @router.post("/{bug}/split")
 async def split(wanted: SplitRequest, bugs: Bugs, token: Submitter, bug: Id, key: Key) -> Bug:
     """Make a new bug of some of its failures; or, with no jobs, undo the merges into it."""
-    return await bugs.split(bug, wanted.jobs, key, token.name, wanted.with_roads)
+    return await bugs.split(bug, wanted.jobs, key, token.name, wanted.with_roads, wanted.is_news)
 
 
 @router.post("/{bug}/checks")

@@ -54,7 +54,9 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
         if jobs:
             key = f"leftovers {what} {jobs[0]}"
             try:
-                made = client.split(bug.bug, jobs[:MAX_SPLIT_JOBS], key, with_roads=what == "road")
+                made = client.split(
+                    bug.bug, jobs[:MAX_SPLIT_JOBS], key, what == "road", is_news=True
+                )
             except BadInputError as error:
                 raise StillThereError(
                     f"the failure of job {jobs[0]} still fails, and cannot be split off (if it is "

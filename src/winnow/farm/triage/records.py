@@ -177,6 +177,7 @@ class SplitRequest(Struct, frozen=True, forbid_unknown_fields=True):
 
     jobs: Annotated[tuple[Id, ...], Meta(max_length=MAX_SPLIT_JOBS)] = ()
     with_roads: bool = False  # all other results of the same roads go too, now and later
+    is_news: bool = False  # no person has asked for it, so the webhook is told of the new bug
 
 
 class BugEdit(Struct, frozen=True, forbid_unknown_fields=True):
@@ -208,6 +209,7 @@ class Split(Struct, frozen=True, tag=True):
     jobs: tuple[str, ...]
     with_roads: bool = False
     out_of: str = ""  # the bug that they were in; an earlier version did not note it
+    is_news: bool = False
 
 
 class Checked(Struct, frozen=True, tag=True):

@@ -61,7 +61,13 @@ class Triage:
         return self.bug(into)
 
     async def split(
-        self, bug: str, jobs: tuple[str, ...], key: str, by: str, with_roads: bool = False
+        self,
+        bug: str,
+        jobs: tuple[str, ...],
+        key: str,
+        by: str,
+        with_roads: bool = False,
+        is_news: bool = False,
     ) -> Bug:
         """Makes a new bug of these jobs, and returns it. With no jobs, it undoes the merges into
         the bug, and returns what is left of that."""
@@ -80,7 +86,7 @@ class Triage:
             if jobs and found.state != "unsorted" and self.sorter.own_jobs(found.bug) <= set(whole):
                 raise BadInputError(f"bug {bug} would have no failure of its own (leave it one)")
             return (
-                records.Split(digest(key), whole, with_roads, found.bug)
+                records.Split(digest(key), whole, with_roads, found.bug, is_news)
                 if jobs
                 else records.Unmerged(found.bug)
             )

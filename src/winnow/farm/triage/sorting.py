@@ -113,8 +113,9 @@ class Sorter:
                 self._merged_into[self.resolve(bug)] = self.resolve(into)
             case records.Unmerged(bug):
                 self._merged_into = {it: to for it, to in self._merged_into.items() if to != bug}
-            case records.Split(bug, jobs, with_roads):
-                self._announced.add(bug)  # whoever made it knows of it
+            case records.Split(bug, jobs, with_roads, is_news=is_news):
+                if not is_news:
+                    self._announced.add(bug)  # whoever made it knows of it
                 self._split_to |= dict.fromkeys(jobs, bug)
                 roads = (self._members[job].road for job in jobs if with_roads)
                 self._roads_split_to |= dict.fromkeys(roads, bug)
@@ -192,7 +193,8 @@ class Sorter:
         told, news = set(map(self.resolve, self._announced)), []
         for bug in sorted(set(map(self.resolve, self._piles))):
             summary = self._summary(bug)
-            first = [News(bug, "new-bug")] if summary.bug.shape and bug not in told else []
+            is_new = summary.bug.state != "unsorted" and bug not in told
+            first = [News(bug, "new-bug")] if is_new else []
             later = [each for each in summary.news if each.key not in self.states.told]
             news += [] if summary.bug.muted else first + later
         return news
