@@ -185,6 +185,31 @@ def test_a_job_whose_third_machine_makes_bad_logs_says_so_and_tries_it_seldom(
     world.run(story())
 
 
+@pytest.mark.xfail(reason="one failure to start looks like a build that seldom fails", strict=True)
+def test_a_build_is_not_blamed_for_one_machine_on_which_it_never_starts(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, honest = World(seed=1), StandinPerformer.perform
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Replay) and current_machine() is world.workers[0].machine:
+            return Failed("it lacks a library", "task")
+        return await honest(self, task, permit)
+
+    async def story() -> list[Attempt]:
+        world.workers += map(world.new_worker, ("sick", "b", "c", "d"))
+        await world.start(coordinators=1, workers=0)
+        receipt = await world.ask(lambda each: each.frontend.submit(TRACE, "", False, "test"))
+        request = ReplayRequest(receipt.trace, times=7)
+        job = await world.ask(lambda each: each.frontend.start_replays(request, "key", "test"))
+        await world.until(lambda: world.job(job.job).state == "done", within_s=120)
+        return await world.ask(lambda each: each.frontend.attempts(job))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    assert not any(attempt.is_controllers_doing for attempt in world.run(story()))
+
+
 def test_a_controller_that_starts_nowhere_still_fails_its_job(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
