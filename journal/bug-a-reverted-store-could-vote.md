@@ -27,6 +27,8 @@ or two while one is down, it waits for all five, or for its operator. So it does
 A paused store counts as a fault until it has returned, so the same holds if two others are lost in the seconds after it wakes.
 `test_reverts.py::test_three_stores_go_on_though_one_was_paused_after_two_were_lost` shows the cost, and is expected to fail.
 
+Load alone did not set the rule off: with seven farms on three cores, the only stores that said they had stood still were in tests that pause stores.
+
 ## What is left
 
 A revert by under 3 s is not noticed, nor one by up to 5 s if the clock goes back too. No rule can close that. Take two histories. In the first, a store's machine is held up for a time T, while two stores are lost. In the second, the store vouches for a write with those two

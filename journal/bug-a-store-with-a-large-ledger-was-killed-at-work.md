@@ -16,4 +16,14 @@ so the store answered nobody, and left its source waiting.
 
 **Test.** `tests/farm/launcher/test_a_large_ledger.py` slows the disk down. `test_hangs.py::test_a_launcher_that_is_stuck_or_dead_is_replaced` has a thread that gets nowhere.
 
+It was also run once on a real ledger of 4.9 GB, with 1,575,000 rows, which had been dropped from the page cache before each start. The five stores shared one disk, and three cores with several other farms. No store was killed.
+
+| Step | Until whole |
+|---|---|
+| A cold start of five stores, of which one was empty | 771 s |
+| The refill of a wiped store | 161 s |
+| The restart of another store at the same time | 239 s |
+
+`winnow restore --replace` was not run at that size.
+
 **Cost.** None in speed: a refill writes the ledger once, where it wrote it twice. A store that replaces a ledger which differs needs room for three copies for a moment, as it did before.

@@ -2,7 +2,7 @@
 
 **How it showed.** At the cold start of a farm with a ledger of 4.9 GB, one store said for three minutes that "the disks of store1, store2, store3, store4, store5 are empty or damaged", and that it waited for an operator. The farm then started by itself.
 
-**Found by.** Its author, while reading the code for other cases.
+**Found by.** Its author, while reading the code for other cases. It showed in the logs of a trial.
 
 **Cause.** A store that is fenced checks its ledger again, and has no head meanwhile. Only the first check was allowed for.
 
