@@ -48,6 +48,14 @@ def test_a_new_version_or_a_new_name_is_the_same_controller() -> None:
     comparable_build(KESTREL, replace(KESTREL, name="mended"))
 
 
+def test_a_picture_among_its_files_does_not_make_a_renamed_controller_another() -> None:
+    logo = TargetFile("logo.png", b"\x89PNG\0")
+    old = replace(KESTREL, files=(*KESTREL.files, logo))
+    comparable_build(old, replace(old, name="acme", files=(*old.files, TargetFile("new", b""))))
+    with pytest.raises(BadInputError, match="is not a build of"):
+        comparable_build(old, replace(old, name="acme", files=(*HERON.files, logo)))
+
+
 def test_another_controller_is_refused_even_under_the_same_name() -> None:
     for other in (HERON, replace(KESTREL, files=HERON.files), Target("other", ("/bin/other",), 3)):
         with pytest.raises(BadInputError, match="is not a build of"):

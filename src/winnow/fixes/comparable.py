@@ -167,19 +167,33 @@ def are_kindred(name: str, other: str) -> bool:
 
 def is_one_controller(recorded: Target, build: Target) -> bool:
     is_kindred = are_kindred(recorded.name, build.name)
-    old_lines, new_lines = _source_lines(recorded), _source_lines(build)
-    if not (old_lines and new_lines):
+    if names_decide(recorded, build):
         program_of = attrgetter("command", "processes", "files")
-        return is_kindred or program_of(recorded) == program_of(build)
-    shared = len(old_lines & new_lines) / min(len(old_lines), len(new_lines))
+        if is_kindred or program_of(recorded) == program_of(build):
+            return True
+        # A picture or a table of data says nothing against their sources, if both have it.
+        if _binaries(recorded) != _binaries(build):
+            return False
+    old_lines, new_lines = _source_lines(recorded), _source_lines(build)
+    shared = len(old_lines & new_lines) / (min(len(old_lines), len(new_lines)) or 1)
     return shared >= (_SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES)
 
 
-def _source_lines(target: Target) -> set[bytes]:
-    """Gives the longer lines of a target's files, by which two builds are recognized as one
-    controller. A compiled controller has none, since its builds need not look alike.
+def names_decide(recorded: Target, build: Target) -> bool:
+    """Whether their files cannot show that two targets are different controllers. The builds of a
+    compiled one need not look alike.
     """
-    if any(b"\0" in file.content for file in target.files):
-        return set()
-    lines = (line.strip() for file in target.files for line in file.content.splitlines())
+    return any(_binaries(each) or not _source_lines(each) for each in (recorded, build))
+
+
+def _binaries(target: Target) -> set[bytes]:
+    return {file.content for file in target.files if b"\0" in file.content}
+
+
+def _source_lines(target: Target) -> set[bytes]:
+    """Gives the longer lines of a target's text files, by which two builds are recognized as one
+    controller.
+    """
+    texts = (file.content for file in target.files if b"\0" not in file.content)
+    lines = (line.strip() for text in texts for line in text.splitlines())
     return {line for line in lines if len(line) >= _SHORTEST_TELLING_LINE}

@@ -6,6 +6,7 @@ Each test starts a real farm with three workers, and uses builds of the toy cont
 import asyncio
 import json
 import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -219,3 +220,32 @@ def test_one_fixed_bug_whose_trace_is_past_the_retention_does_not_stop_regress(
     assert done.returncode == 0, (
         f"the check of another controller exits with {done.returncode}: {done.stderr}"
     )
+
+
+def compiled_build(folder: Path, mode: str, name: str) -> Path:
+    """A build with a binary file that differs from that of every other."""
+    target = toy_build(folder, mode) / "target.toml"
+    (folder / "program").write_bytes(b"\0" + folder.name.encode())
+    text = re.sub(r"^name = .*\n", "", target.read_text(), count=1, flags=re.MULTILINE)
+    target.write_text(f'name = "{name}"\n' + text.replace('["toy.py"]', '["toy.py", "program"]'))
+    return folder
+
+
+@pytest.fixture
+def renamed(farm: LocalFarm, tmp_path: Path) -> Path:
+    """A build of a compiled controller, which has a fixed bug again, under a new name."""
+    bug = bug_found_in(compiled_build(tmp_path / "v1", "crash", "ctl"), "v1")
+    mended = compiled_build(tmp_path / "v2", "", "ctl")
+    assert as_json("fixed", bug, "--target", mended, "--on-farm")["verdict"] == "fixed"
+    return compiled_build(tmp_path / "v3", "crash", "acme")
+
+
+def test_regress_does_not_pass_a_renamed_controller_with_no_bug_replayed(renamed: Path) -> None:
+    (bug,) = as_json("regress", renamed, status=4)["bugs"]
+    assert "is not a build of" in bug["reason"]
+
+
+@pytest.mark.xfail(reason="it looks exactly like a second controller", strict=True)
+def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_path: Path) -> None:
+    as_json("cancel", as_json("submit", crash_trace(renamed, tmp_path / "new.trace"))["job"])
+    assert winnow("regress", renamed).returncode != 0

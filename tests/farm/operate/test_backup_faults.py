@@ -355,3 +355,20 @@ def test_a_night_that_was_backed_up_as_it_ran_is_restored_with_the_runs_that_it_
         assert not asyncio.run(restore(access, saved, may_replace=True)).missing
         wait_until(lambda: job in jobs_of(rig), 120)
         assert rig.client.night(job).coverage.runs >= runs_before
+
+
+async def test_a_farm_is_not_taken_for_unused_while_the_stores_with_its_jobs_are_away(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    access, saved = rig.farm.config().store.access, tmp_path / "saved"
+    await back_up(access, saved)
+    await submit(rig, a_trace(0), "key")
+    await rig.kill(*STORES)
+    rig.wipe(*STORES[:3])
+    rig.start(*STORES[:3])
+    async with contextlib.aclosing(calls.Caller(access)) as caller, asyncio.timeout(60):
+        while sum(bool(each.head) for each in (await caller.reports(access.voters)).values()) < 3:
+            await asyncio.sleep(0.2)
+    monkeypatch.setattr(backup, "PATIENCE_S", 2.0)
+    with pytest.raises(UnavailableError, match="store4 does not show"):
+        await restore(access, saved, may_replace=False)

@@ -27,7 +27,7 @@ from winnow.cli.main import app
 from winnow.diagnosis.record import Diagnosis, digest
 from winnow.farm.client import Client
 from winnow.farm.jobs import Job
-from winnow.farm.triage.records import FixCheck
+from winnow.farm.triage.records import BugEdit, FixCheck
 from winnow.report.page.explanation import explain
 from winnow.trace.file import parse_trace
 
@@ -164,6 +164,28 @@ def test_a_split_and_a_merge_on_one_coordinator_show_on_another(
 
         page.click("text=Undo the merges")
         expect(page.locator("#failures h2")).to_contain_text("1 failure ")
+
+
+def test_a_new_title_from_an_old_page_leaves_a_newer_ticket_and_owner_alone(
+    contents: Contents,
+) -> None:
+    with served(contents) as farm, browsing(farm.url) as page:
+        sign_in(page, f"{farm.url}/bugs/{CRASH[:6]}")
+        client = Client([farm.url], "s")
+        client.edit(CRASH, BugEdit(ticket="NET-1", owner="ann"))
+        page.click("#triage summary")
+        page.fill("[name=title]", "A title")
+        page.click("[value=edit]")
+        expect(page.locator("h1")).to_have_text("A title")
+        bug = client.bug(CRASH).bug
+        assert (bug.ticket, bug.owner) == ("NET-1", "ann")
+        page.click("#triage summary")
+        for name in ("title", "ticket", "owner"):
+            page.fill(f"[name={name}]", "")
+        page.click("[value=edit]")
+        expect(page.locator("h1")).not_to_have_text("A title")
+        bug = client.bug(CRASH).bug
+        assert (bug.title, bug.ticket, bug.owner) == ("", "", "")
 
 
 def test_a_bug_is_renamed_linked_muted_and_found_again_from_the_page(

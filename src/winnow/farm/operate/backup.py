@@ -31,7 +31,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.config import QUORUM, Access
+from winnow.farm.config import Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
 from winnow.farm.operate.named_blobs import NamedBlobs
@@ -357,11 +357,10 @@ async def _require_unused(access: Access) -> None:
             " result that is not in the backup, add --replace"
         )
     epochs.require_this_release(reports)
-    # A store that is checking its ledger has no head yet. One of any three has each write.
-    unknown = [name for name, report in reports.items() if report.head is None]
-    if len(reports) < QUORUM:
-        unknown += [store.name for store in access.voters if store.name not in reports]
-    if unknown:
+    # A store that is checking its ledger has no head yet, and an absent one may be the last to have
+    # the farm's jobs.
+    shown = {name for name, report in reports.items() if report.head is not None}
+    if unknown := [store.name for store in access.voters if store.name not in shown]:
         raise UnavailableError(
             f"it is not known whether this farm has been used, since {unknown[0]} does not show its"
             " ledger (`winnow stores` says why). To drop whatever it holds, add --replace"

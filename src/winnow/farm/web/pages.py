@@ -117,9 +117,14 @@ async def change_bug(request: Request, farm: Farm, visitor: Guest, bug: Id) -> R
 
 
 def _edit_of(form: dict[str, list[str]], *names: str) -> BugEdit:
-    """The change to a bug that sets these fields to the form's values. An empty one is cleared."""
+    """The change to a bug that sets these fields to the form's values. An empty one is cleared.
+
+    A field that still has what the page showed is left alone, since it may have been changed since.
+    """
+    values = {name: form.get(name, [""])[0].strip() for name in names}
+    shown = {name: form.get(f"shown_{name}", [""])[0].strip() for name in names}
     try:
-        return msgspec.convert({name: form.get(name, [""])[0].strip() for name in names}, BugEdit)
+        return msgspec.convert(dict(values.items() - shown.items()), BugEdit)
     except msgspec.ValidationError as error:
         raise BadInputError(f"the form is not valid: {error}") from error
 

@@ -1,0 +1,17 @@
+# `regress` passed a renamed controller with no bug replayed
+
+**How it showed.** A target had a picture among its files. A build that took a fix out also renamed the target. `winnow regress` said "0 fixed bugs: 0 back", and exited with 0.
+
+**Found by.** An independent check of the clients.
+
+**Cause.** One binary file made Winnow ignore all of a target's source, so that only the names decided. And a bug that could not be shown to be this controller's was left out as another's.
+
+**Fix.** A binary file that both builds have no longer hides their source. If the files cannot decide, and the farm has no failure under the target's name, the bugs stay in and are inconclusive.
+
+**What is left.** Once the farm has a failure under the new name, a compiled controller that was renamed looks exactly like a second controller: two names, each with failures, and files that do not match.
+To replay the other's bugs anyway would blame one controller for breaking another's policy. To call them inconclusive would fail every pull request on a farm with two compiled controllers.
+
+**Test.** `tests/fixes/test_comparable.py::test_a_picture_among_its_files_does_not_make_a_renamed_controller_another`, and `test_regress_does_not_pass_a_renamed_controller_with_no_bug_replayed` in `tests/cli/farm/test_stored_builds.py`.
+`test_nor_once_the_farm_has_a_failure_under_the_new_name` is expected to fail.
+
+**Cost.** `regress` of a second compiled controller is inconclusive until the farm has a failure of it.
