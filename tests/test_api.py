@@ -28,6 +28,19 @@ def test_a_mistake_is_told_with_its_line(tmp_path: Path) -> None:
         api.record(toy_build(tmp_path / "good"), "ring:4", lines)
 
 
+@pytest.mark.parametrize("name", ["bug.trace", "fixed-bugs/bug.trace"])
+def test_pytest_fails_for_a_result_that_is_a_link_to_nowhere(tmp_path: Path, name: str) -> None:
+    toy_build(tmp_path / "build")
+    (tmp_path / "pytest.ini").write_text("[pytest]\nwinnow_target = build\n")
+    (tmp_path / "test_own.py").write_text("def test_own(): pass")
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).symlink_to("../blobs/gone")
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
+    told = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+    assert "1 failed, 1 passed" in told
+    assert "bug.trace: cannot read this trace" in told
+
+
 def test_pytest_runs_results_and_scenarios_once_a_target_is_named(tmp_path: Path) -> None:
     def outcome(*options: str) -> str:
         command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *options]

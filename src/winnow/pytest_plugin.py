@@ -13,7 +13,7 @@ pytest loads this in every project beside which Winnow is installed, so it impor
 Winnow's until a test runs.
 """
 
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -46,6 +46,24 @@ def pytest_collect_file(file_path: Path, parent: pytest.Collector) -> pytest.Col
     if is_ours and _target_path(parent.config):
         return WinnowFile.from_parent(parent, path=file_path)
     return None
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_make_collect_report(collector: pytest.Collector) -> Generator[None, Any, None]:
+    """Adds a folder's results and scenarios that are links to nowhere, so that their tests fail.
+
+    pytest passes over such a link in silence, and `cp -r` makes them of a folder of results.
+    """
+    outcome = yield
+    if outcome.excinfo or not _target_path(collector.config) or collector is collector.session:
+        return
+    report = outcome.get_result()
+    if report.passed and collector.path.is_dir():
+        is_ignored = collector.ihook.pytest_ignore_collect
+        for path in sorted(collector.path.iterdir()):
+            is_lost = path.is_symlink() and not path.exists()
+            if is_lost and not is_ignored(collection_path=path, config=collector.config):
+                report.result += filter(None, [pytest_collect_file(path, collector)])
 
 
 @pytest.fixture(scope="session")

@@ -171,6 +171,18 @@ def test_stray_elections_of_the_old_build_do_not_excuse_a_new_one_that_hangs() -
     assert in_turn(old, [stray, *[CLEAN] * 99]).verdict == "fixed"
 
 
+def test_fresh_seeds_are_drawn_several_times_though_the_machine_spoils_every_clean_replay() -> None:
+    spoilt = Attempt("inconclusive", "", reason="the machine is overloaded")
+    result = PairedReplays("result", RECORDED)
+    fresh = PairedReplays("result with other random seeds", RECORDED, result, has_other_seeds=True)
+    check = BugCheck([result, fresh], Assurance())
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            is_hit = is_old or (trial is fresh and len(fresh.new) == 5)
+            (trial.old if is_old else trial.new).append(HIT if is_hit else spoilt)
+    assert check.report().verdict == "still-there"
+
+
 def test_each_ordering_of_a_result_must_meet_its_message() -> None:
     hit = Attempt("reproduced", "", tally=Tally(matched=1, orderings_met=("1.after", "2.0")))
     clean = Attempt("missed", "", tally=Tally(matched=1, orderings_met=("1.after",)))

@@ -11,6 +11,7 @@ import pytest
 from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, build, record
 from tests.fixes.test_commits import git
+from winnow.fixes.commits import Repository
 
 BISECT = ("--good", "v1", "--confidence", "0.75")
 
@@ -60,6 +61,28 @@ def test_a_merge_that_undoes_a_fix_blames_no_innocent_commit_of_its_branch(trace
     git("merge", "--no-commit", "feature")
     merge = commit("merge-that-loses-the-fix", "crash()")
     assert first_bad(trace) == merge
+
+
+def test_each_commit_is_built_with_its_own_submodules(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The build fetches the library only if it is missing, as a Makefile does."""
+    for name in ("library", "product"):
+        git("init", str(tmp_path / name))
+    monkeypatch.chdir(tmp_path / "library")
+    commit("sound")
+    monkeypatch.chdir(tmp_path / "product")
+    git("-c", "protocol.file.allow=always", "submodule", "add", str(tmp_path / "library"))
+    good = commit("base")
+    monkeypatch.chdir("library")
+    commit("bug")
+    git("push", "origin", "HEAD:refs/heads/newer")
+    monkeypatch.chdir("..")
+    bad = commit("takes-a-newer-library")
+    repository = Repository(Path.cwd(), tmp_path / "scratch")
+    fetch = "test -e library/sound || git -c protocol.file.allow=always submodule update --init"
+    built = (repository.build(each, Path("target.toml"), fetch).parent for each in (bad, good))
+    assert [(clone / "library" / "bug").exists() for clone in built] == [True, False]
 
 
 def test_what_a_later_commit_built_is_not_judged_as_part_of_an_earlier_one(trace: Path) -> None:

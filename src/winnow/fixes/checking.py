@@ -314,7 +314,11 @@ class BugCheck:
         if self._doubt_about_result() or any(map(self._doubt_about, settled)):
             # It can no longer pass. One replay of each other trace may still show the bug itself.
             for each in self._others:
-                if not each.hits:
+                if each.hits:
+                    continue
+                if each.has_other_seeds and not each.new_troubles:  # each replay draws others
+                    wishes[each] = [(each, False)] * (self._assurance.hits_needed - len(each.new))
+                else:
                     wishes[each] = [] if each.new else wishes[each][:1]
         elif not any(wishes.values()) and self._take():
             return self.wanted()

@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from winnow.trace.errors import BadInputError
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 
@@ -20,11 +21,10 @@ _SETTINGS = ("GIT_CONFIG_PARAMETERS", "GIT_CONFIG_COUNT")
 
 class Repository:
     def __init__(self, folder: Path, scratch: Path) -> None:
-        """Opens the git repository that contains `folder`, and clones it into `scratch`."""
+        """Opens the git repository that contains `folder`, whose commits are built in `scratch`."""
         _forget_the_callers_repository(folder)
         self._top = Path(_git(folder, "rev-parse", "--show-toplevel"))
         self._clone = scratch / "clone"
-        _git(self._top, "clone", "--quiet", "--shared", "--no-checkout", ".", str(self._clone))
 
     def commit_of(self, revision: str) -> str:
         try:
@@ -88,9 +88,10 @@ class Repository:
 
         Raises BadInputError if it does not build.
         """
-        # Ignored files go too, or what another commit built would be judged as part of this one.
+        # In a used clone, another commit's submodules and outputs would be judged with this one.
+        remove_folder(self._clone)
+        _git(self._top, "clone", "--quiet", "--shared", "--no-checkout", ".", str(self._clone))
         _git(self._clone, "checkout", "--quiet", "--force", "--detach", commit)
-        _git(self._clone, "clean", "--quiet", "--force", "--force", "-d", "-x")
         path, todays = self._clone / target_file, self._top / target_file
         if todays.exists() and not path.exists():  # the bug may be older than the use of Winnow
             path.parent.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,11 @@
+# The pytest plugin passed over results that were links to nowhere
+
+**How it showed.** The results of `winnow fuzz --keep-going` are links, which `cp -r` copied into a suite. The suite then passed on the build that had the bug.
+
+**Found by.** An independent check of the clients.
+
+**Cause.** pytest skips a broken link when it lists a folder, so the plugin never saw it.
+
+**Fix.** The plugin adds such results and scenarios to each folder's tests, where they fail and say why. A broken link to a whole folder is still passed over, since nothing says that it held results.
+
+**Test.** `tests/test_api.py::test_pytest_fails_for_a_result_that_is_a_link_to_nowhere`.
