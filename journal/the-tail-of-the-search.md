@@ -147,3 +147,20 @@ So priors help a little with a known bug, and **cost a little with a new one.** 
 - **The policy is no smaller.** It has 1,300 lines of code, against 1,320, with 26 named numbers against 39. The group testing went from 409 lines to 193.
 - **A lead that comes back in 70 to 85% of its replays takes hundreds of them,** so a set of 40 failures with one such will not be done in a minute.
 - The main job has not been run on 600 workers. Its three commands were run on five.
+
+## After the mends
+
+[The mends of wrong answers](README.md#bugs) made certificates stricter, so we looked whether sound traces are still certified. The failures were found at `3fb6627`, on fresh seeds, and minimized at `d407641`.
+The machine was overloaded throughout, with some 250 runnable processes on 32 cores. No result was audited by further replays.
+
+```text
+python -m bench.found collect out/found --subjects kestrel400 heron --seeds 9101-9114
+python -m bench.found collect out/found --subjects osprey --seeds 9101-9104
+python -m bench.found minimize out/found --subjects kestrel400 heron --no-audit --count 15 --options='-j 1 --max-seconds 400'
+python -m bench.found minimize out/found --subjects osprey --only osprey-9101 osprey-9103 --cores-each 2 --no-audit --options='--max-seconds 300'
+```
+
+**Of Kestrel's and Heron's, 13 of 15 were certified,** each with at most ten inputs, for 86 CPU seconds in the mean. That fits the 90% above, but so few runs would show only a large fall.
+The other two never came back, even whole. At `68a4e71` each of them missed in 4 of 4 replays too.
+
+**Of Osprey's, 1 of 2 was certified,** with 2 inputs and 7 orderings. The other search hit twice in 30 replays, and its one batch missed five times, so it did not lack the time for a certificate. Both failures are of `inherited-key`.
