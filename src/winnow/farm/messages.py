@@ -30,6 +30,9 @@ from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import is_blob_id
 
+# Raise this for any change after which an old worker would misread a task, or would answer or check
+# it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
+WORKER_PROTOCOL = 1
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
@@ -319,6 +322,7 @@ class Call(_Tagged, frozen=True):
     failures: int = 0  # how many of its latest tasks have failed in a row
     resting: bool = False  # it takes no task for now
     spent_s: dict[Activity, float] = {}  # since its last call
+    protocol: int = 0  # the first releases did not say
 
     @property
     def is_suspect(self) -> bool:

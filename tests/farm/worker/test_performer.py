@@ -95,6 +95,25 @@ def test_a_replay_runs_with_its_study_and_also_if_that_is_lost_or_unreadable(
     assert [type(each) for each in asyncio.run(replay_with_each())] == [Replayed] * 3
 
 
+def test_a_job_with_the_id_of_one_that_a_restore_dropped_gets_its_own_trace(tmp_path: Path) -> None:
+    cases = [make_case("lost-update", seed, "small", tmp_path) for seed in (1, 2)]
+
+    async def survey(*jobs: str) -> list[bytes]:
+        blobs = MemoryStorage().blobs
+        performer, outlines = _performer(blobs, tmp_path), []
+        try:
+            for job, case in zip(jobs, cases, strict=True):
+                task = Task("task", job, Survey(await blobs.put(case.path)), 120)
+                surveyed = await performer.perform(task, _permit)
+                assert isinstance(surveyed, Surveyed)
+                outlines.append(surveyed.outline)
+        finally:
+            await performer.close()
+        return outlines
+
+    assert len(set(asyncio.run(survey("job", "job")))) == 2
+
+
 @pytest.mark.parametrize("is_taken", [True, False])
 def test_a_campaign_that_is_stopped_while_it_hands_in_a_failure_ends_if_it_can(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_taken: bool

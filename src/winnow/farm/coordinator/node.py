@@ -343,8 +343,10 @@ class Coordinator:
         if machine in self.roster.revoked or messages.machine_of(message.worker) != machine:
             logger.warning("the machine %s is revoked, or poses as %s", machine, message.worker)
         elif isinstance(message, Call):
-            self._calls.append(message)
-            self._has_calls.set()
+            # The list of workers shows one of another release as missing.
+            if message.protocol == messages.WORKER_PROTOCOL:
+                self._calls.append(message)
+                self._has_calls.set()
         elif message.trace not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
             self._findings.add(message.trace)
             self._spawn(self._take_finding(message))

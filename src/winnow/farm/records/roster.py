@@ -12,10 +12,10 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
-from msgspec.structs import asdict
 
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.machines.keys import IDENTITY, REVOKED_LOG, stem_of
+from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
@@ -41,6 +41,7 @@ class Presence(Struct, frozen=True):
     host: _Word
     version: _Word
     machine: _Word = ""  # the identity in its machine's key
+    protocol: int = 0  # as in its calls
 
 
 class WorkerState(Struct, frozen=True):
@@ -85,14 +86,21 @@ class Roster:
         for name in sorted({*self._saved, *self._heard}):
             presence, heard_s = self._heard.get(name) or (self._saved[name], None)
             state: State
+            version = presence.version
             if presence.machine in self.revoked:
                 state = "revoked"
+            elif heard_s is not None and presence.protocol != WORKER_PROTOCOL:
+                state, version = "missing", f"{version} (another release)"
             elif now_s - (heard_s or self._began_s) > MISSING_S:
                 state = "missing"
             else:
                 state = "unknown" if heard_s is None else "present"
             silent_s = None if heard_s is None else round(now_s - heard_s, 1)
-            states.append(WorkerState(**asdict(presence), state=state, silent_s=silent_s))
+            states.append(
+                WorkerState(
+                    presence.name, presence.host, version, state, silent_s, presence.machine
+                )
+            )
         return states
 
     def hear(self, machine: str, message: bytes) -> None:

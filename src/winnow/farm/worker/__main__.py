@@ -11,7 +11,7 @@ from winnow import __version__
 from winnow.farm import service
 from winnow.farm.config import WorkerConfig
 from winnow.farm.machines.keys import load_worker_config, machine_named_in
-from winnow.farm.messages import new_session
+from winnow.farm.messages import WORKER_PROTOCOL, new_session
 from winnow.farm.records.roster import Presence, keep_present
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import Storage
@@ -55,7 +55,9 @@ async def work(
     performer = SandboxedPerformer(
         sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
     )
-    presence = Presence(name[:100], socket.gethostname()[:64], __version__, machine)
+    presence = Presence(
+        name[:100], socket.gethostname()[:64], __version__, machine, WORKER_PROTOCOL
+    )
     try:
         await keep_running(
             outbox.deliver(),

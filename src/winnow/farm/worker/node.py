@@ -165,6 +165,7 @@ class Worker:
             failures=self._failures,
             resting=now_s < self._rest_until_s,
             spent_s=self.meter.tell(),
+            protocol=messages.WORKER_PROTOCOL,
         )
         await self._send(self._coordinator, call)
 

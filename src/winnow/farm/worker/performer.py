@@ -69,6 +69,8 @@ _HIDDEN_FILES_ADVICE = (
     "List others in the target's `files`, or under `readable` in worker.json.)"
 )
 
+_Subject = tuple[str, str | None]  # a trace, and the build that replaces its own
+
 
 class SandboxedPerformer:
     """Carries out tasks in a sandboxed child process.
@@ -98,6 +100,7 @@ class SandboxedPerformer:
         self._spare = Spare(sandbox)
         self._spare.prepare()
         self._job: str | None = None  # that the child serves
+        self._subject: _Subject | None = None  # that the child may have loaded
         self._is_loaded = False
 
     @property
@@ -215,7 +218,7 @@ class SandboxedPerformer:
             target = await self._build_for(trace, audit.build) if audit.build else None
             study = await self._fetch_study(audit.study)
         logs = await self._fetch_logs(audit.logs)
-        await self._enter(task)
+        await self._enter(task, (audit.trace, audit.build) if audit.replayed else None)
         try:
             request = child_requests.CheckFile(audit, trace, file, target, study, logs)
             answer = await self._ask(task, request)
@@ -329,21 +332,25 @@ class SandboxedPerformer:
                 await asyncio.sleep(0.5)
             return await self._blobs.put(data)
 
-    async def _enter(self, task: Task) -> None:
+    async def _enter(self, task: Task, subject: _Subject | None = None) -> None:
         """Makes sure that a live child process serves this task's job, and replaces any other
         job's.
+
+        After a restore, a job can have the id of one that was dropped, and another `subject`.
         """
-        if self._job != task.job or self._child is None or not self._child.is_alive:
+        is_same_job = self._job == task.job and len({self._subject, subject} - {None}) < 2
+        if not is_same_job or self._child is None or not self._child.is_alive:
             child, self._child = self._child, None
             if child is not None:
                 await child.close()
-            self._job, self._is_loaded = task.job, False
+            self._job, self._subject, self._is_loaded = task.job, None, False
             self._child = await self._spare.take()
+        self._subject = subject or self._subject
 
     async def _load(
         self, task: Task, trace: str, study: str | None, build: str | None = None
     ) -> None:
-        await self._enter(task)
+        await self._enter(task, (trace, build))
         if self._is_loaded:
             return
         with self._meter.during("fetch"):
