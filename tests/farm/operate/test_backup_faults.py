@@ -372,3 +372,17 @@ async def test_a_farm_is_not_taken_for_unused_while_the_stores_with_its_jobs_are
     monkeypatch.setattr(backup, "PATIENCE_S", 2.0)
     with pytest.raises(UnavailableError, match="store4 does not show"):
         await restore(access, saved, may_replace=False)
+
+
+async def test_a_restore_from_a_killed_stores_own_file_has_its_last_writes(
+    rig: Rig, tmp_path: Path
+) -> None:
+    await submit(rig, a_trace(0), "key")
+    saved = tmp_path / "saved"
+    version = (await back_up(rig.farm.config().store.access, saved)).version
+    ledgers = [rig.farm.folder / "nodes" / name / "ledger" for name in STORES]
+    await rig.kill(*STORES)
+    kept = [shutil.copytree(each, tmp_path / each.parent.name) for each in ledgers]
+    files = [next(each.glob("farm-*.sqlite")) for each in kept]
+    drafts = [tmp_path / f"draft{number}" for number in range(len(files))]
+    assert max(head.version for head in map(backup._copy_ledger, files, drafts)) == version

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from bench.farm.rig import local_farm, wait_until
 from tests.farm.operate.test_backup import WINNOW
 from winnow.farm.operate import readiness
+from winnow.farm.operate.certificates import Authority
 from winnow.farm.operate.configure import load_farm, new_farm
 from winnow.farm.store.calls import Report
 
@@ -117,3 +118,19 @@ def test_nothing_in_a_stolen_coordinators_file_works_after_the_secrets_are_rotat
 
         wait_until(lambda: status_with(users) == 200, 60)
         assert not any(status_with(secret) == 200 for secret in (*stolen, intruders))
+
+
+def test_the_coordinators_are_not_left_with_a_certificate_that_no_rotation_replaces(
+    tmp_path: Path,
+) -> None:
+    folder, company = tmp_path / "config", Authority.new()
+    identity = company.issue(["127.0.0.1"])
+    (own := tmp_path / "own.pem").write_text(identity.key + identity.certificate)
+    (authority := tmp_path / "company.pem").write_text(company.certificate)
+    configure(folder, "--tls")
+    before = load_farm(folder)
+    for_stores = ("--store-certificate", str(own), "--authority", str(authority))
+    assert "give --certificate too" in configure(folder, *for_stores, status=2)
+    assert load_farm(folder) == before
+    assert "Stop every node" in configure(folder, *for_stores, "--certificate", str(own))
+    assert "Restart every node in turn" in configure(folder, *for_stores)

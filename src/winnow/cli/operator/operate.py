@@ -38,7 +38,7 @@ _ON_A_WORKER = (
 
 _AFTER_A_ROTATION = (
     "Every token is void then, those of `winnow token make` too: make them anew. If the farm has a"
-    " webhook or a bucket, change the webhook's secret and the bucket's keys yourself."
+    " webhook, a bucket or certificates of your own, change their secrets and keys yourself."
 )
 
 FarmFolder = Annotated[Path, typer.Option("--dir", metavar="DIR", help="The farm's folder.")]
@@ -235,7 +235,13 @@ def configure(
         farm.add_stores(_hosts(add_stores))
     if rotate_secrets:
         farm.renew_secrets()
+    old_authority = farm.store.access.authority
     if store_certificate and authority:
+        if farm.authority_key and not certificate and farm.vouches_for_its_coordinators:
+            raise BadInputError(
+                "the farm's own authority would go, and nothing could then verify or renew the"
+                " coordinators' certificate, which it has signed: give --certificate too"
+            )
         identity = certificates.read_identity(store_certificate)
         farm.use_stores_certificate(identity, certificates.read_pem(authority))
     if certificate:
@@ -255,11 +261,12 @@ def configure(
     for role, name, host in nodes if is_new else new_nodes:
         command = f"winnow {role} --config {role}.json --name {name} --dir DIR"
         steps.append(f"Copy {role}.json to {host}, and run: {command}")
-    if rotate_secrets:
+    if rotate_secrets or (farm.store.access.authority != old_authority and not is_new):
         steps.append(f"Stop every node, give it its new file from {out}, and start them all again.")
-        steps.append(_AFTER_A_ROTATION)
     elif needs_restart and not is_new:
         steps.append(f"Restart every node in turn, stores first, with its new file from {out}.")
+    if rotate_secrets:
+        steps.append(_AFTER_A_ROTATION)
     if is_new or workers:
         steps.append(_ON_A_WORKER)
     if len(farm.machine_keys) < 3 and not farm.coordinator.trust_one_machine:

@@ -342,6 +342,9 @@ def _copy_ledger(source: Path, draft: Path) -> Head:
     if not path.is_file():
         raise BadInputError(f"{source} holds no backup (`winnow backup` makes one)")
     shutil.copyfile(path, draft)
+    # The last writes of a store that was not stopped in good order are only in its journal.
+    with contextlib.suppress(FileNotFoundError):
+        shutil.copyfile(f"{path}-wal", f"{draft}-wal")
     with contextlib.suppress(DamagedCopyError):
         if (head := verify(draft)) is not None:
             return head

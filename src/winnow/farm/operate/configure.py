@@ -41,6 +41,12 @@ class Farm(Struct):
     def urls(self) -> list[str]:
         return [self.coordinator.url_of(each.name) for each in self.coordinator.coordinators]
 
+    @property
+    def vouches_for_its_coordinators(self) -> bool:
+        """Whether the stores' CA has also signed the coordinators' certificate."""
+        identity, authority = self.coordinator.identity, self.store.access.authority
+        return identity is not None and certificates.is_signed_by(identity, authority)
+
     def token(self, right: Right) -> str:
         """The secret of the first token in coordinator.json that has just this right."""
         for token in self.coordinator.tokens:
@@ -105,8 +111,7 @@ class Farm(Struct):
 
         Coordinators that have the operator's own certificate keep it.
         """
-        identity, old_authority = self.coordinator.identity, self.store.access.authority
-        if identity is None or certificates.is_signed_by(identity, old_authority):
+        if self.coordinator.identity is None or self.vouches_for_its_coordinators:
             hosts = {address.host for address in self.coordinator.coordinators}
             self.coordinator.identity = authority.issue(hosts)
         self.use_stores_certificate(authority.issue(self._store_hosts), authority.certificate)

@@ -1,0 +1,11 @@
+# A restore from a store's own file left out its last writes
+
+**How it showed.** `winnow restore` was given the ledger's file from the disk of a store that had been killed. It took an earlier state, and said nothing.
+
+**Found by.** An independent check of the operator's tools, by reading the code.
+
+**Cause.** It copied the file without SQLite's journal, which lies beside it and holds the latest writes.
+
+**Fix.** It copies both.
+
+**Test.** `tests/farm/operate/test_backup_faults.py::test_a_restore_from_a_killed_stores_own_file_has_its_last_writes`.
