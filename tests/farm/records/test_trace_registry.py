@@ -173,6 +173,20 @@ def test_the_first_sweeps_after_a_restart_delete_what_is_due(
     asyncio.run(story())
 
 
+def test_a_trace_that_was_spared_is_judged_by_the_retention_that_holds_now() -> None:
+    async def story() -> None:
+        before, storage = _frontend()
+        receipt = await before.submit(TRACE, "key", True, "me")
+        assert await before.registry.sweep(time.time() + 1) == 0
+        await before.cancel(str(receipt.job), "me")
+        restarted = Frontend(storage, Catalog(storage.ledger)).registry
+        assert await restarted.sweep(time.time() - 3600) == 0
+        assert storage.contents.blobs[receipt.trace] == TRACE
+        assert await restarted.sweep(time.time() + 1) == 1
+
+    asyncio.run(story())
+
+
 @pytest.mark.xfail(reason="nothing removes a blob that no record names", strict=True)
 def test_junk_that_a_worker_has_written_goes_with_the_retention() -> None:
     async def story() -> None:

@@ -57,6 +57,10 @@ Mark = Saved | Deleting | Deleted
 _decoder: msgspec.json.Decoder[Mark] = msgspec.json.Decoder(Mark)
 
 
+def _is_young(mark: Mark, older_than_unix_s: float) -> bool:
+    return isinstance(mark, Saved) and mark.unix_s >= older_than_unix_s
+
+
 class TraceRegistry:
     def __init__(self, storage: Storage, catalog: Catalog) -> None:
         self._storage = storage
@@ -149,7 +153,7 @@ class TraceRegistry:
         due, swept = {append.log: append for append in self._cursor.in_use}, self._cursor.swept
         for append in page.appends:
             mark = _decoder.decode(append.entries[-1])
-            if isinstance(mark, Saved) and mark.unix_s >= older_than_unix_s:
+            if _is_young(mark, older_than_unix_s):
                 break
             swept = append.version
             due[append.log] = append
@@ -158,7 +162,9 @@ class TraceRegistry:
         in_use, deleted = [], 0
         for log, append in due.items():
             trace = log.removeprefix("trace.")
-            if self._catalog.is_in_use(trace) or is_kept(trace):
+            # The retention may have been raised since the cursor passed this trace.
+            is_young = _is_young(_decoder.decode(append.entries[-1]), older_than_unix_s)
+            if is_young or self._catalog.is_in_use(trace) or is_kept(trace):
                 in_use.append(append)
             else:
                 deleted += await self._delete(trace, append)
