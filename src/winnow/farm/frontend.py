@@ -24,12 +24,13 @@ from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.store import interface as store
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.farm.vetting import vet
+from winnow.minimize.certificate import CERTIFICATE
 from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
+from winnow.replay.plan import PLAN
 from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Header
 from winnow.trace.file import Cover, parse_cover
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
@@ -138,7 +139,7 @@ class Frontend:
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
         if guessed_by:
-            await self._require_made_by(run, cover.header, build)
+            await self._require_made_by(run, cover, build)
         job = replace(
             job,
             may_be_duplicate=True,
@@ -152,20 +153,23 @@ class Frontend:
             await self._catalog.create(job)
         return Receipt(trace, job.job)
 
-    async def _require_made_by(self, run: Job | None, header: Header, build: Build) -> None:
-        """Refuses a worker's failing trace unless its controller is that of the campaign `run`.
+    async def _require_made_by(self, run: Job | None, cover: Cover, build: Build) -> None:
+        """Refuses a worker's failing trace unless the campaign `run` could have made it.
 
         A trace names the programs that its replays run. One machine could otherwise have the others
-        certify a program of its own, which would then run wherever the result is replayed.
+        certify a program of its own, which would then run wherever the result is replayed. So it
+        could by a host's name, which commands are given, or by attaching a plan for its replays.
         """
         if run is None or run.campaign is None or run.build is None:
             raise BadInputError("the farm has no campaign that could have found it")
-        is_same = header.made_by == "fuzz" and build.digest == run.build.digest
-        if is_same and (commands := header.target.fuzz_commands):  # no digest covers these
-            plan = await self._storage.blobs.get(run.campaign.plan)
-            is_same = commands == _plan_decoder.decode(plan).target.fuzz_commands
-        if not is_same:
-            raise BadInputError(f"it is not a run of the controller that job {run.job} fuzzes")
+        header = cover.header
+        if header.made_by != "fuzz" or cover.attachments.keys() & {PLAN, CERTIFICATE}:
+            raise BadInputError("no fuzzer made it")
+        plan = _plan_decoder.decode(await self._storage.blobs.get(run.campaign.plan))
+        # No digest covers the fuzzer's commands.
+        found_in = build.digest, header.target.fuzz_commands, header.topology
+        if found_in != (run.build.digest, plan.target.fuzz_commands, plan.topology):
+            raise BadInputError(f"it is not a run of what job {run.job} fuzzes")
 
     async def start_campaign(
         self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str

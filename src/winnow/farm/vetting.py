@@ -2,10 +2,11 @@
 
 A few kilobytes can ask for hours: a regular expression may be slow to compile, and a list may be
 held against another. To bound each such case would never be complete, so the time is bounded.
+Only one call into C cannot be cut short, such as the match of a regular expression. A test shows
+that none of those which read a trace can be made to take long.
 """
 
 import asyncio
-import itertools
 import sys
 import time
 from collections.abc import Callable
@@ -15,7 +16,6 @@ from winnow.trace.errors import BadInputError
 
 # The largest sound trace takes about a second. This is CPU time, so load does not matter.
 LONGEST_CPU_S = 5.0
-_LOOK_EVERY_CALLS = 100
 
 Result = TypeVar("Result")
 
@@ -26,10 +26,11 @@ async def vet(check: Callable[[bytes], Result], data: bytes) -> Result:
 
 
 def _within_the_limit(check: Callable[[bytes], Result], data: bytes) -> Result:
-    give_up_s, calls = time.thread_time() + LONGEST_CPU_S, itertools.count()
+    give_up_s, not_before_s = time.thread_time() + LONGEST_CPU_S, time.monotonic() + LONGEST_CPU_S
 
     def look_at_the_time(*_: object) -> None:
-        if next(calls) % _LOOK_EVERY_CALLS == 0 and time.thread_time() > give_up_s:
+        # The thread's clock costs a system call to read, and the other does not.
+        if time.monotonic() > not_before_s and time.thread_time() > give_up_s:
             remedy = "simplify its target or topology"
             raise BadInputError(f"it takes more than {LONGEST_CPU_S:.0f} s to check ({remedy})")
 

@@ -248,6 +248,8 @@ def test_the_diagnosis_that_came_with_a_failure_is_worked_out_again(tmp_path: Pa
         (Line("run", replica=0, command=("evil",)), False),
         (Line("invoke", replica=0, name="poke", arguments=(("how", "22"),)), True),
         (Line("invoke", replica=0, name="poke", arguments=(("how", "22; evil"),)), False),
+        (Line("invoke", replica=0, name="poke", host="h1"), True),
+        (Line("invoke", replica=0, name="poke", host="h1; evil"), False),
     ],
 )
 def test_a_fuzzers_trace_is_searched_only_if_its_target_offers_all_its_commands(

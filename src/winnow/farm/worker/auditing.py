@@ -105,9 +105,11 @@ def check_fuzzed_inputs(trace: Trace) -> None:
         for name, values in declared.arguments.items()
         for value in values
     }
+    hosts = {None, *(host.name for host in header.topology.hosts)}
     lines = (record.line for record in trace.records if isinstance(record, Input))
     for line in filter(None, (header.opening, *lines)):
         has_own_words = any((line.name, *each) not in offered for each in line.arguments or ())
+        has_own_words |= bool(line.name) and not {line.host, line.to} <= hosts
         if has_own_words or (line.command and line.command not in target.fuzz_commands):
             raise BadInputError(f"no fuzzer made this trace: its target offers no such `{line.do}`")
 
