@@ -13,4 +13,4 @@ is among them, by its original trace if it has no result. Both are measured as t
 **Test.** `tests/cli/farm/test_stored_builds.py::test_a_bug_that_came_back_by_the_same_shape_is_checked_by_the_result_of_its_return`.
 
 **Cost.** Seven more pairs of replays for each such build. If one of those results is really another bug with the same shape and diagnosis, the first stays open until both are fixed, or until `winnow split` parts them.
-A return is no longer replayed once eight later builds each have a result of the same shape.
+Eight later results could still [push a return out](bug-later-results-pushed-a-return-out-of-the-check.md), which has been mended since.

@@ -1,6 +1,4 @@
-# One machine on which a build does not start can keep a true fix from passing
-
-**This bug is open.**
+# One machine on which a build did not start kept a true fix from passing
 
 **How it showed.** In the simulation a job of seven replays ran on four machines, on one of which the controller never starts. Two of the seven were recorded as spoilt by the controller.
 A check of a fix reads that as "the new build breaks in another way", and is `inconclusive`, unless the old build's replays met the same machine.
@@ -9,7 +7,10 @@ A check of a fix reads that as "the new build breaks in another way", and is `in
 
 **Cause.** A machine is a suspect only after three setbacks in a row within one job, and those three count. A search can afford that. A job of replays is short, and each of its answers is evidence.
 
-**Fix.** None yet. To make such a replay again elsewhere, and forget it, would let a build pass that fails to start once in ten times, which is worse. A sound fix holds the answer back, tries that same machine twice more,
-and drops the three only if all fail while no other machine does. That needs a task which only one machine may take, and the scheduler has none. It was not built.
+**Fix.** To make such a replay again elsewhere, and forget it, would let a build pass that fails to start once in ten times. So the job holds the answer back, and tries that same worker again in replays that never count.
+It drops the answer only once the worker is a suspect. The answer counts if a retry is judged, if a second machine fails too, or if the worker does not come for two minutes.
 
-**Test.** `test_a_build_is_not_blamed_for_one_machine_on_which_it_never_starts` is expected to fail.
+**Test.** `test_a_build_is_not_blamed_for_one_machine_on_which_it_never_starts`, and the three tests after it.
+
+**Cost.** Each job that meets the sick machine waits for two more replays there. A build that fails by chance three times in a row on one machine has those replays forgiven, which happens to one in a hundred
+of its failures if it fails once in ten times. Two sick machines in one job, or one among only three, are still held against the build, and the verdict is then `inconclusive`.

@@ -6,6 +6,8 @@
 
 **Cause.** pytest skips a broken link when it lists a folder, so the plugin never saw it.
 
-**Fix.** The plugin adds such results and scenarios to each folder's tests, where they fail and say why. A broken link to a whole folder is still passed over, since nothing says that it held results.
+**Fix.** The plugin adds such results and scenarios to each folder's tests, where they fail and say why. A broken link that may have led to a whole folder fails too, unless pytest would not look into a folder of that name, or the name ends like a file's, as in `.txt`.
 
-**Test.** `tests/test_api.py::test_pytest_fails_for_a_result_that_is_a_link_to_nowhere`.
+**Test.** `tests/test_api.py::test_pytest_fails_for_a_result_that_is_a_link_to_nowhere`, and the test after it.
+
+**Cost.** In a project that names a `winnow_target`, a broken link that never held results fails the suite until it is removed or ignored.

@@ -41,6 +41,19 @@ def test_pytest_fails_for_a_result_that_is_a_link_to_nowhere(tmp_path: Path, nam
     assert "bug.trace: cannot read this trace" in told
 
 
+def test_pytest_fails_for_a_link_to_nowhere_that_may_have_been_a_folder_of_results(
+    tmp_path: Path,
+) -> None:
+    toy_build(tmp_path / "build")
+    (tmp_path / "pytest.ini").write_text("[pytest]\nwinnow_target = build\n")
+    (tmp_path / "test_own.py").write_text("def test_own(): pass")
+    for name in ("bugs", "bugs-1.2", "ignored", "venv", ".#test_own", "compile_commands.json"):
+        (tmp_path / name).symlink_to("../gone")
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", "--ignore=ignored"]
+    told = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+    assert "2 failed, 1 passed" in told and "bugs: this link leads nowhere" in told
+
+
 def test_pytest_runs_results_and_scenarios_once_a_target_is_named(tmp_path: Path) -> None:
     def outcome(*options: str) -> str:
         command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *options]

@@ -50,7 +50,7 @@ def pytest_collect_file(file_path: Path, parent: pytest.Collector) -> pytest.Col
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_make_collect_report(collector: pytest.Collector) -> Generator[None, Any, None]:
-    """Adds a folder's results and scenarios that are links to nowhere, so that their tests fail.
+    """Adds a failing test for each link to nowhere that may stand for results or scenarios.
 
     pytest passes over such a link in silence, and `cp -r` makes them of a folder of results.
     """
@@ -63,7 +63,16 @@ def pytest_make_collect_report(collector: pytest.Collector) -> Generator[None, A
         for path in sorted(collector.path.iterdir()):
             is_lost = path.is_symlink() and not path.exists()
             if is_lost and not is_ignored(collection_path=path, config=collector.config):
-                report.result += filter(None, [pytest_collect_file(path, collector)])
+                if file := pytest_collect_file(path, collector):
+                    report.result.append(file)
+                elif _may_be_a_folder_of_tests(path, collector.config):
+                    report.result.append(LostLink.from_parent(collector, name=path.name, path=path))
+
+
+def _may_be_a_folder_of_tests(path: Path, config: pytest.Config) -> bool:
+    """Only its name is left to go by: "bugs" and "bugs-1.2" may be, and "notes.txt" is not."""
+    is_passed_over = any(map(path.match, config.getini("norecursedirs")))
+    return not (is_passed_over or path.suffix[1:2].isalpha())
 
 
 @pytest.fixture(scope="session")
@@ -95,6 +104,15 @@ class _WinnowTest(pytest.Item):
 
     def reportinfo(self) -> tuple[Path, None, str]:
         return self.path, None, self.path.name
+
+
+class LostLink(_WinnowTest):
+    def runtest(self) -> None:
+        pytest.fail(
+            f"{self.path}: this link leads nowhere, and may stand for a folder of results "
+            "(mend it, remove it, or give pytest an --ignore for it)",
+            pytrace=False,
+        )
 
 
 class ResultTest(_WinnowTest):

@@ -148,6 +148,25 @@ def test_a_bug_that_had_no_result_when_its_night_ended_is_new_in_the_next(
     _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "wednesday")
 
 
+def test_a_bug_that_a_fix_has_split_off_is_new_in_one_night(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """Its failure is old, and nobody knew that it was a bug of its own."""
+    target, client = toy_target(tmp_path / "toy"), Client.from_environment()
+    build = build_of(load_target(target))
+    jobs = [failure(it, it, target="toy", build=build, pattern="one") for it in ("cut", "reboot")]
+
+    async def put() -> None:
+        async with connect(farm.config().coordinator.access, farm.folder.parent) as storage:
+            await save(storage.ledger, *jobs)
+
+    asyncio.run(put())
+    made = client.split(client.bug("cut").bug.bug, ["reboot"], is_news=True).bug
+    said = _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "monday", status=1)
+    assert [each["bug"] for each in said["bugs"] if each["state"] == "new"] == [made]
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "tuesday")
+
+
 @pytest.mark.parametrize("command", ["night", "status --wait"])
 def test_a_command_whose_token_is_revoked_while_it_waits_exits_with_3(
     command: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -185,7 +185,6 @@ def test_a_job_whose_third_machine_makes_bad_logs_says_so_and_tries_it_seldom(
     world.run(story())
 
 
-@pytest.mark.xfail(reason="one failure to start looks like a build that seldom fails", strict=True)
 def test_a_build_is_not_blamed_for_one_machine_on_which_it_never_starts(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -208,6 +207,99 @@ def test_a_build_is_not_blamed_for_one_machine_on_which_it_never_starts(
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     assert not any(attempt.is_controllers_doing for attempt in world.run(story()))
+
+
+def _checked_on(
+    monkeypatch: pytest.MonkeyPatch,
+    machines: str,
+    spoils: Callable[[str], bool],
+    *,
+    starts: bool,
+    times: list[int],
+    seed: int = 1,
+) -> list[Attempt]:
+    """The replays of some jobs that run side by side. `spoils` is asked with a machine's name."""
+    world, honest = World(seed), StandinPerformer.perform
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        at = [each.machine is current_machine() for each in world.workers].index(True)
+        if not (isinstance(task.work, Replay) and spoils(machines[at])):
+            return await honest(self, task, permit)
+        spoilt = Attempt("inconclusive", "", reason="no switch", is_controllers_doing=True)
+        return Replayed(spoilt) if starts else Failed("it lacks a library", "task")
+
+    async def story() -> list[Attempt]:
+        world.workers += map(world.new_worker, machines)
+        await world.start(coordinators=3, workers=0)
+        receipt = await world.ask(lambda each: each.frontend.submit(TRACE, "", False, "test"))
+
+        async def replay(number: int) -> list[Attempt]:
+            request, key = ReplayRequest(receipt.trace, times[number]), f"key {number}"
+            job = await world.ask(lambda each: each.frontend.start_replays(request, key, "test"))
+            await asyncio.sleep(1)
+            await world.until(lambda: world.job(job.job).state == "done", within_s=600)
+            return await world.ask(lambda each: each.frontend.attempts(job))
+
+        answers = await asyncio.gather(*map(replay, range(len(times))))
+        assert [*map(len, answers)] == times
+        return [attempt for each in answers for attempt in each]
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    return world.run(story())
+
+
+@pytest.mark.parametrize("starts", [False, True], ids=["it never starts", "it drops its switches"])
+def test_nor_in_any_of_the_many_short_jobs_of_one_check(
+    monkeypatch: pytest.MonkeyPatch, starts: bool
+) -> None:
+    times = [1, 1, 2, 5, 7] * 6
+    attempts = _checked_on(monkeypatch, "abcd", "a".__eq__, starts=starts, times=times)
+    assert not any(attempt.is_controllers_doing for attempt in attempts)
+
+
+@pytest.mark.parametrize("starts", [False, True])
+@pytest.mark.parametrize("spoilt", [[True], [True, True], [True, False, True]])
+def test_but_it_is_blamed_for_a_failure_that_the_same_machine_does_not_keep_repeating(
+    monkeypatch: pytest.MonkeyPatch, starts: bool, spoilt: list[bool]
+) -> None:
+    outcomes = iter(spoilt)
+    (attempt,) = _checked_on(
+        monkeypatch, "abcd", lambda _: next(outcomes, False), starts=starts, times=[1]
+    )
+    assert attempt.is_controllers_doing
+
+
+@pytest.mark.parametrize("machines", ["abc", "abcd"])
+def test_and_for_failing_on_every_machine(monkeypatch: pytest.MonkeyPatch, machines: str) -> None:
+    attempts = _checked_on(monkeypatch, machines, lambda _: True, starts=True, times=[1, 2, 5, 7])
+    assert all(attempt.is_controllers_doing for attempt in attempts)
+
+
+def test_a_search_whose_replays_in_real_time_are_all_spoilt_says_why_it_waits(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """It is certified once the machines are sound again."""
+    world, honest, until_s = World(seed=1), StandinPerformer.perform, 300
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome, work = await honest(self, task, permit), task.work
+        if isinstance(work, Replay) and work.real_time and world.now_s < until_s:
+            identity = work.subsequence.identity()
+            return Replayed(Attempt("inconclusive", identity, reason="the disk is full"))
+        return outcome
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        job = await world.submit(TRACE, "key")
+        await asyncio.sleep(200)
+        assert world.job(job).is_open and "the disk is full" in world.job(job).reason
+        await world.until(lambda: world.job(job).state == "done", within_s=200)
+
+    world.trusts_one_machine = False
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
 
 
 def test_a_controller_that_starts_nowhere_still_fails_its_job(

@@ -242,3 +242,28 @@ def test_a_return_is_told_though_an_earlier_false_one_was_split_off(
         assert keys[-1] not in keys[:before], "the receiver would take it for a copy"
 
     world.run(story())
+
+
+def test_the_retention_spares_the_originals_of_the_bugs_that_a_split_would_make() -> None:
+    """A merge can be undone, and a fix splits off each road that still fails."""
+    jobs = [
+        failure("smallest", "flap", pattern="one", inputs=1),
+        failure("larger", "flap", pattern="one"),
+        failure("other-road", "reboot", pattern="one"),
+        failure("merged", "flap", pattern="two"),
+        failure("merged-later", "flap", 200, pattern="two"),
+        failure("duplicate", None, state="duplicate", duplicate_of="smallest"),
+        failure("split-off", None, state="not-certified"),
+        failure("unsorted", None, state="not-certified"),
+    ]
+
+    async def spared() -> list[str]:
+        contents = Contents()
+        await save(MemoryStorage(contents).ledger, *jobs)
+        triage = new_triage(contents)
+        made = await triage.split("dead-link", ("split-off",), "key", "test")
+        for bug in (made.bug, "merged"):
+            await triage.merge(bug, "smallest", "key", "test")
+        return [job.job for job in jobs if triage.is_original_of_a_bug(job.trace or "")]
+
+    assert asyncio.run(spared()) == ["smallest", "other-road", "merged", "split-off"]

@@ -14,6 +14,7 @@ from tests.farm.triage.failures import failure, save
 from winnow.cli.farm import fixes
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
+from winnow.farm.rechecks import bug_traces
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import sort_leftovers
 from winnow.farm.records.catalog import Catalog
@@ -175,3 +176,27 @@ def test_a_bug_that_a_fix_has_set_apart_is_news(client: Client, contents: Conten
 
     made = client.bug("job2").bug.bug
     assert made != client.bug("job1").bug.bug and News(made, "new-bug") in asyncio.run(news())
+
+
+@pytest.mark.parametrize("shape", ["flap", "reboot"])
+def test_the_result_of_a_return_is_replayed_however_many_results_have_come_since(
+    client: Client, contents: Contents, monkeypatch: pytest.MonkeyPatch, shape: str
+) -> None:
+    def found(job: str, shape: str, at_s: float, build: Build) -> Job:
+        return failure(job, shape, at_s, build=build, pattern="one", result=job)
+
+    _save(contents, found("first", "flap", 100, V1))
+    client.note_check(client.bug("first").bug.bug, _check("fixed", V2))
+    now_s = time.time() + 1
+    _save(contents, found("stale", "flap", now_s, V1), found("return", shape, now_s + 1, V3))
+    for number in range(10, 30):
+        road = "flap" if number % 2 else f"road {number}"
+        _save(contents, found(f"job{number}", road, now_s + number, Build(str(number) * 32, "")))
+    monkeypatch.setattr(Client, "fetch", lambda *_: b"")
+    monkeypatch.setattr(bug_traces, "FailingTrace", lambda name, data, blob: blob)
+    bug, build = client.bug("first").bug, Target("t", ("t",))
+    traces = bug_traces.traces_of_bug(
+        client, bug, with_original=False, other_shapes=8, to_check=build
+    )
+    replayed = [*map(str, traces)]
+    assert "return" in replayed and len(set(replayed)) == len(replayed) == 1 + 8 + 8 + 1

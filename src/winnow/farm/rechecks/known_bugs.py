@@ -109,7 +109,8 @@ class KnownBugs:
         ]
 
     def unreported(self, bugs: Sequence[Bug], tonight: Job) -> set[str]:
-        """The ids of the bugs that were still unsorted failures when the night before ended.
+        """The ids of the bugs that were still unsorted failures when the night before ended, or
+        were still taken for part of another bug.
 
         That night could not tell that they were new, so this one must.
         """
@@ -119,7 +120,12 @@ class KnownBugs:
             if job.target == tonight.target and job.state == "done"
         )
         end = next((it for it in ends if it and it <= tonight.submitted_unix_s), -math.inf)
-        return {bug.bug for bug in bugs if bug.first_unix_s <= end < (bug.listed_unix_s or 0)}
+        return {
+            bug.bug
+            for bug in bugs
+            if bug.first_unix_s <= end < (bug.listed_unix_s or 0)
+            or end < (bug.split_unix_s or -math.inf)
+        }
 
     def _is_in_doubt(self, bug: Bug) -> bool:
         """Whether a known bug needs replaying on this build.

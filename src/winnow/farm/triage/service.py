@@ -144,15 +144,10 @@ class Triage:
         ]
 
     def is_original_of_a_bug(self, trace: str) -> bool:
-        """Whether the check of some bug's fix replays this trace, which must then outlast the
-        retention.
+        """Whether the check of some bug's fix replays this trace, or would after a split. It must
+        then outlast the retention.
         """
-        for job in self._catalog.jobs(trace=trace):
-            if bug := self.sorter.bug_of(job.job):
-                found = self.sorter.bug(bug, 0)
-                if found.job == job.job and found.state != "unsorted":
-                    return True
-        return False
+        return any(self.sorter.is_best_of_a_part(it.job) for it in self._catalog.jobs(trace=trace))
 
     def bugs_starting_with(self, short: str) -> list[str]:
         return [*map(self.sorter.resolve, ids.starting_with(short, self.sorter.ids()))]

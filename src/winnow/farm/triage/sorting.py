@@ -20,7 +20,7 @@ one, also after a crash.
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import cache
 from sys import intern
 from typing import NamedTuple, get_args
@@ -66,6 +66,7 @@ class _Summary(NamedTuple):
     bug: Bug
     failures: list[Failure]  # oldest first
     news: list[News]  # of its fixes and returns
+    best_of_parts: Callable[[], set[str]]  # worked out only if a retention asks
 
 
 class Sorter:
@@ -172,7 +173,7 @@ class Sorter:
         return sorted(bugs, key=rank)
 
     def bug(self, bug: str, since_unix_s: float) -> Bug:
-        found, failures, _ = self._summary(bug)
+        found, failures, *_ = self._summary(bug)
         earlier = bisect_left(failures, since_unix_s, key=lambda each: each.submitted_unix_s)
         state = "new" if found.state == "ongoing" and not earlier else found.state
         return replace(found, state=state, recent_failures=len(failures) - earlier)
@@ -180,6 +181,12 @@ class Sorter:
     def failures(self, bug: str) -> list[Failure]:
         """The failures that belong to a bug, the newest first."""
         return self._summary(bug).failures[::-1]
+
+    def is_best_of_a_part(self, job: str) -> bool:
+        """Whether this is the best job of its bug, or would be that of a bug which is made by
+        undoing a merge or by splitting off a road.
+        """
+        return job in self._members and job in self._summary(self._pile_of[job]).best_of_parts()
 
     def own_jobs(self, bug: str) -> set[str]:
         """The bug's failures, apart from those that came to it by a merge."""
@@ -282,7 +289,17 @@ class Sorter:
             is_by_skipping=bug == best.group and _are_by_skipping(members),
         )
         summary, news = self.states.complete(summary, failures, self._pile_of)
-        return _Summary(summary, failures, news)
+        best_of_parts = cache(lambda: set() if bug == best.group else self._best_of_parts(members))
+        return _Summary(summary, failures, news, best_of_parts)
+
+    def _best_of_parts(self, members: list[_Member]) -> set[str]:
+        best: dict[object, str] = {}  # by pile, and by pile and road
+        for each in sorted(members, key=lambda each: _size_of(each.failure)):
+            job = each.failure.job
+            best.setdefault(self._pile_of[job], job)
+            if each.failure.shape:
+                best.setdefault((self._pile_of[job], each.road), job)
+        return set(best.values())
 
 
 def _member_of(job: Job) -> _Member:

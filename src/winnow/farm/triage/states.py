@@ -20,6 +20,7 @@ future, it is ignored.
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
@@ -69,6 +70,7 @@ class _Notes:
     brought_in: tuple[Build, ...] = ()
     checks: _Checks = field(default_factory=list)  # since its last merge
     regroupings: list[_Regrouping] = field(default_factory=list)
+    split_unix_s: float | None = None
     # If others have been merged into it: when that was last done, the checks that each of its piles
     # had had by then, and its own from before its first merge.
     merged_unix_s: float = 0.0
@@ -118,8 +120,9 @@ class BugStates:
                     dest.checks_when_alone = dest.checks
                 dest.checks_of_piles = self._checks_by_pile(into) | self._checks_by_pile(bug)
                 dest.checks, dest.merged_unix_s = [], entry.unix_s
-            case records.Split(out_of=bug):
+            case records.Split(made, out_of=bug, is_news=is_news):
                 self._notes[bug].regroupings.append(_Regrouping(entry.unix_s))
+                self._notes[made].split_unix_s = entry.unix_s if is_news else None
             case records.Unmerged(bug):
                 notes = self._notes[bug]
                 # A check of the merged bug may have replayed only the other's traces.
@@ -162,8 +165,24 @@ class BugStates:
             brought_in=notes.brought_in,
             check=latest,
             checked_unix_s=checked_unix_s,
+            split_unix_s=notes.split_unix_s,
+            returns=self._returns(failures, chain(notes.checks, *notes.checks_of_piles.values())),
         )
         return completed, news
+
+    def _returns(
+        self, failures: Sequence[Failure], checks: Iterable[tuple[FixCheck, float]]
+    ) -> tuple[str, ...]:
+        """For each clean check, the job of the first result that shows the bug to be back."""
+        fixes = [_Fix(unix_s, it.checked_build) for it, unix_s in checks if it.verdict == "fixed"]
+        results = [each for each in failures if each.shape] if fixes else []
+        sightings, jobs = _sightings(results, []), []
+        for fix in fixes:
+            for result, seen in zip(results, sightings, strict=True):
+                if seen.unix_s > fix.unix_s and self._reopens(seen, fix):
+                    jobs.append(result.job)
+                    break
+        return tuple(dict.fromkeys(jobs))
 
     def _checks_by_pile(self, bug: str) -> dict[str, _Checks]:
         notes = self._notes[bug]

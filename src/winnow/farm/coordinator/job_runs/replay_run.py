@@ -3,13 +3,23 @@
 The verdicts of `winnow fixed`, `regress` and `bisect` rest on such replays, so they are held to the
 same rules as those that certify a minimized trace (see audits.py). Each counts only once another
 machine has checked its log, and one machine makes at most two in five.
+
+A replay in which the controller does not start, or drops its switches, counts against the build.
+But its machine may be sick. To make it again elsewhere would let a build pass that fails once in
+ten times. So the answer is *held*, and that same worker is *retried*, in replays that never count:
+
+    each retry comes to nothing too, until the worker is a suspect (setbacks.py)   it is dropped
+    a retry is judged, another machine fails too, or the worker stays away         it counts
 """
+
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from winnow.farm.coordinator.audits import Unchecked
-from winnow.farm.coordinator.census import Census
+from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY, Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
+from winnow.farm.coordinator.setbacks import IN_A_ROW
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replayed, Work
 from winnow.farm.records.history import Entry
@@ -20,7 +30,20 @@ from winnow.replay.attempt import Attempt, Subsequence
 # installation of a build and a whole night's run. Whoever cannot wait for it cancels the job.
 REPLAY_LIMIT_S = 3600.0
 
+# A held answer counts once its worker has not come for a retry in this time.
+RETRY_WITHIN_S = 120.0
+
 _WHOLE = Subsequence(())
+
+
+@dataclass
+class _Held:
+    """The answers that only one machine has against the build, while that machine is retried."""
+
+    place: Place
+    since_s: float  # when the latest replay of its worker ended
+    answers: list[tuple[Replay, Replayed]] = field(default_factory=list)
+    retries: int = 0
 
 
 class ReplayRun(LoggedRun):
@@ -36,6 +59,10 @@ class ReplayRun(LoggedRun):
         self._next_number = 0
         self._running: set[int] = set()
         self._ended: list[Attempt] = []
+        self._held: _Held | None = None
+        self._retry: int | None = None  # the number of the one that is running
+        self._has_held = False  # a build that fails on a second machine is itself to blame
+        self._judging: set[Place] = set()  # the workers whose replays have come to a verdict
 
     @property
     def is_over(self) -> bool:
@@ -48,26 +75,35 @@ class ReplayRun(LoggedRun):
     @property
     def _missing(self) -> int:
         """How many more replays may start. While the trace cannot be read, one at a time tries."""
-        missing = self._wanted.times - len(self._ended) - len(self._running)
+        missing = self._wanted.times - len(self._ended) - len(self._running - {self._retry})
+        missing = max(missing, 0)  # an earlier coordinator's retry looks like any other replay
         if "trace" in self.absences:
             return min(missing, int(self._may_try("trace") and not self.tasks))
         return missing
 
     def _wants(self) -> tuple[int, int]:
-        return self._missing + len(self._audits.waiting) * self._may_try("trace"), 0
+        others = len(self._audits.waiting) + (self._to_retry is not None)
+        return self._missing + others * self._may_try("trace"), 0
+
+    @property
+    def _to_retry(self) -> Place | None:
+        return self._held.place if self._held and self._retry is None else None
 
     def _bars_of_other_tasks(self) -> list[frozenset[str]]:
-        return [self._barred_from_replaying()] if self._missing else []
+        bars = [self._barred_from_replaying()] if self._missing else []
+        return [*bars, self._census.all_but(self._to_retry)] if self._to_retry else bars
 
     def _barred_from_replaying(self) -> frozenset[str]:
         return self._audits.barred_from_batch(self._makers.values(), self._wanted.times)
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
-        if audit := self._audits.hand_out(place):
-            return audit, CHORE_LIMIT_S
-        if not self._missing or place.is_among(self._barred_from_replaying()):
-            return None
         number = self._next_number
+        if place == self._to_retry:
+            self._retry = number
+        elif audit := self._audits.hand_out(place):
+            return audit, CHORE_LIMIT_S
+        elif not self._missing or place.is_among(self._barred_from_replaying()):
+            return None
         self._record(Started(number, _WHOLE))
         # A verdict on a fix is about the real thing, as a certificate is, so no time is skipped.
         replay = Replay(self._trace, number, _WHOLE, keep_log=True, is_whole=True, real_time=True)
@@ -75,9 +111,12 @@ class ReplayRun(LoggedRun):
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
+            case Replay(number=self._retry), Replayed(attempt):
+                self._end_retry(work, is_judged=attempt.outcome != "inconclusive")
             case Replay(), Replayed(attempt) if attempt.outcome == "inconclusive":
-                return self._end(work, replace(outcome, log=None))  # nobody has checked the log
+                self._take_unjudged(work, replace(outcome, log=None))  # nobody has checked the log
             case Replay(), Replayed(attempt, str() as log):
+                self._judging.add(self._makers[work.number])
                 audit = Audit(
                     self._trace,
                     log,
@@ -106,7 +145,60 @@ class ReplayRun(LoggedRun):
         attempt = Attempt(
             "inconclusive", "", reason=reason, has_run=False, is_controllers_doing=True
         )
-        self._record(Ended(work.number, attempt) if was_tried else Lost(work.number, reason))
+        if work.number == self._retry:
+            self._end_retry(work, is_judged=False)
+        elif was_tried:
+            self._take_unjudged(work, Replayed(attempt))
+        else:
+            self._record(Lost(work.number, reason))
+
+    def _take_unjudged(self, replay: Replay, replayed: Replayed) -> None:
+        place, is_against_the_build = (
+            self._makers[replay.number],
+            replayed.attempt.is_controllers_doing,
+        )
+        # The other machines must be enough to make all the replays.
+        others = self._census.machines_but(place.machine)
+        may_be_spared = len(others) >= min(self._wanted.times, MACHINES_TO_CERTIFY)
+        if is_against_the_build and may_be_spared and not self._has_held:
+            self._held, self._has_held = _Held(place, self._now_s), True
+        if is_against_the_build and self._held:
+            self._held.answers.append((replay, replayed))
+            if place.machine != self._held.place.machine:
+                self._count_held()
+        else:
+            self._end(replay, replayed)
+
+    def _end_retry(self, replay: Replay, is_judged: bool) -> None:
+        if is_judged:
+            self._judging.add(self._makers[replay.number])
+        if self._held:
+            self._held.retries += 1
+            self._held.since_s = self._now_s
+        self._record(Lost(replay.number, "it only tested whether its machine is sick"))
+        self._retry = None
+
+    def tell_time(self, now_s: float) -> None:
+        super().tell_time(now_s)
+        held = self._held
+        if held is None:
+            return
+        is_away = self._retry is None and now_s - held.since_s > RETRY_WITHIN_S
+        if held.place in self._judging:
+            self._count_held()
+        elif self._setbacks.is_suspect("replay", held.place):
+            self._held = None
+            for replay, replayed in held.answers:
+                why = f"{held.place.machine} keeps failing: {replayed.attempt.reason}"
+                self._record(Lost(replay.number, why))
+        elif is_away or held.retries > IN_A_ROW:
+            self._count_held()
+
+    def _count_held(self) -> None:
+        assert self._held is not None
+        answers, self._held = self._held.answers, None
+        for replay, replayed in answers:
+            self._end(replay, replayed)
 
     def _apply(self, entry: Entry) -> None:
         super()._apply(entry)
