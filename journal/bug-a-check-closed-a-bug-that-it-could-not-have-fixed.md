@@ -10,4 +10,4 @@
 
 **Test.** `tests/farm/triage/test_states_through_the_api.py::test_a_build_in_which_a_check_reproduced_the_bug_is_not_the_one_that_fixed_it`, and `test_a_clean_check_of_a_build_from_before_the_bug_does_not_close_it`.
 
-**Cost.** If a bug is first seen in an old release that is new to the farm, a clean check of the current build closes it only at that build's next night.
+**Cost.** If a bug is first seen in an old release that is new to the farm, a clean check closes it only if it is of a new build, or of [the latest night's](bug-a-fix-in-the-current-build-was-not-recorded.md).

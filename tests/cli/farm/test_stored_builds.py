@@ -42,9 +42,9 @@ def farm(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[LocalFarm]
         farm.stop()
 
 
-def night(build: Path, label: str) -> Any:
+def night(build: Path, label: str, statuses: tuple[int, ...] = (0, 1)) -> Any:
     done = winnow("night", build, "--build", label, *NO_FUZZING, "--json")
-    assert done.returncode in (0, 1), done.stderr
+    assert done.returncode in statuses, done.stderr
     return json.loads(done.stdout)
 
 
@@ -130,7 +130,8 @@ def test_a_retention_does_not_turn_still_there_into_fixed(farm: LocalFarm, tmp_p
     assert "original" in as_json(*check, status=1)["reason"]
     asyncio.run(sweep(farm, spares_originals=False))
     later = build_that_crashes_if(tmp_path / "v3", "changes == 2 and len(everywhere) >= 5")
-    (known,) = night(later, "v3")["known"]
+    # The night could not judge a known bug, so it may not pass.
+    (known,) = night(later, "v3", statuses=(3,))["known"]
     done = winnow(*check)
     assert known["finding"] != "gone" and done.returncode != 0, (
         f"the code is unchanged, but the night finds the bug {known['finding']} "

@@ -142,6 +142,7 @@ def test_a_merged_bug_is_fixed_only_if_each_part_was_and_undoing_that_restores_e
 def test_an_old_build_fixes_a_bug_once_a_night_has_gone_back_to_it() -> None:
     sorter = Sorter()
     sorter.take_entry(begun(V1, 50, is_night=True))
+    sorter.take_entry(begun(V2, 90, is_night=True))
     sorter.take_job(seen(V2, 100))
     sorter.take_entry(checked("fixed", V1, 200))
     assert sorter.bug(FLAP, 0).fixed_build is None

@@ -12,6 +12,7 @@ from tests.farm.api.served import Served, served
 from tests.farm.store.memory import Contents, MemoryStorage
 from tests.farm.triage.failures import failure, save
 from winnow.cli.farm import fixes
+from winnow.farm.api.shapes import BuildUse
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
 from winnow.farm.rechecks import bug_traces
@@ -21,7 +22,7 @@ from winnow.farm.records.catalog import Catalog
 from winnow.farm.triage.records import BugEdit, FixCheck, FixVerdict, News
 from winnow.farm.triage.service import Triage
 from winnow.fixes.checking import FixReport
-from winnow.trace.targets.build import Build
+from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
 V1, V2, V3 = (Build(str(number) * 64, f"v{number}") for number in (1, 2, 3))
@@ -75,6 +76,37 @@ def test_a_clean_check_of_a_build_from_before_the_bug_does_not_close_it(
         f"the bug is {found.state} in {found.fixed_build}, though it was first seen in the later "
         f"build {found.first_build}"
     )
+
+
+@pytest.mark.parametrize("later_use", [None, "night", "campaign"])
+def test_a_clean_check_of_the_latest_nights_build_closes_a_bug_of_a_build_that_came_later(
+    client: Client, contents: Contents, later_use: BuildUse | None
+) -> None:
+    """The bug is in a branch or an old release. But if the farm has moved on, it may be in main."""
+    nights = client.store_build(Target("t", ("t",)), "night").build
+    if later_use:
+        client.store_build(Target("t", ("later",)), later_use)
+    _save(contents, failure("job1", "flap", time.time(), build=V2))
+    found = client.note_check(client.bug("job1").bug.bug, _check("fixed", nights))
+    assert found.fixed_build == (None if later_use else nights)
+    client.store_build(Target("t", ("next",)), "night")
+    assert (client.bug("job1").bug.state == "fixed") == (later_use is None)
+
+
+@pytest.mark.parametrize(("shape", "why"), [("flap", "has been seen in"), ("other", "is older")])
+def test_fixed_says_why_its_verdict_leaves_a_bug_open(
+    client: Client, contents: Contents, monkeypatch: pytest.MonkeyPatch, shape: str, why: str
+) -> None:
+    target, notes = Target("t", ("t",)), list[str]()
+    _save(contents, failure("job0", shape, 50, build=build_of(target)))
+    if shape != "flap":
+        _save(contents, failure("job1", "flap", 100, build=V2))
+    bug = client.bug("job0" if shape == "flap" else "job1").bug.bug
+    monkeypatch.setattr(fixes, "connect", lambda: client)
+    monkeypatch.setattr(fixes, "note", notes.append)
+    fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), target)
+    assert client.bug(bug).bug.state != "fixed"
+    assert notes and notes[-1].startswith("The fix is not recorded") and why in notes[-1]
 
 
 def test_two_fixed_bugs_that_are_merged_are_still_replayed_by_regress(

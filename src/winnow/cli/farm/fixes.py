@@ -15,10 +15,12 @@ from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.fixes.counts import Counts
 from winnow.trace.errors import BadInputError
 from winnow.trace.saving import save
+from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client
+    from winnow.farm.triage.records import Bug
     from winnow.fixes.replaying import ReplaySite, TracesOfBug
 
 app = typer.Typer()
@@ -222,7 +224,6 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
         sort_leftovers,
     )
     from winnow.farm.triage.records import FixCheck
-    from winnow.trace.targets.build import build_of
 
     build, verdict, reason = build_of(target), finding.verdict, finding.reason
     try:
@@ -244,7 +245,19 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
         except StillThereError as error:
             verdict, reason = "still-there", str(error)
             finding = msgspec.structs.replace(finding, verdict=verdict, reason=reason)
-        client.note_check(bug, FixCheck(verdict, build.label, reason[:1000], build.digest))
+        known = client.note_check(bug, FixCheck(verdict, build.label, reason[:1000], build.digest))
+        if verdict == "fixed" and known.state != "fixed":
+            note(f"The fix is not recorded: {_why_it_stays_open(known, build)}.")
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
     return finding
+
+
+def _why_it_stays_open(bug: "Bug", checked: Build) -> str:
+    """Why a clean check has not closed a bug, by the rules in `farm/triage/states.py`."""
+    if bug.fixed_build and bug.fixed_build.digest == checked.digest:
+        return f"the bug has been seen in {bug.back_build or checked}, so it stays open"
+    return (
+        f"this build is older than {bug.first_build}, in which the bug was first seen. If you have "
+        "gone back to it, give it a new label with --build, or run a night on it"
+    )

@@ -9,7 +9,7 @@ Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is 
     a night is begun on v1 again, and it fails         came back: the fix was taken out
 
 A clean check fixes nothing if the bug has been seen in that very build, or if the build is older
-than every build that has shown the bug.
+than every build that has shown the bug and is not the current one.
 
 So the farm needs no history from git. It orders builds by when it first has evidence of them, and
 takes the build that a night is fuzzing to be the current one. All times are by the farm's own clock
@@ -85,6 +85,9 @@ class BugStates:
         self._notes: dict[str, _Notes] = defaultdict(_Notes)
         self._appeared_unix_s: dict[Build, float] = {}
         self._last_night_unix_s: dict[Build, float] = {}
+        # By target: the build of its latest night, until a campaign is begun on another.
+        self._current: dict[str, Build] = {}
+        self._checks_of_current: set[tuple[FixCheck, float]] = set()
 
     def take_job(self, job: Job) -> bool:
         """Notes when the job's build first appeared. True if that may change some bug's state."""
@@ -98,6 +101,8 @@ class BugStates:
             case records.Checked(bug, check):
                 self._notes[bug].checks.append((check, entry.unix_s))
                 self._note_build(check.checked_build, entry.unix_s)
+                if check.checked_build in self._current.values():
+                    self._checks_of_current.add((check, entry.unix_s))
             case records.Edited(bug, edit):
                 changes = asdict(edit).items()
                 self._notes[bug].edits |= {name: text for name, text in changes if text is not None}
@@ -108,6 +113,9 @@ class BugStates:
                 self._note_build(stored.build, entry.unix_s)
                 if is_nights:
                     self._last_night_unix_s[stored.build] = entry.unix_s
+                    self._current[stored.target] = stored.build
+                elif self._current.get(stored.target) != stored.build:
+                    self._current.pop(stored.target, None)
             case records.Announced(_, key) if key:
                 self.told.add(key)
             case records.Merged(bug, into):
@@ -232,6 +240,7 @@ class BugStates:
             for check, unix_s in checks
             if check.verdict == "fixed"
             if self._current_unix_s(check.checked_build) >= first_unix_s
+            or (check, unix_s) in self._checks_of_current
             or check.digest in failed_in
         ]
         events: list[_Fix | _Sighting | _Regrouping] = [*fixes, *seen, *others]
