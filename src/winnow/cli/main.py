@@ -7,6 +7,7 @@ shell completion stay quick.
 import errno
 import os
 import select
+import signal
 import sys
 import traceback
 from contextlib import suppress
@@ -176,7 +177,20 @@ for module in (
     app.add_typer(module.app)
 
 
+def _repeat_a_lost_interrupt(lost: "sys.UnraisableHookArgs") -> None:
+    """Python drops an exception that is raised in a finalizer, or in a hook that runs at a fork.
+
+    Ctrl-C can come there too. It is raised again a moment later, when that code has been left.
+    """
+    if issubclass(lost.exc_type, KeyboardInterrupt):
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        signal.setitimer(signal.ITIMER_REAL, 0.01)
+    else:
+        sys.__unraisablehook__(lost)
+
+
 def main() -> None:
+    sys.unraisablehook = _repeat_a_lost_interrupt
     try:
         app()
     except OSError:  # not even a mistake in the arguments could be told

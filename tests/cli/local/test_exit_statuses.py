@@ -151,3 +151,19 @@ def test_a_replay_or_search_that_is_terminated_leaves_no_folder(words: str, tmp_
         run.terminate()
     assert run.returncode == 130
     assert not [each for each in scratch.iterdir() if not each.name.startswith("winnow-run-")]
+
+
+@pytest.mark.parametrize("name", ["SIGINT", "SIGTERM"])
+def test_a_search_ends_on_a_signal_that_comes_while_it_forks(name: str, tmp_path: Path) -> None:
+    """Python drops what a hook of a fork raises, and the module `logging` has such hooks."""
+    program = f"""if True:
+        import os, signal
+        from winnow.cli.main import main
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        unsent = [signal.{name}]
+        os.register_at_fork(after_in_parent=lambda: unsent and signal.raise_signal(unsent.pop()))
+        main()
+    """
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
+    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
+    assert subprocess.run([sys.executable, "-c", program, *words], check=False).returncode == 130
