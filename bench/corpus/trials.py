@@ -12,7 +12,7 @@ from bench.corpus.kestrel import fired, kestrel, noting
 from winnow.testbed.recorder import record
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace
-from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.topologies.topology import Topology
 
 
@@ -35,6 +35,18 @@ def each_less_one_input(lines: list[Line]) -> list[list[Line]]:
 def settled_between_inputs(lines: list[Line]) -> list[Line]:
     """No `after` is left, since what it names is over once the network has settled."""
     return [each for line in lines for each in (replace(line, after=None), SETTLE)]
+
+
+def with_the_handshake_held(lines: list[Line]) -> list[Line]:
+    """The trigger of `half-handshake`, in a form that wins its race however busy the machine is.
+
+    The bare trigger gives the master 5 ms to read the FEATURES_REPLY. Here the link fails once the
+    master has asked for the ports, which shows that it has read it, and the answer is kept back.
+    """
+    *before, back, cut, end = lines
+    asking = Selector(back.switch, "to-switch", "MULTIPART_REQUEST", replica="master")
+    hold, release = Line("hold", selector=asking), Line("release", selector=asking, wait_s=0.5)
+    return [*before, hold, back, replace(cut, after=asking), release, end]
 
 
 def by_recorded_timing(bug: str, topology: Topology, lines: list[Line]) -> list[Line]:

@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.corpus import Case, kestrel, make_case
+from bench.corpus.trials import with_the_handshake_held
 from tests.testbed.toys import LINK_DOWN, toy
 from winnow import api
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
@@ -26,6 +27,7 @@ from winnow.trace.file import read_trace, skim_trace
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
 
 KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"
@@ -71,12 +73,20 @@ def test_the_bare_cause_reproduces_but_not_less_one_input(case: Case) -> None:
         assert replayer.attempt(Subsequence(rest)).outcome != "reproduced"
 
 
+def sure_trigger(bug: str, topology: Topology) -> list[Line]:
+    lines = load_scenario(KESTREL / "triggers" / f"{bug}.jsonl", topology, 3)
+    return with_the_handshake_held(lines) if bug == "half-handshake" else lines
+
+
+def unspoilt(replayer: Replayer, subsequence: Subsequence | None = None) -> Attempt:
+    """Replaces a replay that the machine has kept from a verdict, as a search does."""
+    attempts = (replayer.attempt(subsequence) for _ in range(10))
+    return next(each for each in attempts if not each.is_spoilt)
+
+
 def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_path: Path) -> None:
     topology = load_topology("leaf-spine:16")
-    other, own = (
-        load_scenario(KESTREL / "triggers" / f"{bug}.jsonl", topology, 3)
-        for bug in ("assumed-master", "half-handshake")
-    )
+    other, own = (sure_trigger(bug, topology) for bug in ("assumed-master", "half-handshake"))
     mending = [Line("switch-down", switch=16), SETTLE, Line("switch-up", switch=16), SETTLE]
     filler = [Line("host-send", host="h1", to="h3")] * 32
     path = tmp_path / "trace"
@@ -84,11 +94,12 @@ def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_
     trace = read_trace(path)
 
     both = Replayer(trace, kestrel(["assumed-master", "half-handshake"]))
-    hit = both.attempt()
+    hit = unspoilt(both)
     assert hit.outcome == "reproduced"
     assert "another violation came: one-master" in hit.reason
-    short = both.attempt(Subsequence((*range(5), *both.planner.numbers[-3:])))
-    mended = Replayer(trace, kestrel(["assumed-master"])).attempt()
+    own_inputs = sum(line.do != "settle" for line in own)
+    short = unspoilt(both, Subsequence((*range(5), *both.planner.numbers[-own_inputs:])))
+    mended = unspoilt(Replayer(trace, kestrel(["assumed-master"])))
     for miss in (short, mended):
         assert (miss.outcome, miss.violation and miss.violation.invariant) == (
             "missed",
@@ -103,13 +114,11 @@ def test_a_long_replay_carries_on_past_a_crash_or_a_violation_that_nothing_mends
     other: str, own: str, tmp_path: Path
 ) -> None:
     topology = load_topology("leaf-spine:16")
-    first, last = (
-        load_scenario(KESTREL / "triggers" / f"{bug}.jsonl", topology, 3) for bug in (other, own)
-    )
+    first, last = (sure_trigger(bug, topology) for bug in (other, own))
     filler = [Line("host-send", host="h1", to="h3")] * 4
     lines = [*first, Line("settle", wait_s=1.0), *[*filler, SETTLE] * 8, *last]
     record(kestrel([own]), topology, lines, tmp_path / "trace")
-    hit = Replayer(read_trace(tmp_path / "trace"), kestrel([other, own])).attempt()
+    hit = unspoilt(Replayer(read_trace(tmp_path / "trace"), kestrel([other, own])))
     assert hit.outcome == "reproduced"
     assert "another violation came" in hit.reason
 

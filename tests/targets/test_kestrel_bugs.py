@@ -5,7 +5,13 @@ import pytest
 
 from bench.corpus import BUGS, trigger
 from bench.corpus.kestrel import FOLDER
-from bench.corpus.trials import Trial, each_less_one_input, run_trial, settled_between_inputs
+from bench.corpus.trials import (
+    Trial,
+    each_less_one_input,
+    run_trial,
+    settled_between_inputs,
+    with_the_handshake_held,
+)
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target import INVARIANTS
@@ -25,7 +31,10 @@ def published_trigger(bug: str) -> list[Line]:
 def test_a_trigger_breaks_its_invariant_and_is_noted(bug: str) -> None:
     """Races are lost now and then, so a clean run is tried again. bench.triggers has the rates."""
     tries = 12 if BUGS[bug].is_flaky else 4 if BUGS[bug].is_race else 1
-    trials = (run_trial([bug], TOPOLOGY, published_trigger(bug)) for _ in range(tries))
+    lines = published_trigger(bug)
+    if bug == "half-handshake":  # on a busy machine, the bare trigger loses most of its races
+        lines, tries = with_the_handshake_held(lines), 1
+    trials = (run_trial([bug], TOPOLOGY, lines) for _ in range(tries))
     first_unclean = next((trial for trial in trials if trial != CLEAN), CLEAN)
     assert first_unclean == Trial(BUGS[bug].invariant, {bug})
 
