@@ -223,7 +223,7 @@ class Nights:
             unjudged_runs=tally.unjudged,
             lost_reports=sum(lost) if is_timed else 0,
             unlike_any=tuple(sorted(self._sorter.unlike_any_result(found))),
-            missing_failures=max(book.total.knowledge.failures - len(found), 0),
+            missing_failures=self._missing(job.job, book),
             idle_s=_idle_s(
                 job.submitted_unix_s, job.night.fuzz_until_unix_s, [*reported, *searches]
             ),
@@ -272,6 +272,9 @@ class Nights:
             # A futile night still waits for the shifts that are under way. The first to end may
             # all be those of one sick worker, and the night goes on if another does better.
             is_fuzzing = _may_fuzz(night, draft.book, now_unix_s) and not is_used_up
+            # A shift that is stopped reports at once, while its last trace may be on its way.
+            if now_unix_s >= night.fuzz_until_unix_s and self._missing(night_id, draft.book):
+                is_behind = True
             is_late = is_overdue if campaigns or is_behind else now_unix_s > night.until_unix_s
             if is_late or not (is_fuzzing or campaigns or unsettled or is_behind):
                 await self._save(job, draft, now_unix_s, *_ending(draft.book, unsettled))
@@ -296,6 +299,11 @@ class Nights:
             await self._start_campaigns(job, draft, min(wanted, START_AT_ONCE), now_unix_s)
         elif now_unix_s >= job.night.fuzz_until_unix_s:
             await self._cancel(campaigns, ("queued",), now_unix_s)
+
+    def _missing(self, night_id: str, book: Book) -> int:
+        """How many of the failures that workers have counted have no job."""
+        found = self._catalog.ids_in(night_id, "minimize")
+        return max(book.total.knowledge.failures - len(found), 0)
 
     def _open_in(self, night_id: str, kind: str) -> list[Job]:
         return [job for job in self._open_parts.get(night_id, {}).values() if job.kind == kind]

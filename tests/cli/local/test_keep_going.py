@@ -1,5 +1,6 @@
 """`winnow fuzz --keep-going` gives a true verdict, and loses no failure when it is killed."""
 
+import asyncio
 import json
 import os
 import re
@@ -17,6 +18,12 @@ import pytest
 from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, winnow
 from tests.night.toys import toy_target
+from winnow.farm.api.shapes import NightRequest
+from winnow.farm.frontend import Frontend
+from winnow.farm.jobs import Receipt
+from winnow.farm.operate.one_process import OneProcessNight
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 
 def _words(target: Path, folder: Path, topology: str = "ring:4") -> list[str]:
@@ -49,6 +56,28 @@ def test_a_night_raises_no_alarm_on_a_kind_of_network_that_nobody_asked_for(tmp_
     status, said = _night(target, "ring:9,routed", tmp_path / "night", 30, "--events=2000")
     assert (status, said["bugs"]) == (0, [])
     assert all(each["topology"].endswith(",routed") for each in said["coverage"]["topologies"])
+
+
+def test_a_failure_that_is_still_being_handed_in_when_the_night_ends_is_kept(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The night is interrupted at its first failure, which a busy coordinator takes later."""
+    take_finding, offered = Frontend.take_finding, set[str]()
+
+    async def slowly(self: Frontend, campaign: str, trace: str, guessed_by: str = "") -> Receipt:
+        offered.add(trace)
+        while night.coordinator.nights.open:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(2)
+        return await take_finding(self, campaign, trace, guessed_by)
+
+    monkeypatch.setattr(Frontend, "take_finding", slowly)
+    target = load_target(toy_target(tmp_path / "toy", "crash"))
+    request = NightRequest(target, {"ring:4": load_topology("ring:4")}, 600, seed=1)
+    night = OneProcessNight(tmp_path / "night", lambda _: None)
+    report = asyncio.run(night.run(request, 1, lambda _: bool(offered)))
+    assert offered and offered <= {job.trace for job in night.failures.values()}
+    assert report.bugs and not report.missing_failures
 
 
 def _latest_records(folder: Path) -> dict[str, Any]:

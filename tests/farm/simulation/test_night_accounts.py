@@ -17,6 +17,9 @@ from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.night_complaints import complaints_about, remarks_on
 from winnow.farm.store.interface import UnavailableError
 from winnow.farm.worker.node import Permit
+from winnow.fuzz.knowledge import Knowledge
+from winnow.night.book import pack
+from winnow.night.shift import ShiftCounts
 
 # ruff: noqa: F811
 
@@ -84,6 +87,34 @@ def test_runs_are_counted_though_the_blobs_with_their_counts_are_lost(
         report = await _ended(world, await _start(world, replace(REQUEST, seconds=100)))
         assert report.coverage.runs == report.clean_runs == 5 * report.unjudged_runs > 0
         assert "could not be finished" in complaints_about(report)[0]
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.parametrize("does_arrive", [True, False])
+def test_a_night_waits_a_while_for_a_failing_trace_that_is_on_its_way(
+    world: World, monkeypatch: pytest.MonkeyPatch, does_arrive: bool
+) -> None:
+    """Its shift was stopped, and has reported the failure before the farm has taken the trace."""
+    honest, unreported = StandinPerformer.perform, [Knowledge(failures=1)]
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not (isinstance(task.work, Fuzz) and unreported):
+            return await honest(self, task, permit)
+        counts = ShiftCounts(task.job, unreported.pop(), runs=1)
+        await asyncio.sleep(task.work.seconds)
+        return Fuzzed(0, lesson=await self._blobs.put(pack(counts)))
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        night = await _start(world, replace(REQUEST, seconds=100))
+        await asyncio.sleep(105)
+        assert world.job(night).is_open
+        if does_arrive:
+            await _find(world, UNLIKE)
+        await world.until(lambda: not world.job(night).is_open, within_s=20)
+        assert (await _report(world, night)).missing_failures == (not does_arrive)
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())

@@ -39,6 +39,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build, build_of
 
 POLL_S = 0.25
+_OUTBOXES_WITHIN_S = 120.0
 
 
 class NoSandbox(Sandbox):
@@ -138,7 +139,10 @@ class OneProcessNight:
                         tasks.create_task(work(self._storage, sandbox, name, "local", True))
                     )
                 with suppress(StoreError):
-                    report = await self._follow(request, should_stop)
+                    job = await self._follow(request, should_stop)
+                    await self._wait_for_outboxes(Path(scratch))
+                    await self.coordinator.triage.refresh()
+                    report = await self.coordinator.nights.report(job)
                 for node in nodes:
                     node.cancel()
         if report is None:
@@ -148,9 +152,7 @@ class OneProcessNight:
             )
         return report
 
-    async def _follow(
-        self, request: NightRequest, should_stop: Callable[[Job], bool]
-    ) -> NightReport:
+    async def _follow(self, request: NightRequest, should_stop: Callable[[Job], bool]) -> Job:
         catalog, nights = self.coordinator.catalog, self.coordinator.nights
         for killed in list(nights.open):  # its command did not live to end it
             await catalog.update(killed, _out_of_time)
@@ -162,7 +164,15 @@ class OneProcessNight:
             job = await self.coordinator.frontend.status(job.job)
             if should_stop(job):
                 await catalog.update(job.job, _out_of_time)
-        return await nights.report(job)
+        return job
+
+    async def _wait_for_outboxes(self, scratch: Path) -> None:
+        """A failing trace that a worker has not yet handed in would go with its folder."""
+        for _ in range(int(_OUTBOXES_WITHIN_S / POLL_S)):
+            if all(path.suffix == ".refused" for path in scratch.glob("*/outbox/*")):
+                return
+            await asyncio.sleep(POLL_S)
+            await self._storage.require_writable()
 
     def _take_job(self, job: Job) -> None:
         if job.kind != "minimize":
