@@ -85,7 +85,7 @@ def clients(config: Path, folder: Path, seed: int, minutes: float) -> None:
         audit.await_the_jobs()
         audit.await_idle_workers()
         statuses = audit.await_the_jobs()
-        audit.read_back(statuses, load.traces)
+        audit.read_back(statuses)
         audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.taken)
         audit.read_logs(statuses)
     recorder.close()

@@ -71,9 +71,10 @@ class Audit:
             idle_looks = idle_looks + 1 if self._client().sees_only_idle_workers() else 0
             time.sleep(1)
 
-    def read_back(self, statuses: tuple[Status, ...], traces: Iterable[str]) -> None:
+    def read_back(self, statuses: tuple[Status, ...]) -> None:
+        """Reads every job's files, and every trace for which any client has had a receipt."""
         found = {status.trace for status in statuses if status.trace}
-        self._for_each({*traces, *found}, self._fetch)
+        self._for_each(self._recorder.acknowledged_traces() | found, self._fetch)
         self._for_each([each for each in statuses if each.kind == "minimize"], self._read_job)
 
     def unreadable(self, traces: Iterable[str]) -> tuple[str, ...]:

@@ -317,11 +317,18 @@ class Recorder:
     def __init__(self, path: Path) -> None:
         self._lock = threading.Lock()
         self._stream: BinaryIO = zstandard.ZstdCompressor().stream_writer(path.open("ab"))
+        self._acknowledged: set[str] = set()
 
     def add(self, event: Event) -> None:
         line = msgspec.json.encode(event) + b"\n"
         with self._lock:
             self._stream.write(line)
+            if isinstance(event, Submitted) and event.trace:
+                self._acknowledged.add(event.trace)
+
+    def acknowledged_traces(self) -> set[str]:
+        with self._lock:
+            return set(self._acknowledged)
 
     def close(self) -> None:
         with self._lock:

@@ -95,7 +95,9 @@ class Load:
     def start(self) -> None:
         mix = self.mix
         nightly = Nightly(self._rhythm, self._recorder, self.traces, self.jobs, self._starts)
-        repeater = Repeater(self._rhythm, self._recorder, self._specimens[0], self._starts)
+        repeater = Repeater(
+            self._rhythm, self._recorder, self.traces, self._specimens[0], self._starts
+        )
         roles: list[tuple[str, Callable[[Client], None], int]] = [
             ("author", self._submit_jobs, mix.jobs - 1),
             ("script", self._submit_jobs_by_command, 1),

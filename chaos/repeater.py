@@ -15,10 +15,16 @@ from chaos.rhythm import Rhythm
 
 class Repeater:
     def __init__(
-        self, rhythm: Rhythm, recorder: Recorder, specimen: Specimen, starts: Path
+        self,
+        rhythm: Rhythm,
+        recorder: Recorder,
+        traces: list[str],
+        specimen: Specimen,
+        starts: Path,
     ) -> None:
         self._rhythm = rhythm
         self._recorder = recorder
+        self._traces = traces
         self._specimen = specimen
         self._starts = starts
 
@@ -36,6 +42,7 @@ class Repeater:
 
     def _replays(self, client: Client, key: str) -> None:
         trace = client.submit(self._plant(key), f"{key}-trace", None).trace
+        self._traces += [trace] if trace else []
         build = client.lend_build(msgspec.json.encode(self._specimen.target(key, self._starts)))
         if not (trace and build):
             return

@@ -46,7 +46,7 @@ def _audit(lab: Lab, load: Load, recorder: Recorder, starts: Path) -> None:
     audit.await_the_jobs()
     _await_empty_outboxes(lab, recorder)
     statuses = audit.await_the_jobs()
-    audit.read_back(statuses, load.traces)
+    audit.read_back(statuses)
     audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.taken)
     notes: list[Event] = [*controller_starts([starts])]
     for worker in lab.workers:
