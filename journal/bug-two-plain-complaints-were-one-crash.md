@@ -10,6 +10,8 @@ Go's `log.Fatal` and C's `errx` end a program in the same way.
 **Fix.** If a process exits by itself with no fresh report, its last line is kept, unless that is from before the latest inputs or has come before in its log. Two crashes with different such lines are not the same.
 A plain line may also be last by chance, so a crash that has none is still the same as one that has. Two deaths that print nothing, with one status or signal, cannot be told apart.
 
+That rule was later [made more general](bug-a-complaint-was-hidden-by-the-lines-round-it.md).
+
 **Test.** `test_an_exit_with_another_plain_complaint_is_not_the_recorded_crash` in `tests/minimize/test_same_crash.py`, and two in `tests/testbed/processes/test_crash.py`.
 
-**Cost.** A crash's `last_words` have a new field, `last_line`, which older traces lack. A controller that exits in silence, after a line that is new and differs from run to run, is missed more often.
+**Cost.** A crash's `last_words` have new fields, which older traces lack. A controller that exits in silence, after a line that is new and differs from run to run, is missed more often.

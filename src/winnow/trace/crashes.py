@@ -13,11 +13,21 @@ That is "Exception in thread # java.util.NoSuchElementException: port # in Route
 can differ between two runs of one bug is masked: numbers, dates, quoted values and lists. Lines of
 the source are left out too, since they move from one build to the next.
 
-Go's `log.Fatal` and Python's `sys.exit` print a plain line, which cannot be told from one that is
-last by chance. So such a line never has to come back, but two different ones make two crashes.
+A process that ends by its own choice may give its reason in a plain line, as Go's `log.Fatal` and
+Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. It
+cannot be told from a line that is there by chance, so no such line has to come back. But two
+crashes are different if *each* ends with something new that the other never said:
+
+    link fault at switch 7       link fault at switch 7       heard from a peer
+    no route to the gateway      the lease went backwards     no route to the gateway
+    shutting down                shutting down                shutting down
+
+The first and the third are one crash, and the second is another.
 """
 
 import re
+import zlib
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -31,14 +41,17 @@ RULES = 1  # the version of these rules, which a summary states
 
 _ENTRIES_SEARCHED = 12
 _MOST_REPORTS = 3
+_MOST_LINES_REMEMBERED = 64
 _LONGEST_LINE = 1000
 _LONGEST_ERROR = 200
 
 _FATAL = re.compile(
-    r"(?i:exception|panic|fatal|critical|assert|abort|(?<!de)fault)"
+    r"(?i:exception|panic|fatal|critical|assert|abort|seg(?:mentation )?fault)"
     r"|^F\d{4} |^terminate called|^SUMMARY: \w+Sanitizer: "
 )
-_ERROR = re.compile(r"error", re.IGNORECASE)
+_ERROR = re.compile(r"error|(?<!de)fault", re.IGNORECASE)
+_LOW_LEVEL = re.compile(r"""\b(?:INFO|DEBUG|TRACE)\b|\blevel"?[=:] ?"?(?:info|debug)|^I\d{4} """)
+_ABORTED = "signal 6"
 # Python's exception groups draw a box round their tracebacks.
 _BOX = re.compile(r"^ +(?:\| ?|\+[-+ \d]*$|\+ (?=Exception Group))")
 # The lines that are not indented, and still belong to the entry before them.
@@ -112,20 +125,36 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
     reports = fresh or reports
     names = "; ".join(dict.fromkeys(each.name for each in reports))
     last_words = LastWords(names, is_stale=bool(reports) and not fresh)
-    if not (fresh or kind.startswith("signal")):
-        last_words = replace(last_words, last_line=_new_last_line(entries, stale_lines))
+    if kind == _ABORTED or not kind.startswith("signal"):
+        last_words = _with_new_lines(last_words, entries, stale_lines)
     if not reports:
         return Reading(last_words, "", len(log))
     shown = next((each for each in reversed(reports) if each.function), reports[-1])
     return Reading(last_words, shown.line.strip(), shown.at)
 
 
-def _new_last_line(entries: Sequence[_LogEntry], stale_lines: int) -> str:
-    """The log's last line, masked, unless it is from before the latest inputs or is routine."""
-    if not entries or entries[-1].at < stale_lines or entries[-1].function:
-        return ""
-    name = entries[-1].name
-    return "" if any(each.name == name for each in reversed(entries[:-1])) else name
+def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines: int) -> LastWords:
+    """Adds the lines that may be the reason why the process ended. They are near the log's end,
+    follow the latest inputs and the last stack, and were said only once.
+    """
+    names = [each.name for each in entries]
+    times_said = Counter(reversed(names))  # the latest first
+    near_the_end = list(times_said)[:_ENTRIES_SEARCHED]
+    new_lines: list[str] = []
+    for entry, name in zip(reversed(entries), reversed(names), strict=True):
+        if entry.at < stale_lines or entry.function or name not in near_the_end:
+            break
+        # A line that calls itself unimportant counts only if nothing new came after it.
+        if times_said[name] == 1 and not (new_lines and _LOW_LEVEL.search(entry.line)):
+            new_lines.append(name)
+    if not new_lines:
+        return words
+    said = " ".join(map(_digest, list(times_said)[:_MOST_LINES_REMEMBERED]))
+    return replace(words, new_lines=tuple(new_lines), said=said)
+
+
+def _digest(name: str) -> str:
+    return f"{zlib.crc32(_unmasked(name).encode(errors='replace')):08x}"
 
 
 def _entries_of(log: Sequence[str]) -> list[_LogEntry]:
@@ -201,11 +230,30 @@ def is_same_crash(one: Witness, other: Witness) -> bool:
     less, more = sorted(map(_words_of, (one, other)), key=lambda each: len(_bare(each)))
     if less.process != more.process:
         return False
-    if len({_unmasked(each.last_line) for each in (less, more)} - {""}) > 1:
+    if _has_news_for(less, more) and _has_news_for(more, less):
         return False
     if _bare(less) == _bare(more) or (less.is_cut and _bare(more).endswith(_bare(less))):
         return True
     return more.is_stale and not _bare(less)
+
+
+def _has_news_for(one: LastWords, other: LastWords) -> bool:
+    """Whether one crash ends with a line that the other never said.
+
+    A harmless line may hold a random name, which no mask finds. So a line may differ in one word,
+    unless it is the last new one or speaks of an error.
+    """
+    for at, line in enumerate(one.new_lines):
+        is_exact = at == 0 or _ERROR.search(line) or _FATAL.search(line)
+        is_reworded = not is_exact and any(_differ_in_a_word(line, it) for it in other.new_lines)
+        if _digest(line) not in other.said and not is_reworded:
+            return True
+    return False
+
+
+def _differ_in_a_word(one: str, other: str) -> bool:
+    words, others = one.split(), other.split()
+    return len(words) == len(others) > 1 and sum(map(str.__ne__, words, others)) == 1
 
 
 def _words_of(witness: Witness) -> LastWords:
@@ -242,7 +290,7 @@ def with_crash_read_anew(summary: Summary) -> Summary:
     # If hardly anything stands above its last words, their beginning may be missing.
     above = sum(each.at < reading.at for each in _entries_of(log))
     is_cut = len(log) == TAIL_LINES and above < _MOST_REPORTS
-    words = replace(reading.last_words, process=process, is_cut=is_cut, last_line="")
+    words = replace(reading.last_words, process=process, is_cut=is_cut, new_lines=(), said="")
     if any(map(_GOROUTINE.match, log)) and not _GO_PANIC.match(reading.error):
         words = LastWords("", process, is_cut=True)  # only the end of Go's stacks was kept
     is_its_log = bool(tail) and witness.text.partition(f"{witness.kind}: ")[2] in tail

@@ -17,7 +17,9 @@ class LastWords(Struct, frozen=True, omit_defaults=True):
     process: str = ""  # its name, if the target has several
     is_stale: bool = False  # the process lived on after them for a while, so they may be harmless
     is_cut: bool = False  # an older trace has kept so little of the log that there may be more
-    last_line: str = ""  # masked, if it exited with no report, just after saying something new
+    # If it chose to end: the last lines that it had never said before, masked, the latest first.
+    new_lines: tuple[str, ...] = ()
+    said: str = ""  # with those, a short hash of each different line near the end of its log
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

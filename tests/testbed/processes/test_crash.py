@@ -181,3 +181,40 @@ def test_the_crash_of_an_older_trace_is_read_anew_from_its_log() -> None:
 def test_an_older_trace_that_kept_too_little_of_its_log_still_comes_back() -> None:
     for log in (java("reroute", depth=100), go("reroute", others=50)):
         assert same_violation(as_once_recorded(log, "", ""), crash(log))
+
+
+@pytest.mark.parametrize("status", [1, -6], ids=["exit", "abort"])
+@pytest.mark.parametrize(
+    "log",
+    [
+        "link fault at switch 7\nWHY",
+        "critical path of 3 hops\nWHY",
+        python("export", "OSError: no metrics") + "\nWHY",
+        "ERROR:root:WHY\nINFO:root:shutting down",
+        "WHY\nFATAL: giving up",
+        "WHY\n" + "closing switch 7\n" * 400 + "saving the state\ngoodbye",
+    ],
+)
+def test_another_complaint_is_another_crash_whatever_stands_round_it(log: str, status: int) -> None:
+    one, other = (
+        crash_violation(0, status, log.replace("WHY", why).splitlines())
+        for why in ("no route to the gateway", "the lease went backwards")
+    )
+    assert same_violation(one, one)
+    assert not same_violation(one, other)
+
+
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ("link fault at switch 7\nno route", "no route"),
+        ("no route\nheard from a peer", "no route"),
+        ("serving request qwerty\nno route", "serving request asdfg\nno route"),
+        ("INFO a host has moved\nno route", "INFO flushed all tables\nno route"),
+        ("link 1 is down\nlink 2 is down\na host has moved\nno route", "link 2 is down\nno route"),
+        ("a host has moved\n" + java("reroute"), "flushed all tables\n" + java("reroute")),
+    ],
+)
+def test_harmless_lines_round_a_complaint_make_no_other_crash(one: str, other: str) -> None:
+    assert same_violation(crash(one), crash(other))
+    assert same_violation(crash(other), crash(one))
