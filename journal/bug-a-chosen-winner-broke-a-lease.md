@@ -7,11 +7,15 @@ Its leader gives up after 17 s with no answer, and its follower takes over after
 
 **Cause.** The winner's clock ran eight times as fast, and the leader's was left alone. A lease is safe only if the holder's clock is no slower than its rival's.
 
-**Fix.** No clock is hurried while the leader is in service. The clock of a leader that is cut off keeps pace with the winner's, from the moment at which that has caught up with it. So the leader has counted as much time at the takeover as it had in the recording.
+**Fix.** No clock is hurried while the leader is in service. While a leader that is cut off still lives, the winner's clock is hurried only until it has made up for the time that it lost, and from then on its rivals are slowed.
+So no clock gets ahead of the leader's monotonic clock or of the time of day, and the leader may time its lease by either.
 
-**One case is still open.** A leader that times its lease by the time of day, while the others use the monotonic clock, can still be overtaken. Two mends were thought through, and neither was built.
-To hurry that leader's time of day too would break every controller whose replicas compare theirs. To hurry nobody while a leader lives would leave each election after a partition or a pause to chance again.
+A first mend let the leader's monotonic clock keep pace with the winner's. A leader that timed its lease by the time of day was still overtaken.
 
-**Test.** `tests/replay/test_leases.py`. Its last test shows the open case, and is expected to fail.
+**What is left.** An ordering of the timers of all processes, which a replay writes for a slow restart, slows every monotonic clock while a process is busy, a leader's too. A lease on that clock then lasts longer by the time of day, by at most the length of the restart.
+A leader is known only if it is the master of the switches or has a declared role. And replicas that compare their monotonic times with each other work only on one machine.
 
-**Cost.** None that was measured. The named replica won 40 of 40 elections of Kestrel's and 36 of 40 of etcd's. Of 17 fresh failures of Kestrel and Heron that have such orderings, 48 of 51 whole replays came back, both before and after.
+**Test.** `tests/replay/test_leases.py`.
+
+**Cost.** An ordered election after a pause or a partition takes longer. In `python -m bench.replaying.elections --runs 9`, the named replica won 45 of 45 elections of Kestrel's both before and after the second mend, which took 298 ms and now take 357.
+Of etcd's it won 37 of 45 after 808 ms, and now 34 of 45 after 1,016 ms. How often whole traces come back was not measured again.

@@ -86,10 +86,10 @@ def test_a_chosen_winner_never_takes_over_while_the_lease_lasts(
     assert [each.replica for each in all_of(trace, StateChange)] == leaders
 
 
-@pytest.mark.xfail(reason="the time of day does not keep pace with the winner's clock")
 def test_nor_while_a_lease_lasts_that_the_leader_times_by_the_time_of_day(tmp_path: Path) -> None:
     code = CONTROLLER.replace(b"time.monotonic()", b"(time.monotonic if replica else time.time)()")
     target = replace(LEASES, files=(TargetFile("leases.py", code),))
     partition = {"do": "partition", "replica": 0, "order": [WON_BY_1 | {"wait": 13}]}
     trace = run(tmp_path, target, partition, {"do": "settle", "wait": 40})
     assert trace.summary.violation is None
+    assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]

@@ -14,10 +14,11 @@ Where no election is to come at all, that does not matter, and the clocks run at
 These rules keep that from making a sound controller fail. Only the monotonic clock is changed,
 which no two machines can compare, and never the time of day. The clock of a leader that is in
 service is left alone, and the winner is then not hurried at all, or it would take its live peers
-for dead. A leader that is cut off never falls behind the winner, so it gives its lease up before
-the winner takes that for expired. No clock runs fast while any process has work to do, so no
-request times out while its answer is being worked out. And `grace` is lengthened by all the time
-that one clock has gained on another.
+for dead. While a leader that is cut off still lives, the winner's clock only makes up for the time
+that it has lost, and its rivals are slowed instead. So by whichever clock the leader times its
+lease, it gives that up before the winner takes it for expired. No clock runs fast while any process
+has work to do, so no request times out while its answer is being worked out. And `grace` is
+lengthened by all the time that one clock has gained on another.
 
 A scenario may also name the timers of all processes, to make up for a restart that takes longer
 than it did in the recording. Every clock is then slowed alike, a leader's too, and only while some
@@ -25,7 +26,6 @@ process is busy. To the controller that looks like a faster processor.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from itertools import product
 from types import MappingProxyType
 
 from winnow.testbed.channels.addresses import ProcessId
@@ -37,6 +37,7 @@ _SPEED_WITHOUT_ELECTION = 1 / 2
 _WINNERS_ADVANTAGE = 8
 # The speeds are set anew after each step of the loop, so steps are short while a clock is fast.
 LONGEST_HURRIED_STEP_S = 0.002
+_MOST_GAINED_IN_A_STEP_S = _WINNERS_ADVANTAGE * LONGEST_HURRIED_STEP_S
 
 
 def speeds_for(
@@ -58,10 +59,17 @@ def speeds_for(
     served = {each.name for each in leaders if is_in_service(each.machine)}
     orders = [each._replace(is_due=False) if each.process in served else each for each in orders]
     is_overdue = any(each.process == ALL_PROCESSES and each.is_due for each in orders)
-    others_speed = 1 if is_idle else 1 / _WINNERS_ADVANTAGE
+    # These processes, by name, have a winner whose clock has no time left to gain on a live leader.
+    caught_up = {
+        order.process
+        for order in orders
+        if order.winner is not None and any(each.name == order.process for each in leaders)
+        if gained_s.get(ProcessId(order.winner, order.process), 0.0) > -_MOST_GAINED_IN_A_STEP_S
+    }
     speeds: dict[Hashable, float] = {}
     for process in everyone:
         speed = 1.0
+        others_speed = 1 if is_idle and process.name not in caught_up else 1 / _WINNERS_ADVANTAGE
         for order in () if process in leaders else orders:
             if order.process == process.name and order.replica in (None, process.machine):
                 waiting_speed = _SPEED_WITHOUT_ELECTION if order.winner is None else _WAITING_SPEED
@@ -69,8 +77,4 @@ def speeds_for(
             if order.is_due and (order.winner, order.process) == process:
                 speed = _WINNERS_ADVANTAGE * others_speed
         speeds[process] = min(speed, others_speed) if is_overdue and not is_idle else speed
-    for leader, other in product(leaders, everyone):
-        ahead_s = gained_s.get(leader, 0.0) - gained_s.get(other, 0.0)
-        if other.name == leader.name and ahead_s < speeds[other] * LONGEST_HURRIED_STEP_S:
-            speeds[leader] = max(speeds[leader], speeds[other])
     return {process: speed for process, speed in speeds.items() if speed != 1}
