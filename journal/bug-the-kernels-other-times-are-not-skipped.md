@@ -1,20 +1,20 @@
-# A controller that goes by a time in `/proc` fails while idle time is skipped (open)
+# A controller that goes by one of the kernel's rarer times fails while idle time is skipped (open)
 
-**How it showed.** A sound toy compares `/proc/uptime` with its clock. `winnow record` exits with 1, and with `--real-time` with 0. The times of packets, `adjtimex`, `rdtsc` and TCP's timers are of the same kind.
+**How it showed.** A sound toy compares the time of a packet with its clock. `winnow record` exits with 1, and with `--real-time` with 0. The start of a process in `/proc`, `adjtimex`, `rdtsc` and TCP's timers are of the same kind.
 
 **Found by.** The project's own earlier notes.
 
 **Cause.** The kernel gives these by the machine's clock, and the controller's is ahead of that.
 
-**Fix.** None. [The times of files](bug-the-times-of-files-were-not-skipped.md), which were the likeliest case, are mended. For the rest, three ideas were thought through, and none was built.
+**Fix.** None for these. [The times of files](bug-the-times-of-files-were-not-skipped.md) and [the uptime](bug-the-uptime-was-not-skipped.md), which were the likeliest cases, are mended. For the rest, three ideas were thought through, and none was built.
 
 | Idea | Why not |
 |---|---|
-| Rewrite what is read from `/proc` | A filter cannot tell which file a `read` is of, so every read of every socket would stop its process. It would not reach the other times |
+| Rewrite what is read from a socket or from `/proc` | A filter cannot tell what a `read` is of, so every read of every socket would stop its process. A stand-in file, as for the uptime, would have to follow all else that a process's `stat` holds |
 | Make `rdtsc` trap | The kernel's own fast clock uses it, so every reading of any clock would stop its process |
 | Have `record` and `fuzz` replay each failure in real time | That can take hours, and a true race often misses, so a miss would prove nothing |
 
 Such a failure is never certified, since a certificate's replays are in real time, and the search says that it came back only while idle time was skipped. A farm lists it as unsorted, and files no ticket.
 Once the searches of such failures have said so, `night` and `fuzz --keep-going` end as nights that could not be judged, unless some other failure may be a bug. `record`, `fuzz` and `replay` still exit with 1, and so does a night that ends before those searches do.
 
-**Test.** `test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed` in `tests/testbed/clock/test_false_alarms.py`, which is expected to fail. For a night, `test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night` and `test_a_failure_that_never_came_in_real_time_excuses_no_other`.
+**Test.** `test_a_controller_that_goes_by_the_time_of_a_packet_is_not_blamed` in `tests/testbed/clock/test_false_alarms.py`, which is expected to fail. For a night, `test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night` and `test_a_failure_that_never_came_in_real_time_excuses_no_other`.

@@ -177,7 +177,6 @@ def test_a_controller_that_goes_by_the_time_of_a_file_is_not_blamed(tmp_path: Pa
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
-@pytest.mark.xfail(reason="the times in /proc stay on the machine's clock", strict=True)
 def test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed(tmp_path: Path) -> None:
     code = """
         time.sleep(3)
@@ -187,5 +186,33 @@ def test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed(tmp_path: Path) 
                 now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
                 with open("/proc/uptime") as uptime:
                     assert now_s - float(uptime.read().split()[0]) < 1, "the clocks disagree"
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+def test_nor_is_one_that_keeps_the_uptime_open_and_reads_it_again(tmp_path: Path) -> None:
+    code = """
+        uptime = os.open("/proc/uptime", os.O_RDONLY)
+
+        def react(switch):
+            began_s = float(os.pread(uptime, 99, 0).split()[0])
+            time.sleep(0.2)
+            assert float(os.pread(uptime, 99, 0).split()[0]) > began_s + 0.15
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+@pytest.mark.xfail(reason="the times of packets stay on the machine's clock", strict=True)
+def test_a_controller_that_goes_by_the_time_of_a_packet_is_not_blamed(tmp_path: Path) -> None:
+    code = """
+        time.sleep(3)
+
+        def react(switch):
+            ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
+            with ours, theirs:
+                ours.setsockopt(socket.SOL_SOCKET, 29, 1)  # SO_TIMESTAMP
+                theirs.send(b"x")
+                sent_s, _ = struct.unpack("2q", ours.recvmsg(1, 99)[1][0][2])
+            assert time.time() - sent_s < 2.5, "the packet is stale"
     """
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)

@@ -82,6 +82,10 @@ static void write_program(bool may_skip)
         stop_if(always[at], any, any);
     for (size_t at = 0; may_skip && at < file_call_count; at++)
         stop_if(file_calls[at].number, any, any);
+    if (may_skip) {
+        stop_if(SYS_open, any, any);
+        stop_if(SYS_openat, any, any);
+    }
     /* Not for the clocks that count CPU time, which are 2, 3 and the negative ones. */
     stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
             (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});

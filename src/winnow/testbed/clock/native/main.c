@@ -44,6 +44,7 @@ static bool has_more_stops; /* the last round of serving them may have left some
 /* Wakes whoever is due. Returns the earliest deadline that is still to come. */
 static int64_t wake_the_due(int64_t just_skipped_ns)
 {
+    refresh_uptime();
     int64_t next_ns = earlier(end_due_waits(), ring_due_timers(just_skipped_ns));
     return has_socket_timeouts ? earlier(next_ns, end_due_socket_waits()) : next_ns;
 }

@@ -75,7 +75,7 @@ static void begin_call(struct thread *thread)
     registers call;
     long result;
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call) ||
-        begin_file_call(thread, &call))
+        begin_file_call(thread, &call) || begin_open(thread, &call))
         return;
     if (call.orig_rax == SYS_setsockopt) {
         has_socket_timeouts = true;
@@ -100,7 +100,8 @@ static void see_result(struct thread *thread)
 {
     registers call;
     thread->has_result_to_see = false;
-    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || (long)call.rax < 0)
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || finish_open(thread, &call) ||
+        (long)call.rax < 0)
         return;
     if (call.orig_rax == SYS_socket)
         note_socket(thread->process, call.rax);

@@ -39,6 +39,7 @@
 
 #define SECOND_NS 1000000000L
 #define NEVER INT64_MAX
+#define BORROWED_STACK_BYTES 32
 #define COUNT_OF(array) (sizeof(array) / sizeof *(array))
 
 typedef struct user_regs_struct registers;
@@ -78,6 +79,11 @@ struct thread {
     bool is_socket_timing_out;
 
     bool has_result_to_see; /* it is in a call that is no wait, and whose result matters */
+
+    /* While it opens the timekeeper's file in place of /proc/uptime. See uptime.c. */
+    long own_path;
+    char borrowed_stack[BORROWED_STACK_BYTES];
+    bool has_kernels_uptime; /* that has failed, and is not tried again */
 
     /* Just after an exec, while the new program is given its clock. See hand_over.c. */
     int hand_over_step;
@@ -153,6 +159,11 @@ bool mark_file_time(void);
 void note_lead_of_files(void);
 bool begin_file_call(struct thread *thread, registers *call);
 bool finish_file_call(struct thread *thread, registers *call);
+
+/* uptime.c */
+void refresh_uptime(void);
+bool begin_open(struct thread *thread, registers *call);
+bool finish_open(struct thread *thread, registers *call);
 
 /* connections.c */
 extern bool is_winnows_port[1 << 16];
