@@ -130,6 +130,29 @@ def test_the_same_command_settles_the_failure_that_a_killed_night_was_minimizing
     assert night.returncode == 1 and any(job in each for each in said["failures"])
 
 
+def test_a_killed_nights_failure_is_reported_under_a_new_label_of_its_build(
+    killed: tuple[Path, Path, str],
+) -> None:
+    """The label changes with every commit, even one that leaves the controller as it is."""
+    target, folder, job = killed
+    status, said = _night(target, "ring:4", folder, 0, "--build", "a-later-commit")
+    assert status == 1 and any(job in each for each in said["failures"])
+
+
+def test_a_failure_is_reported_once_however_many_nights_were_killed_since(
+    killed: tuple[Path, Path, str],
+) -> None:
+    target, folder, job = killed
+    with subprocess.Popen([WINNOW, *_words(target, folder)], stdout=PIPE, stderr=DEVNULL) as night:
+        try:
+            wait_until(lambda: _latest_records(folder)[job]["ended_unix_s"], 300)
+        finally:
+            night.kill()
+    for is_due in (True, False):
+        _, said = _night(target, "ring:4", folder, 0)
+        assert any(job in each for each in said["failures"]) == is_due
+
+
 @pytest.mark.parametrize("name", ["another", "toy"])
 def test_a_night_does_not_blame_a_controller_for_the_failure_of_another(
     killed: tuple[Path, Path, str], tmp_path: Path, name: str

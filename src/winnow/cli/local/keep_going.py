@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+import typer
 from msgspec.structs import replace
 
 from winnow.cli.bug_line import describe_bug
@@ -89,7 +90,11 @@ def keep_going(
         "failures": [str(night.original_of(job)) for job in night.failures],
     }
     status = Status.NOT_CERTIFIED if complaints else Status.DONE
-    finish("\n".join(lines), result, Status.VIOLATION if alarms else status)
+    try:
+        finish("\n".join(lines), result, Status.VIOLATION if alarms else status)
+    except typer.Exit:
+        night.mark_reported()
+        raise
 
 
 def _tell_of(told: Counter[object], failure: Job) -> None:

@@ -7,6 +7,7 @@ Controllers run in the workers' child processes, as on a farm, but without a san
     DIR/ledger.sqlite, DIR/blobs/   the jobs, and what the fuzzer has learned
     DIR/failures/JOB.trace          each failing run, as a link to its blob
     DIR/results/JOB.trace           the certified result of each failure that was minimized
+    DIR/reported                    the failures whose outcomes a command has printed
 
 A later session in the same folder finishes the jobs that this one leaves open. It lists only
 the failures of its own build, since those of another say nothing about this one.
@@ -36,7 +37,8 @@ from winnow.farm.worker.__main__ import work
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.build import Build, build_of
+from winnow.trace.saving import save
+from winnow.trace.targets.build import build_of
 
 POLL_S = 0.25
 _OUTBOXES_WITHIN_S = 120.0
@@ -82,7 +84,8 @@ class OneProcessNight:
         self.coordinator = Coordinator("local", self._storage, 0.0, Limits(), True)
         # Those of this build that were found tonight, or that an earlier night left unreported.
         self.failures: dict[str, Job] = {}
-        self._build: Build | None = None
+        self._digest = ""  # of this build, whose label may change while it stays the same
+        self._reported: set[str] = set()
         self._open: set[str] = set()  # the failures of any build whose jobs have not ended
 
     def file_of(self, job: str) -> Path:
@@ -102,6 +105,22 @@ class OneProcessNight:
         ids = set(map(sorter.bug_of, self.failures))
         return [bug for bug in sorter.bugs(since_unix_s) if bug.bug in ids]
 
+    def mark_reported(self) -> None:
+        """To be called once the user has been told. Until then, each later session tells again."""
+        self._reported |= {job.job for job in self.failures.values() if not job.is_open}
+        with suppress(OSError, BadInputError):  # it does no harm to tell of them once more
+            save(self._folder / "reported", "\n".join(sorted(self._reported)).encode())
+
+    def _read_reported(self) -> set[str]:
+        """If the list is missing, as in an earlier version's folder, no failure is on it."""
+        try:
+            return set((self._folder / "reported").read_text(errors="replace").split())
+        except OSError:
+            return set()
+
+    def _is_of_this_build(self, job: Job) -> bool:
+        return job.build is not None and job.build.digest == self._digest
+
     async def run(
         self,
         request: NightRequest,
@@ -116,11 +135,11 @@ class OneProcessNight:
         """
         catalog = self.coordinator.catalog
         await catalog.refresh()
-        self._build, killed = build_of(request.target), self.coordinator.nights.open
+        self._digest, self._reported = build_of(request.target).digest, self._read_reported()
         for job in catalog.jobs(kind="minimize"):
             self._link_files(job)  # in case the earlier command was killed before it could
             self._open.update([job.job] if job.is_open else [])
-            if job.build == self._build and (job.is_open or job.part_of in killed):
+            if self._is_of_this_build(job) and (job.is_open or job.job not in self._reported):
                 self.failures[job.job] = job
         catalog.on_read.append(self._take_job)
         report = None
@@ -177,7 +196,7 @@ class OneProcessNight:
     def _take_job(self, job: Job) -> None:
         if job.kind != "minimize":
             return
-        if job.build == self._build:
+        if self._is_of_this_build(job):
             self.failures[job.job] = job
         self._link_files(job)
         if job.is_open != (job.job in self._open):
