@@ -23,12 +23,16 @@ def _fetched(context: typer.Context, path: Path) -> Path:
     """Downloads the trace if `path` is really an id on the farm, and returns the file to read.
 
     The file is kept in the current folder, so that commands which Winnow suggests in its output can
-    name it.
+    name it. A command that needs the trace's build also gets its bundle, which may be large.
     """
     if context.resilient_parsing or not (is_an_id(str(path)) and os.environ.get("WINNOW_URL")):
         return path
     file = Path(f"{path}.trace")
-    save(file, connect().fetch(str(path)))
+    client = connect()
+    data = client.fetch(str(path))
+    save(file, data)
+    if context.info_name in ("replay", "minimize") or context.params.get("kind") == "standalone":
+        client.fetch_bundle_of(data)
     note(f"Fetched it from the farm, as {file}.")
     return file
 

@@ -203,6 +203,18 @@ def test_regress_with_a_token_that_may_only_read_passes_a_sound_bundled_build(
     )
 
 
+def test_a_bundled_trace_is_replayed_by_its_id_on_a_machine_that_never_had_its_build(
+    farm: LocalFarm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    trace = crash_trace(bundled_build(tmp_path / "v1", "crash"), tmp_path / "failure.trace")
+    saved = as_json("submit", trace, "--no-minimize")["trace"]
+    installs = tmp_path / "installs-of-another-machine"
+    monkeypatch.setenv("WINNOW_INSTALLS", str(installs))
+    monkeypatch.chdir(tmp_path)
+    assert winnow("show", saved).returncode == 0 and not list(installs.glob("bundles/*.zst"))
+    assert as_json("replay", saved, status=1)["reproduced"] == 1
+
+
 def test_one_fixed_bug_whose_trace_is_past_the_retention_does_not_stop_regress(
     farm: LocalFarm, tmp_path: Path
 ) -> None:
