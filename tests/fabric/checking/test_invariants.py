@@ -1,3 +1,5 @@
+from asyncio import CancelledError
+
 import pytest
 
 from tests.fabric import messages as of
@@ -178,6 +180,14 @@ def test_a_users_invariant_that_raises_is_bad_input(rig: Rig) -> None:
     checker = Checker(rig.network, [], {"rules.py:typo": lambda network: network.hosts["x"].name})
     with pytest.raises(BadInputError, match=r"rules\.py:typo: the invariant raised KeyError"):
         checker.check()
+
+
+def test_so_is_one_whose_task_is_cancelled(rig: Rig) -> None:
+    def cancelled(_network: NetworkView) -> None:
+        raise CancelledError
+
+    with pytest.raises(BadInputError, match="the invariant raised CancelledError"):
+        Checker(rig.network, [], {"rules.py:asks": cancelled}).check()
 
 
 def test_a_host_on_a_port_that_is_down_is_owed_nothing_until_it_comes_up(rig: Rig) -> None:

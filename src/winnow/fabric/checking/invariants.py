@@ -3,6 +3,7 @@ check, and how long a violation must last before it counts.
 """
 
 import re
+from asyncio import CancelledError
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from winnow.fabric.checking.paths import Misdelivery
@@ -96,7 +97,7 @@ def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None
     remedy = "(it should return None, or a sentence saying what is wrong)"
     try:
         complaint = invariant(view)
-    except (Exception, SystemExit) as error:
+    except (Exception, SystemExit, GeneratorExit, BaseExceptionGroup, CancelledError) as error:
         raised = f"{type(error).__name__}: {error}"
         raise BadInputError(f"{name}: the invariant raised {raised} {remedy}") from error
     if complaint is not None and not isinstance(complaint, str):
