@@ -4,10 +4,13 @@ import json
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.minimize.planted import Bug, Run
 from tests.minimize.toy import failure, make_target, winnow
+from winnow.minimize.entries import Started
 from winnow.minimize.search import Limits, Search
+from winnow.replay.attempt import Attempt
 
 
 def crashing_after(outage: Path, switches: set[int]) -> str:
@@ -71,6 +74,20 @@ def test_a_budget_of_many_certificates_gives_a_result(replays: int, slots: int) 
     for seed in range(10):
         run = Run(bug, seed, slots, Limits(topology=False, is_local=True))
         assert run.until(mind_the_time).ledger.best is not None
+
+
+class RunWithIdleTime(Run):
+    """A replay takes 0.2 s while idle time is skipped, and 8 s in real time."""
+
+    def attempt(self, started: Started) -> Attempt:
+        seconds = 8.0 if started.in_batch else 0.2
+        return replace(super().attempt(started), seconds=seconds, skipped_s=8.0 - seconds)
+
+
+def test_a_budget_with_room_for_only_one_slow_batch_is_first_used_to_shrink() -> None:
+    run = RunWithIdleTime(Bug(6, (frozenset([0, 5]),)), 0, 2, Limits(topology=False, is_local=True))
+    best = run.until(lambda search: search.mind_the_time(36, 36 - run.now_s, 2)).ledger.best
+    assert best and best.inputs == 2
 
 
 def test_no_single_input_can_go_from_the_result_of_a_window_in_time(tmp_path: Path) -> None:

@@ -197,6 +197,14 @@ class Certifying:
         whole_rounds = self._lone_replays + 1
         return cost_s + whole_rounds * real_time_s + later_rounds * min(real_time_s, 3 * cost_s)
 
+    def ample_batch_time_s(self, trial: Trial, slots: int) -> float:
+        """The same with a margin, which is half of the time that is not spent asleep in the replays
+        that run alone. A sleep takes no longer than it was thought to.
+        """
+        cost_s, real_time_s = _lengths_s(trial)
+        batch_s = self.batch_time_s(trial, slots)
+        return batch_s + (batch_s - self._lone_replays * (real_time_s - cost_s)) / 2
+
 
 def _has_passed(attempt: Attempt) -> bool:
     return attempt.outcome == "missed" and attempt.violation is None

@@ -152,7 +152,7 @@ class Search:
         """
         needed_s = min(self.time_to_wrap_up_s(slots), budget_s / 2)
         if self.ledger.best is None and self._bench.lead.hits:
-            needed_s = max(needed_s, 1.5 * self._certifying.batch_time_s(self._bench.lead, slots))
+            needed_s = max(needed_s, self._certifying.ample_batch_time_s(self._bench.lead, slots))
         if left_s <= needed_s or self.is_wrapping_up:
             self.wrap_up("its time ran out", left_s, slots)
 
