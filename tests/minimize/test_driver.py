@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 from msgspec import json, structs
 
-from tests.minimize.logs import replay_with_log
+from tests.minimize.logs import log_of, replay_with_log
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
 from winnow.minimize.certificate import read_certificate, verify
 from winnow.minimize.entries import Entry, Finished, Sealed, Started
@@ -25,8 +25,8 @@ from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import parse_trace, read_trace
-from winnow.trace.violation import LastWords
+from winnow.trace.file import encode_trace, parse_trace, read_trace
+from winnow.trace.violation import LastWords, Violation, Witness
 
 CAUSE = (7, 30, 58)
 BUG = Bug(60, (frozenset(CAUSE),))
@@ -88,6 +88,34 @@ def test_a_smaller_result_is_kept_though_its_crash_is_now_read_otherwise(tmp_pat
     with closing(WorkFolder(tmp_path / "again", "planted")) as work:
         driver = Driver(search, work, partial(replay_with_log, BUG), tmp_path / "out.trace")
     assert driver.result and driver.result.subsequence.inputs == CAUSE
+
+
+def test_an_earlier_result_is_not_kept_if_its_crash_is_now_known_to_be_another(
+    tmp_path: Path,
+) -> None:
+    """The version that wrote the result knew both crashes only by their task group's line."""
+
+    def crash(error: str | None) -> Violation:
+        words = None if error is None else LastWords(error)
+        return Violation("crash", (Witness("status 1", "ExceptionGroup", "", last_words=words),), 0)
+
+    def replay(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
+        attempt = replay_with_log(BUG, subsequence, log)
+        if attempt.violation:
+            attempt = structs.replace(attempt, violation=crash("ZeroDivisionError"))
+        log.write_bytes(encode_trace(log_of(BUG, subsequence, attempt)))
+        return attempt
+
+    def driver_for(error: str | None, work: WorkFolder) -> Driver:
+        outline = BUG.outline()
+        original = structs.replace(outline.original, violation=crash(error))
+        search = Search(structs.replace(outline, original=original), NO_TOPOLOGY)
+        return Driver(search, work, replay, tmp_path / "out.trace")
+
+    with closing(WorkFolder(tmp_path / "work", "planted")) as work:
+        driver_for(None, work).run(2, None, lambda: None)
+        assert driver_for("ZeroDivisionError", work).result
+        assert driver_for("KeyError", work).result is None
 
 
 def test_a_budget_of_time_ends_even_a_search_whose_replays_never_do(tmp_path: Path) -> None:

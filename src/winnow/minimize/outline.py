@@ -14,6 +14,7 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.guesses import guess_suspicion
 from winnow.minimize.clues.history import OutlinedInput, read_steps
 from winnow.minimize.entries import Original
+from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.seeds import Seed
@@ -50,7 +51,7 @@ def outline_of(trace: Trace) -> Outline:
         topology=header.topology,
         doubt=summary.doubt,
         seeds=header.seeds,
-        diagnosis=diagnose(trace),
+        diagnosis=diagnose(replace(trace, summary=with_crash_read_anew(summary, rewords=True))),
     )
 
 

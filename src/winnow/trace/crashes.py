@@ -272,9 +272,11 @@ def _unmasked(text: str) -> str:
     return re.sub(r"[#\s]", "", text)
 
 
-def with_crash_read_anew(summary: Summary) -> Summary:
+def with_crash_read_anew(summary: Summary, rewords: bool = False) -> Summary:
     """Reads the crash in an older trace's summary by today's rules, from the end of the log that it
     has kept. All that the summary says stays as it is, since certificates and records repeat it.
+
+    With `rewords`, its text names the error that a replay's would, so that the two can be compared.
     """
     violation = summary.violation
     if summary.crash_rules >= RULES or violation is None or violation.invariant != "crash":
@@ -294,9 +296,13 @@ def with_crash_read_anew(summary: Summary) -> Summary:
     if any(map(_GOROUTINE.match, log)) and not _GO_PANIC.match(reading.error):
         words = LastWords("", process, is_cut=True)  # only the end of Go's stacks was kept
     is_its_log = bool(tail) and witness.text.partition(f"{witness.kind}: ")[2] in tail
-    if not is_its_log or words == _words_of(witness):
+    if not is_its_log:
         return summary
-    witnesses = (replace(witness, last_words=words), *violation.witnesses[1:])
+    if words != _words_of(witness):
+        witness = replace(witness, last_words=words)
+    if rewords and reading.error:
+        witness = replace(witness, text=f"{who[0]} with {witness.kind}: {reading.error}")
+    witnesses = (witness, *violation.witnesses[1:])
     return replace(summary, violation=replace(violation, witnesses=witnesses))
 
 

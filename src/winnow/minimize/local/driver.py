@@ -10,9 +10,10 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 
-from winnow.minimize.certificate import build_result, verify
+from winnow.minimize.certificate import build_result, verified
 from winnow.minimize.certifying import LONE_REPLAYS
 from winnow.minimize.entries import (
+    HITS_TO_CERTIFY,
     Certificate,
     Ended,
     Entry,
@@ -32,6 +33,8 @@ from winnow.minimize.search import Search
 from winnow.replay.attempt import for_a_batch
 from winnow.trace.crashes import without_last_words
 from winnow.trace.errors import BadInputError
+from winnow.trace.file import parse_trace
+from winnow.trace.sameness import same_violation
 from winnow.trace.saving import check_output, save
 
 _TICK_S = 0.25
@@ -198,13 +201,17 @@ class Driver:
 def _earlier_result(out: Path, original: Original) -> Certificate | None:
     """The certificate of the file at `out`, if that is a sound result of this trace and cause."""
     try:
-        certificate = verify(out.read_bytes())
+        checked = verified(parse_trace(out.read_bytes()))
     except (OSError, BadInputError):
         return None
-    earlier = certificate.original
+    earlier = checked.certificate.original
     # Another version may have read other last words from the same crash.
     is_same_cause = without_last_words(earlier.violation) == without_last_words(original.violation)
-    return certificate if earlier.run_id == original.run_id and is_same_cause else None
+    # It may also have taken another crash for this one, so its replays are judged again.
+    endings = (log.summary.violation for log in checked.logs.values())
+    hits = sum(same_violation(original.violation, each) for each in endings if each)
+    is_of_it = earlier.run_id == original.run_id and is_same_cause and hits >= HITS_TO_CERTIFY
+    return checked.certificate if is_of_it else None
 
 
 def _may_replace(new: Certificate, old: Certificate) -> bool:
