@@ -3,8 +3,13 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.minimize.toy import failure, make_target, winnow
+from winnow.minimize.outline import outline_of
+from winnow.trace.events import Trace
+from winnow.trace.file import encode_trace, parse_trace, read_trace
+from winnow.trace.violation import Witness
 
 TWO_TASKS = """
     import asyncio
@@ -132,3 +137,32 @@ def test_an_exit_with_another_plain_complaint_is_not_the_recorded_crash(tmp_path
     assert winnow("replay", trace, "--times", 3)[1]["reproduced"]
     (tmp_path / "complaint").write_text("the lease went backwards")
     assert not winnow("replay", trace)[1]["reproduced"]
+
+
+def test_a_crash_that_the_closing_probe_sets_off_is_minimized(tmp_path: Path) -> None:
+    """Once switch 3 has reported a port, its next message of any kind kills the controller."""
+    target = make_target(tmp_path / "toy", "def react(switch):\n    pass")
+    program, branch = target / "controller.py", "        if kind == 6:"
+    check = "        assert not (names.get(key.fileobj) == 3 and 3 in down)\n"
+    program.write_text(program.read_text().replace(branch, check + branch))
+    trace = failure(tmp_path, target, 3)
+    _, found, _ = winnow("minimize", trace, "-o", tmp_path / "minimal.trace", "--jobs", 2)
+    assert (found["certified"], found["inputs"]) == (True, 1), found["reason"]
+    assert any("ECHO_REQUEST" in each for each in read_trace(trace).summary.warnings)
+
+
+def as_an_older_version_wrote_it(trace: Path) -> Trace:
+    """It knew the crash of a task group only by the group's own line."""
+    recorded, error = read_trace(trace), "| ExceptionGroup: unhandled errors in a TaskGroup"
+    witness = Witness("status 1", error, f"replica 0 exited with status 1: {error}")
+    assert recorded.summary.violation
+    violation = replace(recorded.summary.violation, witnesses=(witness,))
+    return replace(recorded, summary=replace(recorded.summary, violation=violation, crash_rules=0))
+
+
+def test_an_older_traces_stack_is_read_as_that_of_its_replays_is(tmp_path: Path) -> None:
+    """Otherwise its true result states the doubt that the recorded crash has another stack."""
+    trace = failure(tmp_path, make_target(tmp_path / "toy", TWO_TASKS))
+    older = parse_trace(encode_trace(as_an_older_version_wrote_it(trace)))
+    then, now = outline_of(older).diagnosis, outline_of(read_trace(trace)).diagnosis
+    assert then and now and then.stack == now.stack

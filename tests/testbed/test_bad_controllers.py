@@ -155,6 +155,23 @@ def test_one_that_is_deadlocked_at_the_end_gets_no_verdict(tmp_path: Path) -> No
     assert "replica 0 had stopped reading" in summary.unjudged
 
 
+@pytest.mark.parametrize("mode", ["hang", ""], ids=["deadlocked", "only paused"])
+def test_a_restart_does_not_wipe_out_a_deadlock(mode: str, tmp_path: Path) -> None:
+    pause = [] if mode else [{"do": "controller-pause", "replica": 0}]
+    unread = [LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE, SETTLE | {"wait": 1}]
+    restart = [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
+    target = toy(MODE=mode, grace_s=0.3)
+    summary = run(tmp_path, target, *pause, *unread, *restart, options=WATCHED).summary
+    assert ("had read nothing" in summary.unjudged) if mode else not summary.unjudged
+
+
+@pytest.mark.xfail(reason="it looks like a replica that was killed in a short sleep", strict=True)
+def test_nor_one_that_has_lasted_for_less_than_grace(tmp_path: Path) -> None:
+    lines = [LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE]
+    lines += [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
+    assert run(tmp_path, toy(MODE="hang", grace_s=60), *lines, options=WATCHED).summary.unjudged
+
+
 def test_the_probe_for_a_deadlock_spares_a_paused_replica_and_leaves_no_record(
     tmp_path: Path,
 ) -> None:

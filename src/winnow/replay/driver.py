@@ -84,6 +84,7 @@ class Replayer:
         options = replace(
             self._options,
             watches_out_grace=subsequence is None,
+            probes=self._trace.summary.follows_probe,
             orders_timers=self._may_trace and orders_timers(cue.line for cue in plan.cues),
         )
         # The variations of a result that test a fix can wait for minutes, so they always skip.

@@ -22,6 +22,8 @@ class Options(Struct, frozen=True):
     # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".
     # See journal/hunting-false-answers.md.
     watches_out_grace: bool = False
+    # Whether to end with that run's probe for a deadlock all the same, since it may cause the bug.
+    probes: bool = False
     # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False
     # Whether some line orders the timers. The controller is then traced, even in real time.

@@ -39,6 +39,10 @@ from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
 
 _WARNINGS_IN_AN_ERROR = 5
+_CRASHED_WHEN_PROBED = (
+    "the crash came after each switch had sent the ECHO_REQUEST with which a run ends, which is "
+    "not among the trace's events"
+)
 _ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
     "`crash` was judged at its end"
@@ -181,7 +185,7 @@ class Run:
             patience_s=grace_s if self._unjudged else patience_s,
             awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
-            probes=is_watched,
+            probes=is_watched or (is_last and testbed.options.probes),
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
@@ -206,6 +210,8 @@ class Run:
         self._is_late = settled.is_late
         self._was_starved |= settled.was_starved
         unjudged = settled.unjudged or testbed.spin_watch.doubt or testbed.why_absent
+        if testbed.options.watches_out_grace and not (unjudged or self._unjudged):
+            unjudged = testbed.why_deadlock_is_hidden()
         if unjudged and not (self._unjudged or settled.violation):
             when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
             self._unjudged = f"{when}, {unjudged}"
@@ -229,6 +235,9 @@ class Run:
 
     def summary(self) -> Summary:
         testbed = self.testbed
+        follows_probe = testbed.has_probed and not self._earlier and bool(self.violation)
+        if follows_probe and testbed.crash:
+            testbed.recording.warn(_CRASHED_WHEN_PROBED)
         return Summary(
             events=testbed.events,
             inputs=testbed.inputs,
@@ -245,6 +254,7 @@ class Run:
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
             idle_invariants=testbed.idle_invariants,
             crash_rules=crashes.RULES,
+            follows_probe=follows_probe,
             frozen_s=(self._strain.stalls if self._strain else testbed.upsetting_stalls).frozen_s,
         )
 

@@ -50,6 +50,7 @@ class Testbed(Deployment):
         # Whether every process was idle, with nothing to read, at the end of the last iteration.
         self.is_still = False
         self.has_started = False
+        self.has_probed = False
         self.inputs = 0
         self.failed_commands = 0  # counts the inputs whose commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
@@ -255,15 +256,25 @@ class Testbed(Deployment):
                 return f"replica {port.replica} accepted no OpenFlow connection {limit}"
         return ""
 
+    def _may_read(self, replica: int) -> bool:
+        return self.is_in_service(replica) and not self._is_hindered(replica)
+
+    def why_deadlock_is_hidden(self) -> str:
+        """Names a replica that seemed deadlocked until it lost its connections, or returns ""."""
+        for port in self.control_ports:
+            if port.has_lost_unread(self.target.check.grace_s, self._may_read(port.replica)):
+                return (
+                    f"replica {port.replica} had read nothing from a switch for all of `grace` "
+                    "when it lost its connections, so it may have been deadlocked"
+                )
+        return ""
+
     def probe_replicas(self) -> list[ControlPort]:
         """Gives each replica that no fault hinders something to read. Returns their ports."""
-        ports = [
-            port
-            for port in self.control_ports
-            if self.is_in_service(port.replica) and not self._is_hindered(port.replica)
-        ]
+        ports = [port for port in self.control_ports if self._may_read(port.replica)]
         for port in ports:
             port.probe()
+            self.has_probed = True
         return ports
 
     def run_command(

@@ -40,6 +40,9 @@ class ControlPort:
         self._wanted: set[int] = set()
         self._has_answered = False
         self._probed: list[_Connection] = []  # those on which the probe may still be unread
+        self._unread_since_s: dict[_Connection, float] = {}
+        self._longest_unread_s = 0.0  # at the latest look
+        self._next_look_s = 0.0
         self.is_overdue = False  # it has had all of `startup` to listen, and gets no more
         self.last_opened_s = 0.0
         self.has_spoken = False  # whether it has sent any OpenFlow 1.3 message in this run
@@ -92,6 +95,23 @@ class ControlPort:
         while self._probed and not self._probed[-1].is_unread:
             self._probed.pop()
         return not self._probed
+
+    def has_lost_unread(self, grace_s: float, may_read: bool) -> bool:
+        """Whether the replica had left its messages unread for `grace_s`, and they are now gone.
+
+        A restart ends a deadlock, which the probe at the end of the run then cannot find. So this
+        is asked after each settle. `may_read` says that no fault hinders the replica.
+        """
+        now_s, earlier = self.poller.now_s, self._unread_since_s
+        if self._longest_unread_s >= grace_s and not any(each.is_open for each in earlier):
+            return True
+        unread = [each for each in earlier if may_read and each.is_unread]
+        if may_read and now_s >= self._next_look_s:  # to ask of every connection takes a while
+            self._next_look_s = now_s + grace_s / 2
+            unread = [it for it in self._connections.values() if it.has_spoken and it.is_unread]
+        self._unread_since_s = {each: earlier.get(each, now_s) for each in unread}
+        self._longest_unread_s = now_s - min(self._unread_since_s.values(), default=now_s)
+        return False
 
     def is_connected(self, switch: int) -> bool:
         return switch in self._connections
@@ -148,7 +168,7 @@ class _Connection:
         self._port = port
         self._switch = switch
         self._unframed = b""
-        self._is_open = True
+        self.is_open = True
         self.has_spoken = False
         self._wire = port.open_wire(connection, self._read, lambda: port.hang_up(switch))
         self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
@@ -160,7 +180,7 @@ class _Connection:
 
     @property
     def is_unread(self) -> bool:
-        return self._is_open and self._wire.is_unread
+        return self.is_open and self._wire.is_unread
 
     def _read(self, data: bytes) -> None:
         port = self._port
@@ -188,7 +208,7 @@ class _Connection:
         to_controller = exchange.to_controller.pop((self._switch, self._port.replica))
         exchange.close(self._to_switch)
         exchange.close(to_controller)
-        self._is_open = False
+        self.is_open = False
         self._wire.close(reset=reset)
         # These two refer back to this object, and only a full garbage collection would free such a
         # cycle. A run makes none, because it would hold the controller's heartbeats up.
