@@ -80,8 +80,10 @@ def sure_trigger(bug: str, topology: Topology) -> list[Line]:
 
 def unspoilt(replayer: Replayer, subsequence: Subsequence | None = None) -> Attempt:
     """Replaces a replay that the machine has kept from a verdict, as a search does."""
-    attempts = (replayer.attempt(subsequence) for _ in range(10))
-    return next(each for each in attempts if not each.is_spoilt)
+    for _ in range(10):
+        if not (attempt := replayer.attempt(subsequence)).is_spoilt:
+            return attempt
+    pytest.fail(f"ten replays in a row were spoilt, such as: {attempt.reason}")
 
 
 def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_path: Path) -> None:

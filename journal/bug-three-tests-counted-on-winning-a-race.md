@@ -1,0 +1,11 @@
+# Three tests counted on winning a race of 5 ms
+
+**How it showed.** On a machine with a load of 250, the trigger of Kestrel's `half-handshake` missed four times in a row, and a replay of it missed. Another replay was inconclusive where a test wanted a miss.
+
+**Found by.** The test suite.
+
+**Cause.** The tests, and not Winnow. The trigger gives the master 5 ms to read a FEATURES_REPLY, and a starved master is late. Kestrel's own notes showed that the bug had not fired, so the clean run was a true answer. The trigger fired in 57 of 60 recordings, and in 56 of 60 at `68a4e71`. On a core that was shared with three busy loops, both fired in 17 of 30.
+
+**Fix.** The tests hold the master's request for the ports, and fail the link only once it has been sent. That fired in 20 of 20 recordings beside four busy loops, so the trigger's test has one try where it had four. The two tests of long replays replace a replay that the machine has spoilt, as a search does.
+
+**Test.** `tests/targets/test_kestrel_bugs.py::test_a_trigger_breaks_its_invariant_and_is_noted`, and the two tests of long replays in `tests/replay/test_driver.py`. The first of those two needs a miss, so it still fails on one core beside two busy loops, where every miss is rightly inconclusive.
