@@ -167,8 +167,8 @@ class Frontend:
             raise BadInputError("no fuzzer made it")
         plan = _plan_decoder.decode(await self._storage.blobs.get(run.campaign.plan))
         # No digest covers the fuzzer's commands.
-        found_in = build.digest, header.target.fuzz_commands, header.topology
-        if found_in != (run.build.digest, plan.target.fuzz_commands, plan.topology):
+        are_offered = {*header.target.fuzz_commands} <= {*plan.target.fuzz_commands}
+        if not are_offered or (build.digest, header.topology) != (run.build.digest, plan.topology):
             raise BadInputError(f"it is not a run of what job {run.job} fuzzes")
 
     async def start_campaign(
@@ -317,9 +317,11 @@ async def _examine(data: bytes, slots: asyncio.Semaphore) -> tuple[Cover, str, B
 def _identify(data: bytes, cover: Cover) -> tuple[Cover, str, Build]:
     # The controller's files are dropped at once, since unpacked they may take much memory.
     header = replace(cover.header, target=replace(cover.header.target, files=()))
-    guess = {FIRST_GUESS: cover.attachments.get(FIRST_GUESS, b"")}
+    # Of the attachments, only the diagnosis and the others' names are needed.
+    attached = dict.fromkeys(cover.attachments, b"")
+    attached[FIRST_GUESS] = cover.attachments.get(FIRST_GUESS, b"")
     build = build_of(cover.header.target)
-    return Cover(header, cover.summary, guess), hashing.blob_id(data), build
+    return Cover(header, cover.summary, attached), hashing.blob_id(data), build
 
 
 def _minimization(
