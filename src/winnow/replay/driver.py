@@ -93,6 +93,7 @@ class Replayer:
         subsequence = subsequence or Subsequence(whole_inputs(self._trace))
         topology = self.planner.topology_of(subsequence)
         header = new_header("replay", self._target, topology, seeds=plan.seeds)
+        header = replace(header, probes_before_faults=self._trace.header.probes_before_faults)
         attempt = Attempt(
             "inconclusive", subsequence.identity(), header.run_id, orderings=len(plan.edges)
         )

@@ -49,7 +49,8 @@ def record(
     gate = Gate(names.number_of, target.check.grace_s)
     if isinstance(lines, list) and orders_timers(lines):
         options = replace(options, orders_timers=True)
-    header = replace(new_header(made_by, target, topology, seed, seeds), opening=opening)
+    header = new_header(made_by, target, topology, seed, seeds)
+    header = replace(header, opening=opening, probes_before_faults=True)
     with open_run(header, gate, out, options) as run:
         names.testbed = run.testbed
         gate.start(lines[0] if isinstance(lines, list) and lines else SETTLE)

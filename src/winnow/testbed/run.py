@@ -6,7 +6,7 @@ import gc
 import secrets
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
@@ -21,7 +21,14 @@ from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.installs import install
 from winnow.testbed.recording import Recording
-from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_judged, settle, start_up
+from winnow.testbed.settling.settle import (
+    LONGEST_IN_GRACES,
+    Settled,
+    is_judged,
+    settle,
+    start_up,
+    why_deadlocked,
+)
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
@@ -73,6 +80,7 @@ class Run:
         self._is_late = False
         self._was_starved = False
         self._unjudged = ""
+        self._has_seemed_deadlocked = False
         self._failed_inputs: list[int] = []
         self._strain: Strain | None = None
         self._usage_before = Usage.so_far()
@@ -122,7 +130,22 @@ class Run:
         self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
         self.startup_s = self.testbed.now_s
         self.testbed.has_started = True
+        self.testbed.note_standbys()
         self.testbed.spin_watch.note_started()
+
+    def begin_burst(self, lines: Iterable[Line]) -> None:
+        """Looks for a deadlock now, if one of the coming inputs would clear it or hide it."""
+        if not self.header.probes_before_faults or self._has_seemed_deadlocked or self.is_over:
+            return
+        if any(KINDS[line.do].cuts_off for line in lines) and (why := why_deadlocked(self.testbed)):
+            self._has_seemed_deadlocked = True
+            # A search's replays wait just as long, but ask only whether the violation comes back.
+            if self.testbed.options.watches_out_grace:
+                self._note_unjudged(why)
+
+    def _note_unjudged(self, why: str) -> None:
+        when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
+        self._unjudged = self._unjudged or f"{when}, {why}"
 
     def apply(self, number: int, line: Line) -> None:
         """Applies one input and records it. Its replicas must be given by number."""
@@ -212,9 +235,8 @@ class Run:
         unjudged = settled.unjudged or testbed.spin_watch.doubt or testbed.why_absent
         if testbed.options.watches_out_grace and not (unjudged or self._unjudged):
             unjudged = testbed.why_deadlock_is_hidden()
-        if unjudged and not (self._unjudged or settled.violation):
-            when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
-            self._unjudged = f"{when}, {unjudged}"
+        if unjudged and not settled.violation:
+            self._note_unjudged(unjudged)
         self._unheard.end_burst()
         self._burst = []
         self._master_was_cut_off = False

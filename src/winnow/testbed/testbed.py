@@ -269,6 +269,18 @@ class Testbed(Deployment):
                 )
         return ""
 
+    def note_standbys(self) -> None:
+        """Finds out, once all have started, which silence of a replica is no sign of a deadlock.
+
+        One of several replicas may accept no switch until it leads. It may also greet them and
+        read nothing, but that is believed only if one does so from the start, while another reads.
+        """
+        ports = self.control_ports
+        greet_only = [port.has_greeted_only for port in ports]
+        for port in ports:
+            port.may_stand_by = len(ports) > 1
+            port.may_greet_only = any(greet_only) and not all(greet_only)
+
     def probe_replicas(self) -> list[ControlPort]:
         """Gives each replica that no fault hinders something to read. Returns their ports."""
         ports = [port for port in self.control_ports if self._may_read(port.replica)]

@@ -128,6 +128,9 @@ class Header(Struct, frozen=True):
     seed: int | None = None  # the seed of the fuzzer
     seeds: tuple[Seed, ...] = ()  # the seeds that the controller was started with
     opening: Line | None = None  # a scenario's first line, if it named switches, ports or seeds
+    # Whether the run looks for a deadlock before it cuts a replica off. That can delay the fault,
+    # so a replay does it only if its recording did.
+    probes_before_faults: bool = False
 
 
 class Summary(Struct, frozen=True):

@@ -1,7 +1,9 @@
 """The OpenFlow connections between the switches and one replica."""
 
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 from socket import socket
 
 from winnow.fabric.openflow.wire import VERSION
@@ -45,6 +47,8 @@ class ControlPort:
         self._next_look_s = 0.0
         self.is_overdue = False  # it has had all of `startup` to listen, and gets no more
         self.last_opened_s = 0.0
+        self.may_stand_by = False  # whether it may rightly leave its switches to another replica
+        self.may_greet_only = False  # and may do so even after it has spoken to them
         self.has_spoken = False  # whether it has sent any OpenFlow 1.3 message in this run
 
     @property
@@ -81,13 +85,26 @@ class ControlPort:
         self.listener.cancel()
         self._has_answered = self.is_overdue = False
 
-    def probe(self) -> None:
-        """Sends an ECHO_REQUEST on each connection that the replica has ever spoken on.
+    @property
+    def has_greeted_only(self) -> bool:
+        """Whether the replica has spoken to a switch, but has read nothing at all from it."""
+        spoken_on = (each for each in self._connections.values() if each.has_spoken)
+        return any(each.was_never_read for each in islice(spoken_on, 1))
+
+    def _in_use(self) -> Iterator["_Connection"]:
+        for each in self._connections.values():
+            if each.has_spoken and not (self.may_greet_only and each.was_never_read):
+                yield each
+
+    def probe(self, most: int | None = None) -> None:
+        """Sends an ECHO_REQUEST on each connection that the replica has taken into use.
 
         A replica that is deadlocked looks just like one that has finished its work, since both are
         asleep. Only the one that has finished reads the request. It need not answer.
         """
-        self._probed = [each for each in self._connections.values() if each.has_spoken]
+        self._probed = list(islice(self._in_use(), most))
+        if not (self._probed or self.may_stand_by):  # every switch has connected anew, in vain
+            self._probed = list(self._connections.values())[:most]
         for connection in self._probed:
             connection.write_probe()
 
@@ -108,7 +125,7 @@ class ControlPort:
         unread = [each for each in earlier if may_read and each.is_unread]
         if may_read and now_s >= self._next_look_s:  # to ask of every connection takes a while
             self._next_look_s = now_s + grace_s / 2
-            unread = [it for it in self._connections.values() if it.has_spoken and it.is_unread]
+            unread = [each for each in self._in_use() if each.is_unread]
         self._unread_since_s = {each: earlier.get(each, now_s) for each in unread}
         self._longest_unread_s = now_s - min(self._unread_since_s.values(), default=now_s)
         return False
@@ -181,6 +198,10 @@ class _Connection:
     @property
     def is_unread(self) -> bool:
         return self.is_open and self._wire.is_unread
+
+    @property
+    def was_never_read(self) -> bool:
+        return self._wire.was_never_read
 
     def _read(self, data: bytes) -> None:
         port = self._port

@@ -164,6 +164,7 @@ class Wire:
         self._on_data = on_data
         self._on_end = on_end
         self._unsent = bytearray()
+        self._sent_bytes = 0
         self._waits_for_room = False
         self._is_reading = True
         self.is_open = True
@@ -179,7 +180,9 @@ class Wire:
         if not self.is_open:
             return
         try:
-            del self._unsent[: self._socket.send(self._unsent)]
+            sent_bytes = self._socket.send(self._unsent)
+            del self._unsent[:sent_bytes]
+            self._sent_bytes += sent_bytes
         except BlockingIOError:
             pass
         except OSError:
@@ -229,6 +232,10 @@ class Wire:
     def is_unread(self) -> bool:
         """Whether the other end has yet to read some of what was written."""
         return self.has_unsent or far_unread_bytes(self._socket) > 0
+
+    @property
+    def was_never_read(self) -> bool:
+        return 0 < self._sent_bytes <= far_unread_bytes(self._socket)
 
     def end_writing(self) -> None:
         with suppress(OSError):

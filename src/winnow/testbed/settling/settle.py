@@ -30,6 +30,7 @@ LONGEST_IN_GRACES = 4
 # A controller that is idle for more of its time than this has no backlog of work.
 _KEEPS_UP_IDLE_SHARE = 0.2
 _LONGEST_LAG = 8  # times the longest that a settle may take otherwise
+_MOST_PROBED_IN_MID_RUN = 16  # switches. Hundreds would hold a replica's heartbeats up
 _STARVED = "the controller was starved of CPU"
 
 
@@ -163,6 +164,34 @@ def settle(
             if elapsed_s >= max(grace_s, violated_since_s + fair_s):
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
+
+
+def why_deadlocked(testbed: Testbed) -> str:
+    """Probes the replicas in the middle of a run, and names one that reads nothing, or returns "".
+
+    It does nothing while a fault is in force for whose end a sound replica might be waiting.
+    """
+    is_slowed = testbed.exchange.conditions.is_slow or testbed.exchange.holds_any
+    if is_slowed or not all(map(testbed.is_in_service, range(len(testbed.machines)))):
+        return ""
+    patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
+    clock = _GraceClock(testbed, 2 * patience_s)
+    for port in testbed.control_ports:
+        port.probe(most=_MOST_PROBED_IN_MID_RUN)
+    while (why := _why_unread(testbed.control_ports)) and not testbed.crash:
+        if clock.elapsed_s() >= patience_s:
+            return why
+        if clock.is_exhausted():
+            return _STARVED
+        testbed.run_once()
+    return ""
+
+
+def _why_unread(probed: list[ControlPort]) -> str:
+    for port in probed:
+        if not port.has_read_probe():
+            return f"replica {port.replica} had stopped reading from its switches"
+    return ""
 
 
 def _judge_by_commands(testbed: Testbed, clock: "_GraceClock", grace_s: float) -> Settled:
@@ -304,10 +333,7 @@ class _WorkWatch:
         """Probes the replicas at the first call, and names one that has not read its probe yet."""
         if self._probed is None:
             self._probed = self._testbed.probe_replicas()
-        for port in self._probed:
-            if not port.has_read_probe():
-                return f"replica {port.replica} had stopped reading from its switches"
-        return ""
+        return _why_unread(self._probed)
 
 
 class _GraceClock:

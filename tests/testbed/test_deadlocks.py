@@ -1,0 +1,88 @@
+"""A replica that reads nothing may be deadlocked, or only slow, or a standby."""
+
+import json
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.minimize.toy import make_target, winnow
+from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
+from winnow.replay.driver import Replayer
+from winnow.testbed.options import Options
+from winnow.trace.targets.target import Check, Target, TargetFile
+
+WATCHED = Options(watches_out_grace=True)
+RESTART = [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
+
+# Every replica greets each switch. Replica 0 then reads, and the others wait for their turn.
+STANDBYS = b"""
+import socket, struct, sys, threading
+listener, held = socket.create_server(("127.0.0.1", int(sys.argv[2]))), []
+def read(connection):
+    while connection.recv(4096):
+        pass
+while True:
+    held.append(connection := listener.accept()[0])
+    connection.sendall(struct.pack("!BBHI", 4, 0, 8, 1))
+    if sys.argv[1] in sys.argv[3:]:
+        threading.Thread(target=read, args=[connection]).start()
+"""
+
+
+def only_crash(target: Target) -> Target:
+    return replace(target, check=replace(target.check, invariants=("crash",)))
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        RESTART,
+        [{"do": "controller-wipe", "replica": 0}],
+        [{"do": "controller-pause", "replica": 0}],
+        [{"do": "channel-reset", "replica": 0, "switch": each} for each in (1, 2, 3, 4)],
+    ],
+    ids=["restart", "wipe", "pause", "new connections"],
+)
+def test_a_later_fault_does_not_hide_a_deadlock(tmp_path: Path, then: list[object]) -> None:
+    target = only_crash(toy(MODE="hang", grace_s=0.3))
+    summary = run(tmp_path, target, LINK_DOWN, SETTLE, *then, options=WATCHED).summary
+    assert "replica 0 had stopped reading" in summary.unjudged
+
+
+def test_a_build_that_deadlocks_before_a_restart_has_no_clean_replay(tmp_path: Path) -> None:
+    trace = run(tmp_path, only_crash(toy(grace_s=0.3)), LINK_DOWN, SETTLE, *RESTART)
+    attempt = Replayer(trace, only_crash(toy(MODE="hang", grace_s=0.3))).attempt()
+    assert (attempt.outcome, attempt.is_controllers_doing) == ("inconclusive", True)
+
+
+def test_an_older_traces_restart_does_not_wait_for_the_replica(tmp_path: Path) -> None:
+    """Its bug may need a replica to be killed in the middle of a long sleep."""
+    trace = run(tmp_path, only_crash(toy(MODE="hang", grace_s=0.3)), LINK_DOWN, SETTLE, *RESTART)
+    older = replace(trace, header=replace(trace.header, probes_before_faults=False))
+    assert Replayer(older).attempt().outcome == "missed"
+
+
+def test_a_replica_that_sleeps_for_a_while_before_a_restart_is_not_blamed(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "def react(switch):\n    time.sleep(0.5)")
+    scenario = tmp_path / "scenario.jsonl"
+    scenario.write_text("\n".join(map(json.dumps, [LINK_DOWN, SETTLE, *RESTART])))
+    status, _, errors = winnow("record", target, "-t", "ring:4", "-s", scenario)
+    assert status == 0, errors
+
+
+@pytest.mark.parametrize(("readers", "is_judged"), [(("0",), True), ((), False)])
+def test_standbys_need_not_read_if_some_replica_does(
+    tmp_path: Path, readers: tuple[str, ...], is_judged: bool
+) -> None:
+    target = Target(
+        name="standbys",
+        command=("{python}", "{here}/standbys.py", "{replica}", "{openflow_port}", *readers),
+        replicas=3,
+        check=Check(("crash",), 0.3),
+        files=(TargetFile("standbys.py", STANDBYS),),
+    )
+    crash = {"do": "controller-crash", "replica": 2}
+    later = SETTLE | {"wait": 1}
+    summary = run(tmp_path, target, LINK_DOWN, later, later, crash, options=WATCHED).summary
+    assert (summary.violation, not summary.unjudged) == (None, is_judged), summary.unjudged
