@@ -222,6 +222,17 @@ def test_a_flood_that_loses_ttl_is_followed_to_every_host_and_through_each_port_
     assert len(route.hops) < 2 * len(topology.links) + 256
 
 
+@pytest.mark.parametrize(("link_at", "ttl"), [(20, 5), (2, 40)])
+def test_a_flood_that_loses_ttl_hides_no_loop_that_sets_it_anew(link_at: int, ttl: int) -> None:
+    topology = generate("fat-tree:20")
+    rig, link = Rig(topology), topology.links[link_at]
+    for switch in topology.switches:
+        rig.send(flow_mod(match(), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
+    renew = apply(of.set_ttl(ttl), output(of.FLOOD))
+    rig.send(flow_mod(match(in_port=link.a_port), renew, priority=9999), switch=link.a)
+    assert rig.view.follow(topology.hosts[0].name, topology.hosts[1].name).loops
+
+
 def test_a_flood_that_loses_ttl_hides_neither_a_loop_nor_a_lost_frame() -> None:
     topology = generate("fat-tree:20")
     rig, host = Rig(topology), topology.hosts[0]

@@ -131,6 +131,9 @@ class _TtlStorm:
     Its headers never repeat, so it would enter each port once with every TTL. But no entry can
     match the TTL, so a copy goes nowhere that one with more TTL at the same port does not. Copies
     that have lost TTL are therefore put off, and only the one with the most is followed.
+
+    That can cut a true loop open if an entry on it sets the TTL. The walk is then made again, in
+    full as far as its budget goes.
     """
 
     def __init__(self) -> None:
@@ -172,7 +175,8 @@ class _Walker(Struct, gc=False):
     is_routed: bool
     result: Walk
 
-    def run(self, start: Trail, probe: Probe, past_loops: bool) -> None:
+    def run(self, start: Trail, probe: Probe, past_loops: bool, may_cut: bool = True) -> None:
+        was_ttl_set = False
         budget = _MIN_ARRIVALS + _ARRIVALS_PER_LINK * self.wiring.link_count
         depth_of: dict[Arrival, int] = {}
         path: list[Arrival] = []
@@ -194,11 +198,12 @@ class _Walker(Struct, gc=False):
                 continue
             if len(depth_of) >= budget:
                 self._lose("switch-limit", f"switch {arrival[0]}", trail, sent_by)
-                return
+                break
             depth_of[arrival] = depth
             path.append(arrival)
             forwarding = probe(arrival)
             self.result.to_controller |= forwarding.to_controller
+            was_ttl_set |= forwarding.sets_ttl
             if forwarding.dropped:
                 rule = None if forwarding.dropped == "no-entry" else forwarding.rule
                 self._lose(forwarding.dropped, f"switch {arrival[0]}", trail, rule)
@@ -207,12 +212,15 @@ class _Walker(Struct, gc=False):
                     copy = (Trail(onward, trail), depth + 1, forwarding.rule)
                     if not (storm and storm.puts_off(copy)):
                         pending.append(copy)
-            if not storm and len(depth_of) in _LOOK_FOR_A_STORM_AT and _is_a_storm(depth_of):
+            is_time = may_cut and not storm and len(depth_of) in _LOOK_FOR_A_STORM_AT
+            if is_time and _is_a_storm(depth_of):
                 storm = _TtlStorm()
                 pending = [copy for copy in pending if not storm.puts_off(copy)]
         if storm and storm.spent:
             trail, _, sent_by = storm.spent
             self._lose("ttl-expired", f"switch {trail.arrival[0]}", trail, sent_by)
+        if storm and was_ttl_set and self.result.loop is None:
+            self.run(start, probe, past_loops=False, may_cut=False)
 
     def _leave(self, trail: Trail, port: int, frame: Frame, rule: Rule | None) -> Arrival | None:
         """Sends a copy of the frame that is being followed out of a port.

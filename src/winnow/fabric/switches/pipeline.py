@@ -37,6 +37,7 @@ class Forwarding(Struct, gc=False):
     # Its destination was hashed or rewritten, so a frame for another host could fare differently
     # even if it matched the same entries.
     hashes_or_readdresses: bool = False
+    sets_ttl: bool = False
 
 
 class Passage(Struct, gc=False):
@@ -134,6 +135,7 @@ class Passage(Struct, gc=False):
                     return None
                 return frame.with_tag_pushed(action.argument)
             case actions.SET_NW_TTL:
+                self.result.sets_ttl = True
                 return frame.with_field(IP_TTL, action.argument)
             case actions.DEC_NW_TTL if IP_TTL.exists_in(frame.headers):
                 if (ttl := IP_TTL.read(frame.headers)) > 1:
