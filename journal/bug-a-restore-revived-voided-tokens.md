@@ -6,7 +6,7 @@
 
 **Cause.** The rotation was recorded only in `coordinator.json`, and a new farm's file is like that of a farm before its first rotation.
 
-**Fix.** A coordinator revokes in the ledger each token that its rotation has voided, as soon as it has read it. A farm that has had no rotation accepts every token that the ledger has not revoked. A backup that is made after the command, but before any coordinator has started with its new file, is still a backup from before the rotation.
+**Fix.** A coordinator revokes in the ledger each token that its rotation has voided, as soon as it has read it. A farm that has had no rotation accepts every token that the ledger has not revoked. [A backup does the same](bug-a-backup-missed-a-fresh-rotation.md), in case no coordinator has started yet.
 
 **Test.** `tests/farm/records/test_tokens.py`
 

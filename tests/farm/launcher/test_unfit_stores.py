@@ -77,6 +77,21 @@ async def test_one_store_that_cannot_use_its_ledger_does_not_keep_four_sound_one
         await rig.whole(*STORES)
 
 
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+async def test_nor_does_one_whose_disk_has_become_read_only(
+    farm: tuple[Rig, Disk], ending: str
+) -> None:
+    """After a kill, its last writes are only in SQLite's journal."""
+    rig, disk = farm
+    await getattr(rig, ending)(*STORES)
+    subprocess.run(["mount", "-o", "remount,ro", disk.folder], check=True)
+    rig.start(*STORES)
+    await assert_works_within(rig, 60)
+    await rig.wait_for(lambda each: bool(each.head and each.head.version >= len(ENTRIES)), VICTIM)
+    subprocess.run(["mount", "-o", "remount,rw", disk.folder], check=True)
+    await rig.whole(*STORES)
+
+
 async def test_a_word_that_one_store_cannot_follow_does_not_stop_a_farm_that_was_working(
     farm: tuple[Rig, Disk],
 ) -> None:

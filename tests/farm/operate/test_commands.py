@@ -13,10 +13,14 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.rig import local_farm, wait_until
+from bench.storage.rig import STORES, Rig, patiently
 from tests.farm.operate.test_backup import WINNOW
+from winnow.farm.config import Token
 from winnow.farm.operate import readiness
+from winnow.farm.operate.backup import restore
 from winnow.farm.operate.certificates import Authority
 from winnow.farm.operate.configure import load_farm, new_farm
+from winnow.farm.records.tokens import TokenBook
 from winnow.farm.store.calls import Report
 
 FIVE = "s1,s2,s3,s4,s5"
@@ -118,6 +122,36 @@ def test_nothing_in_a_stolen_coordinators_file_works_after_the_secrets_are_rotat
 
         wait_until(lambda: status_with(users) == 200, 60)
         assert not any(status_with(secret) == 200 for secret in (*stolen, intruders))
+
+
+@pytest.mark.parametrize("file", ["store.json", "coordinator.json"])
+def test_a_backup_has_a_rotation_that_no_coordinator_has_seen_yet(
+    tmp_path: Path, file: str
+) -> None:
+    async def holders_in_a_new_farm() -> list[str]:
+        old, new = Rig(tmp_path / "old"), Rig(tmp_path / "new")
+        try:
+            await old.up()
+            async with old.client() as storage:
+                token = Token("intruder", "admin", "i" * 40)
+                await patiently(lambda: TokenBook(storage.ledger, []).make(token, "admin"))
+            await old.stop(*STORES)
+            configure(old.farm.config_folder, "--rotate-secrets")
+            await old.up()
+            words = ["backup", tmp_path / "saved", "--config", old.farm.config_folder / file]
+            await asyncio.to_thread(subprocess.run, [WINNOW, *map(str, words)], check=True)
+            await old.kill(*STORES)
+            await new.up()
+            await restore(new.farm.config().coordinator.access, tmp_path / "saved", True)
+            async with new.client() as storage:
+                book = TokenBook(storage.ledger, [])
+                await patiently(book.refresh)
+                return [each.name for each in book.holders()]
+        finally:
+            await old.kill(*STORES)
+            await new.kill(*STORES)
+
+    assert asyncio.run(holders_in_a_new_farm()) == []
 
 
 def test_the_coordinators_are_not_left_with_a_certificate_that_no_rotation_replaces(

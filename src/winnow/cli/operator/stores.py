@@ -73,18 +73,23 @@ def stores(
 
 
 def _access(folder: Path | None, config: Path | None) -> Access:
+    return _config(folder, config).access
+
+
+def _config(folder: Path | None, config: Path | None) -> AnyConfig:
     from winnow.farm.operate.local import LocalFarm
 
     if folder is not None and config is None:
-        return LocalFarm(folder).config().coordinator.access
+        coordinator = LocalFarm(folder).config().coordinator
+        return AnyConfig(coordinator.access, coordinator.rotation)
     if config is None or folder is not None:
         raise BadInputError("say which farm, with either --dir or --config")
-    access = load_config(config, AnyConfig).access
-    if not access.ledger_secret:
+    loaded = load_config(config, AnyConfig)
+    if not loaded.access.ledger_secret:
         raise BadInputError(
             f"{config}: this is a worker's file; use store.json or coordinator.json"
         )
-    return access
+    return loaded
 
 
 def _run(work: Coroutine[Any, Any, Result]) -> Result:
@@ -147,7 +152,8 @@ def backup(
     """
     from winnow.farm.operate.backup import back_up
 
-    _tell_of("Backed up", _run(back_up(_access(folder, config), dest)))
+    farm = _config(folder, config)
+    _tell_of("Backed up", _run(back_up(farm.access, dest, farm.rotation)))
 
 
 @app.command(epilog=example("winnow restore /mnt/backup --config coordinator.json"))

@@ -65,10 +65,13 @@ _DAMAGE = (errno.EBADMSG, errno.EUCLEAN)
 Row = tuple[int, str, int | None, bytes]
 # streams one ledger's rows above a given version
 Snapshots = Callable[[int], AsyncGenerator[bytes, None]]
-# is given a new connection to a file, before that is read
-Prepare = Callable[[sqlite3.Connection], None]
+Connect = Callable[[Path], sqlite3.Connection]
 
 logger = logging.getLogger(__name__)
+
+
+def _connection_to(path: Path) -> sqlite3.Connection:
+    return sqlite3.connect(path, isolation_level=None, check_same_thread=False)
 
 
 class DamagedCopyError(Exception):
@@ -155,19 +158,22 @@ class Copy:
         return _reserved_in(self._database)
 
     async def peek(self) -> tuple[Head | None, Epoch]:
-        """Checks a closed file and gives its head and its reserved epoch, even on a full disk."""
-
-        def take_no_room(database: sqlite3.Connection) -> None:
-            database.execute("PRAGMA locking_mode = EXCLUSIVE")
-
+        """Checks a closed file and gives its head and its reserved epoch, even on a disk that is
+        full or read-only.
+        """
         try:
-            head, _ = await check(self.path, prepare=take_no_room)
+            return await self._peek(_connection_that_takes_no_room)
+        except sqlite3.Error:
+            return await self._peek(_connection_that_only_reads)
+
+    async def _peek(self, connect: Connect) -> tuple[Head | None, Epoch]:
+        try:
+            head, _ = await check(self.path, connect=connect)
         except DamagedCopyError:
             return None, Epoch()
         if head is None:
             return None if self._damaged_path.exists() else Head(), Epoch()
-        with contextlib.closing(_connection_to(self.path)) as database:
-            take_no_room(database)
+        with contextlib.closing(connect(self.path)) as database:
             return head, await in_a_thread(partial(_reserved_in, database))
 
     def reserve(self, epoch: Epoch) -> None:
@@ -454,7 +460,7 @@ class CheckedLedger(NamedTuple):
 
 
 async def check(
-    path: Path, pulses: bool = True, prepare: Prepare = lambda _: None
+    path: Path, pulses: bool = True, connect: Connect = _connection_to
 ) -> CheckedLedger:
     """Does `verify` in a thread."""
     databases: list[sqlite3.Connection] = []
@@ -464,9 +470,9 @@ async def check(
             with contextlib.suppress(sqlite3.ProgrammingError):  # it has just been closed
                 database.interrupt()
 
-    def note(database: sqlite3.Connection) -> None:
-        databases.append(database)
-        prepare(database)
+    def note(path: Path) -> sqlite3.Connection:
+        databases.append(connect(path))
+        return databases[-1]
 
     def work() -> CheckedLedger:
         return CheckedLedger(verify(path, note), time.thread_time())
@@ -474,7 +480,7 @@ async def check(
     return await in_a_thread(work, interrupt, pulses)
 
 
-def verify(path: Path, prepare: Prepare = lambda _: None) -> Head | None:
+def verify(path: Path, connect: Connect = _connection_to) -> Head | None:
     """Checks every row of a store's file of the replicated log, and returns how far the log has
     got.
 
@@ -484,8 +490,7 @@ def verify(path: Path, prepare: Prepare = lambda _: None) -> Head | None:
     try:
         if not path.exists():
             return None
-        with contextlib.closing(_connection_to(path)) as database:
-            prepare(database)
+        with contextlib.closing(connect(path)) as database:
             database.execute("BEGIN")
             if database.execute("PRAGMA integrity_check").fetchall() != [("ok",)]:
                 raise DamagedCopyError(f"SQLite finds {path} damaged")
@@ -518,8 +523,20 @@ def _reserved_in(database: sqlite3.Connection) -> Epoch:
     return msgspec.msgpack.decode(saved[0], type=Epoch)
 
 
-def _connection_to(path: Path) -> sqlite3.Connection:
-    return sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+def _connection_that_takes_no_room(path: Path) -> sqlite3.Connection:
+    database = _connection_to(path)
+    database.execute("PRAGMA locking_mode = EXCLUSIVE")
+    return database
+
+
+def _connection_that_only_reads(path: Path) -> sqlite3.Connection:
+    """Takes no lock either, so nobody may be writing to the file."""
+    # A file that is called immutable is read without its journal, which has the last writes.
+    way = "mode=ro&vfs=unix-none" if Path(f"{path}-wal").exists() else "immutable=1"
+    address = f"{path.absolute().as_uri()}?{way}"
+    database = sqlite3.connect(address, uri=True, isolation_level=None, check_same_thread=False)
+    database.execute("PRAGMA locking_mode = EXCLUSIVE")
+    return database
 
 
 def _sync(path: Path) -> None:

@@ -35,8 +35,10 @@ from winnow.farm.config import Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
 from winnow.farm.operate.named_blobs import NamedBlobs
+from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
 from winnow.farm.store.calls import Caller, Head, LedgerCall, Reply
+from winnow.farm.store.client import connect
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
 from winnow.farm.store.ledger import RECORD_FORMAT
 from winnow.trace.errors import BadInputError
@@ -71,7 +73,8 @@ class Transfer(Struct):
     missing: list[str] = []  # blobs that the ledger names, and of which there was no copy at all
 
 
-async def back_up(access: Access, folder: Path) -> Transfer:
+async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
+    """`rotation` is that of the configuration. No coordinator may have put it in the ledger yet."""
     (folder / "blobs").mkdir(mode=0o700, parents=True, exist_ok=True)
     with _scratch_in(folder) as scratch, contextlib.closing(Copy(scratch / LEDGER_FILE)) as draft:
         try:
@@ -80,6 +83,8 @@ async def back_up(access: Access, folder: Path) -> Transfer:
                 contextlib.aclosing(Caller(access)) as caller,
                 connect_blobs(access) as blobs,
             ):
+                if rotation:
+                    await _revoke_the_voided(access, scratch, rotation)
                 backup = _Backup(caller, blobs, draft, folder)
                 await _patiently(backup.fetch_ledger)
                 may_replace = _may_replace(draft.path, folder / LEDGER_FILE)
@@ -98,6 +103,11 @@ async def back_up(access: Access, folder: Path) -> Transfer:
     sync_folder(folder)
     sync_folder(folder.resolve().parent)
     return transfer
+
+
+async def _revoke_the_voided(access: Access, scratch: Path, rotation: str) -> None:
+    async with connect(access, scratch) as storage:
+        await _patiently(TokenBook(storage.ledger, [], rotation).revoke_the_voided)
 
 
 @contextlib.contextmanager

@@ -92,6 +92,7 @@ class Farm(Struct):
         """
         tokens = (structs.replace(token, secret=_secret()) for token in self.coordinator.tokens)
         self.coordinator.tokens, self.coordinator.rotation = tuple(tokens), secrets.token_hex(8)
+        self.store.rotation = self.coordinator.rotation
         self.renew_passwords()
 
     def renew_passwords(self) -> None:

@@ -106,8 +106,7 @@ class TokenBook:
     async def keep_fresh(self) -> None:
         while True:
             with contextlib.suppress(StoreError):
-                await self.refresh()
-                await self._revoke_the_voided()
+                await self.revoke_the_voided()
             await asyncio.sleep(READ_EVERY_S)
 
     async def make(self, token: Token, by: str) -> TokenHolder:
@@ -134,10 +133,11 @@ class TokenBook:
             await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s()))
             await self.refresh()
 
-    async def _revoke_the_voided(self) -> None:
+    async def revoke_the_voided(self) -> None:
         """Puts a rotation's effect in the ledger, since a backup may be restored to a new farm,
         whose configuration knows nothing of that rotation.
         """
+        await self.refresh()
         while digests := sorted(self._voided)[:REVOKED_AT_ONCE]:
             revoked = (_Revoked(each, "a rotation", self._ledger.unix_s()) for each in digests)
             with contextlib.suppress(ConflictError):
