@@ -16,8 +16,8 @@ from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.target import Check
 
 WATCHED = Options(watches_out_grace=True)
-# While a replica is down, the others are not probed before a fault.
-PEER_DOWN = {"do": "controller-crash", "replica": 2}
+# While a replica is paused or down, the others are not probed before a fault.
+PEER_OUT = {"do": "controller-pause", "replica": 2}
 
 
 def test_one_that_fails_to_start_is_shown_with_its_log(tmp_path: Path) -> None:
@@ -164,7 +164,7 @@ def test_a_restart_does_not_wipe_out_a_deadlock(mode: str, tmp_path: Path) -> No
     restart = [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
     target = toy(3, MODE=mode, grace_s=0.3)
     target = replace(target, check=replace(target.check, invariants=("crash",)))
-    summary = run(tmp_path, target, PEER_DOWN, *pause, *unread, *restart, options=WATCHED).summary
+    summary = run(tmp_path, target, PEER_OUT, *pause, *unread, *restart, options=WATCHED).summary
     assert ("had read nothing" in summary.unjudged) if mode else not summary.unjudged
 
 
@@ -175,10 +175,10 @@ def test_nor_one_that_has_lasted_for_less_than_grace(tmp_path: Path) -> None:
 
 
 @pytest.mark.xfail(reason="it looks like a replica that waits for its peer", strict=True)
-def test_nor_so_short_a_one_while_another_replica_is_down(tmp_path: Path) -> None:
+def test_nor_so_short_a_one_while_another_replica_is_paused(tmp_path: Path) -> None:
     target = toy(3, MODE="hang", grace_s=10)
     target = replace(target, check=replace(target.check, invariants=("crash",)))
-    lines = [PEER_DOWN, LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE]
+    lines = [PEER_OUT, LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE]
     lines += [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
     assert run(tmp_path, target, *lines, options=WATCHED).summary.unjudged
 
