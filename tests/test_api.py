@@ -54,6 +54,19 @@ def test_pytest_fails_for_a_link_to_nowhere_that_may_have_been_a_folder_of_resul
     assert "2 failed, 1 passed" in told and "bugs: this link leads nowhere" in told
 
 
+def test_pytest_fails_a_scenario_whose_command_failed(tmp_path: Path) -> None:
+    """The reload that it was written to test never took place."""
+    toy_build(tmp_path / "build")
+    (tmp_path / "pytest.ini").write_text(
+        "[pytest]\nwinnow_target = build\nwinnow_topology = ring:4"
+    )
+    reload = {"do": "run", "replica": 0, "command": ["sh", "{here}/renamed.sh"]}
+    (tmp_path / "reload.scenario.jsonl").write_text(json.dumps(reload))
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
+    told = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+    assert "1 failed" in told and "the command of input 0 failed" in told
+
+
 def test_pytest_runs_results_and_scenarios_once_a_target_is_named(tmp_path: Path) -> None:
     def outcome(*options: str) -> str:
         command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *options]

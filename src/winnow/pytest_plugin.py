@@ -142,7 +142,8 @@ class ScenarioTest(_WinnowTest):
         from winnow import api
         from winnow.trace.words import describe_evidence, describe_violation
 
-        summary = api.record(_target(self.config), self._topology(), self.path).summary
+        trace = api.record(_target(self.config), self._topology(), self.path)
+        summary = trace.summary
         for replica, tail in enumerate(summary.log_tails):
             self.add_report_section("call", f"output of replica {replica}", tail)
         self.add_report_section("call", "warnings", "\n".join(summary.warnings))
@@ -153,6 +154,11 @@ class ScenarioTest(_WinnowTest):
             pytest.fail(f"It could not be judged: {summary.unjudged}", pytrace=False)
         for name in summary.idle_invariants:
             pytest.fail(f'It could not be judged: "{name}" judged nothing', pytrace=False)
+        # A declared input is left out, since a sound controller may refuse one during a fault.
+        for each in (record for record in trace.records if isinstance(record, api.Input)):
+            if each.line.do == "run" and each.number in summary.failed_inputs:
+                why = f"the command of input {each.number} failed"
+                pytest.fail(f"It could not be judged: {why}", pytrace=False)
 
     def _topology(self) -> str | Path:
         name = self.path.name.removesuffix(_SCENARIO).removesuffix(".jsonl")

@@ -122,6 +122,25 @@ def test_an_old_bug_does_not_fail_a_change_whose_base_has_moved_on(
     assert (status, "the base has too" in summary) == (0, True), summary
 
 
+@pytest.mark.parametrize("mode_of_base", [BAD, "sound"])
+def test_a_change_that_has_merged_its_base_is_judged_by_what_the_base_has_now(
+    trace: Path,  # noqa: F811
+    tmp_path: Path,
+    mode_of_base: str,
+) -> None:
+    """It set out from a commit with the bug, which the base may have fixed since."""
+    fork = commit("culprit", BAD)
+    base = commit("moved-on", mode_of_base)
+    git("switch", "--create", "change", fork)
+    commit("before-the-merge")
+    git("merge", "--no-edit", "--strategy", "ours", base)
+    found = {"bugs": [{"bug": "one", "trace": str(trace)}], "failures": [str(trace)]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base)
+    is_old = mode_of_base == BAD
+    assert (status, "the base has too" in summary) == (0 if is_old else 1, is_old), summary
+
+
 def test_the_guide_names_only_the_actions_own_inputs() -> None:
     workflow = re.search(r"```yaml\n(.*?)```", (ROOT / "docs/github.md").read_text(), re.DOTALL)
     assert workflow is not None

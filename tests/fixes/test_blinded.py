@@ -10,6 +10,7 @@ import pytest
 from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, UP, assert_not_fixed, build, check, record
 from winnow import api
+from winnow.trace.removal import remove_folder
 
 ONE_LEADER = r"""
 [[state]]
@@ -45,6 +46,29 @@ def test_a_laxer_pattern_in_the_new_target_file_fixes_nothing(tmp_path: Path) ->
     trace = record(split_brain(tmp_path / "old"), DOWN)
     new = split_brain(tmp_path / "new", tables=ONE_LEADER.replace(r"\d+", "0"))
     assert_not_fixed(trace, new, "the controller is the same, byte for byte")
+
+
+def test_a_laxer_invariant_in_the_new_builds_bundle_fixes_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def bundled(name: str, script: str) -> Path:
+        invariant = (
+            '[[invariant]]\nname = "own"\ncommand = ["sh", "{bundle}/check.sh", "{state_dir}"]'
+        )
+        folder = build(
+            tmp_path / name, "open(os.environ['STATE'] + '/harm', 'w')", tables=invariant
+        )
+        text = (folder / "target.toml").read_text().replace("[env]", '[env]\nSTATE = "{state_dir}"')
+        (folder / "target.toml").write_text(f'bundle = "dist"\n{text}')
+        (folder / "dist").mkdir()
+        (folder / "dist/check.sh").write_text(script)
+        return folder
+
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "installs"))
+    trace = record(bundled("old", 'test ! -e "$1/harm" || { echo harm; exit 1; }'), DOWN)
+    for unpacked in (tmp_path / "installs/bundles").glob("?" * 64):
+        remove_folder(unpacked)
+    assert api.replay(trace, target=bundled("new", "true")).reproduced == 1
 
 
 def test_a_drop_that_catches_nothing_fixes_nothing_however_many_other_events_came(

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.placeholders import fill_in
-from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, StatePattern, Target
+from winnow.trace.targets.placeholders import fill_in, placeholders_in
+from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Bundle, StatePattern, Target
 
 # The share of the smaller build's lines that the other must have too. A kindred name lowers it,
 # though not to nothing, since a target file is often begun as a copy of another controller's.
@@ -52,6 +52,7 @@ def comparable_build(recorded: Target, build: Target) -> Target:
         check=check,
         states=_states(recorded, build),
         files=files,
+        recorded_bundle=_bundle_of_invariants(recorded),
         inputs=recorded.inputs,
         switches=recorded.switches,
         fingerprints=recorded.fingerprints,
@@ -113,11 +114,19 @@ def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvar
     which still run the recorded scripts, and then any that the new build adds.
     """
     theirs = {"here": f"{{here}}/{RECORDED_FILES}"}
+    if recorded.bundle and not recorded.recorded_bundle:  # bundles are unpacked side by side
+        theirs["bundle"] = f"{{bundle}}/../{recorded.bundle.blob_id}"
     kept = {
         each.name: replace(each, command=tuple(fill_in(word, theirs) for word in each.command))
         for each in recorded.check.declared
     }
     return (*kept.values(), *(each for each in build.check.declared if each.name not in kept))
+
+
+def _bundle_of_invariants(recorded: Target) -> Bundle | None:
+    words = (word for each in recorded.check.declared for word in each.command)
+    is_used = any("bundle" in placeholders_in(word) for word in words)
+    return (recorded.recorded_bundle or recorded.bundle) if is_used else None
 
 
 def _obstacle(recorded: Target, build: Target) -> str:
@@ -134,6 +143,8 @@ def _obstacle(recorded: Target, build: Target) -> str:
         )
     if build.openflow.own_switches != recorded.openflow.own_switches:
         return "only one of them brings its own switches, whose tables cannot be judged"
+    if _bundle_of_invariants(recorded) and build.bundle is None:
+        return "an invariant of the trace lies in its bundle, and the target has no bundle"
     if build.peers.framing != recorded.peers.framing:
         return (
             f'its replicas\' framing is "{build.peers.framing}" and was "{recorded.peers.framing}",'

@@ -45,6 +45,9 @@ from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
 
+# A run's `unjudged` begins with these words if it had no verdict even before its first input.
+AT_THE_START = "at the start"
+
 _WARNINGS_IN_AN_ERROR = 5
 _CRASHED_WHEN_PROBED = (
     "the crash came after each switch had sent the ECHO_REQUEST with which a run ends, which is "
@@ -144,7 +147,7 @@ class Run:
                 self._note_unjudged(why)
 
     def _note_unjudged(self, why: str) -> None:
-        when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
+        when = f"after input {self._last_burst[-1][0]}" if self._last_burst else AT_THE_START
         self._unjudged = self._unjudged or f"{when}, {why}"
 
     def apply(self, number: int, line: Line) -> None:

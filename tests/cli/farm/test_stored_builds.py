@@ -16,6 +16,7 @@ import pytest
 from tests.cli.test_commands import KESTREL, as_json, winnow
 from tests.fixes import scripted
 from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
+from winnow import api
 from winnow.cli import connection
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
@@ -176,6 +177,39 @@ def test_a_bug_that_came_back_by_the_same_shape_is_checked_by_the_result_of_its_
     again = crashing_for(3, "v5")
     assert as_json("regress", again, "--here", *quickly, status=1)["back"] == 1
     assert [each["finding"] for each in night(again, "v5")["known"]] == ["back"]
+
+
+def test_a_bug_that_was_merged_into_one_of_the_same_shape_and_build_is_still_replayed(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """v1 has one error for switch 1 and another for switch 3. v3 has only one of them again."""
+
+    def raising(label: str, errors: dict[int, str]) -> Path:
+        react = f"""
+            import traceback
+            for number, error in {errors}.items():
+                if switches.get(number) is switch:
+                    print("Traceback (most recent call last):", file=sys.stderr)
+                    traceback.print_stack(limit=1)
+                    print(f"{{error}}: it fails", file=sys.stderr, flush=True)
+                    os._exit(1)
+        """
+        program = scripted.build(tmp_path / label, react) / "toy.py"
+        program.write_text(program.read_text().replace(" and switches.get(1) is switch", ""))
+        return program.parent
+
+    errors, client = {1: "KeyError", 3: "IndexError"}, connection.connect()
+    old, bugs = raising("v1", errors), {}
+    for switch in errors:
+        cut = {"do": "link-down", "a": switch, "b": switch + 1}
+        assert api.record(old, "ring:4", [cut], tmp_path / "trace").summary.violation
+        job = as_json("status", as_json("submit", tmp_path / "trace")["job"], "--wait")["job"]
+        bugs[switch] = client.bug(job).bug
+        client.note_check(bugs[switch].bug, FixCheck("fixed", "v2", "it passed", "22" * 32))
+    assert bugs[1].bug != bugs[3].bug
+    merged = client.merge(bugs[1].bug, bugs[3].bug)
+    back = raising("v3", {it: errors[it] for it in errors if bugs[it].job != merged.job})
+    assert as_json("regress", back, "--here", "--confidence", "0.75", status=1)["back"] == 1
 
 
 def bundled_build(folder: Path, mode: str) -> Path:

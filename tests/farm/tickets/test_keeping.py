@@ -220,6 +220,18 @@ def test_a_ticket_on_another_host_is_not_taken_for_the_issue_with_its_number(tea
     assert (team.run(), team.github.writes) == ([], 0)
 
 
+def test_merging_an_open_bug_into_a_fixed_one_leaves_an_issue_open(team: Team) -> None:
+    team.set("a", state="fixed")
+    team.set("b")
+    team.run()
+    del team.bugs["b"]
+    team.set("a", state="ongoing", merged=("b",))
+    team.run()
+    assert [each["state"] for each in team.github.issues] == ["open", "closed"]
+    team.github.change(1, state="closed", state_reason="completed")
+    assert team.run() == []
+
+
 def test_a_duplicates_issue_is_reopened_though_its_closing_got_no_comment(team: Team) -> None:
     team.set("a")
     team.set("b")

@@ -29,7 +29,7 @@ def traces_of_bug(
     First comes the bug's smallest minimized trace. Then comes the original recording, if
     `with_original`, and up to `other_shapes` minimized traces that reach the bug by other inputs.
     For the check of one build (`to_check`), the bug's failures in other builds come last, and
-    each result by which it has come back after a fix.
+    then the best of each bug that was merged into it, and each result by which it has come back.
 
     If one of them is gone, it raises BadInputError after giving all the others. A check that lacks
     a trace can still find the bug, but cannot call it fixed.
@@ -51,10 +51,10 @@ def traces_of_bug(
         if failure.job not in others[:other_shapes]:
             its = client.status(failure.job)
             blobs[f"failure in {failure.build}"] = its.result if failure.shape else its.trace
-    for returned in map(client.status, bug.returns if to_check else ()):
-        if returned.result not in (first, *blobs.values()):
-            what = "return in job" if returned.shape == bug.shape else "result of job"
-            blobs[f"{what} {returned.job}"] = returned.result
+    for its in map(client.status, (*bug.merged_jobs, *bug.returns) if to_check else ()):
+        if (blob := its.result or its.trace) not in (first, *blobs.values()):
+            is_other_road = its.result and its.shape != bug.shape
+            blobs[f"{'result' if is_other_road else 'failure'} of job {its.job}"] = blob
     gone = []
     for name, blob in blobs.items():
         try:

@@ -36,22 +36,20 @@ def after_a_glance_at_originals(
 
     It begins no replay after `deadline_s`, on the monotonic clock.
     """
-    jobs = {
-        name: client.status(bugs[name].job)
-        for name, report in reports.items()
-        if report.verdict == "fixed"
-    }
-    # A bug with no result has been checked by its original already.
-    made: dict[str, list[Attempt]] = {name: [] for name in jobs if jobs[name].result}
-    orders = {}
-    for name in made:
-        with suppress(BadInputError):  # the retention has deleted it
-            blob = jobs[name].trace or ""
-            orders[name] = ReplayOrder(FailingTrace("original", client.fetch(blob), blob), build)
-    waiting = [*orders] * _REPLAYS
+    made: dict[str, list[Attempt]] = {}
+    waiting: list[tuple[str, ReplayOrder]] = []
+    for name in (name for name, report in reports.items() if report.verdict == "fixed"):
+        for job in map(client.status, (bugs[name].job, *bugs[name].merged_jobs)):
+            if job.result and job.trace:  # one with no result has been checked by its original
+                made[name] = []
+                with suppress(BadInputError):  # the retention has deleted it
+                    original = FailingTrace("original", client.fetch(job.trace), job.trace)
+                    waiting.append((name, ReplayOrder(original, build)))
+    waiting *= _REPLAYS
     while waiting and time.monotonic() < deadline_s:
-        names, waiting = waiting[: site.at_once], waiting[site.at_once :]
-        for name, attempt in zip(names, site.run([orders[each] for each in names]), strict=True):
+        some, waiting = waiting[: site.at_once], waiting[site.at_once :]
+        attempts = site.run([order for _, order in some])
+        for (name, _), attempt in zip(some, attempts, strict=True):
             made[name].append(attempt)
     return {**reports, **{name: _amended(reports[name], made[name]) for name in made}}
 

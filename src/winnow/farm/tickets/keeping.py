@@ -42,6 +42,7 @@ class _Turn(NamedTuple):
 
 
 _SAME_BUG = "This is the same bug as"
+_FIXED_IN = "Winnow finds this fixed in"
 _UNMERGED = _Turn("open", "reopened", "The merge was undone, so this is a bug of its own again.")
 
 
@@ -208,7 +209,7 @@ def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
     Returns None to leave it alone. An issue that was closed as "not planned" is not reopened.
     """
     if bug.state == "fixed":
-        words = f"Winnow finds this fixed in `{bug.fixed_build}`."
+        words = f"{_FIXED_IN} `{bug.fixed_build}`."
         return _Turn("closed", "completed", words, bug.fixed_unix_s)
     if bug.muted or issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
         return None
@@ -218,5 +219,8 @@ def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
         words = f"Winnow has seen this again, in `{bug.back_build or bug.last_build}`."
         if bug.back_build not in (None, bug.last_build):
             words += f" The newest build that has shown it is `{bug.last_build}`."
+        return _Turn("open", "reopened", words, bug.fixed_unix_s)
+    if f"turn={quote(_FIXED_IN)}" in _last_turn_of(issue):
+        words = "Since a merge or a split, the check of its fix no longer covers all of this bug."
         return _Turn("open", "reopened", words, bug.fixed_unix_s)
     return None

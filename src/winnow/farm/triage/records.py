@@ -107,6 +107,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     doubt: str = ""  # why its best result may show another bug than its failure did, if it may
     listed_unix_s: float | None = None  # when it got its first result, and so became a bug
     split_unix_s: float | None = None  # when the fix of another bug set it apart, if one did
+    merged_jobs: tuple[str, ...] = ()  # the best job of each other bug that a merge has put in it
     returns: tuple[str, ...] = ()  # the job of the first result that undid each of its fixes
     # It is unsorted, and its failures came back only while idle time was skipped.
     is_by_skipping: bool = False

@@ -284,6 +284,7 @@ class Sorter:
             inputs=best.failure.inputs,
             orderings=best.failure.orderings,
             merged=tuple(merged),
+            merged_jobs=tuple(self._best_of_piles(members)[1:]) if merged else (),
             doubt=best.doubt,
             listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
             is_by_skipping=bug == best.group and _are_by_skipping(members),
@@ -292,14 +293,21 @@ class Sorter:
         best_of_parts = cache(lambda: set() if bug == best.group else self._best_of_parts(members))
         return _Summary(summary, failures, news, best_of_parts)
 
+    def _best_of_piles(self, members: list[_Member]) -> list[str]:
+        return _best_of_each(members, lambda each: self._pile_of[each.failure.job])
+
     def _best_of_parts(self, members: list[_Member]) -> set[str]:
-        best: dict[object, str] = {}  # by pile, and by pile and road
-        for each in sorted(members, key=lambda each: _size_of(each.failure)):
-            job = each.failure.job
-            best.setdefault(self._pile_of[job], job)
-            if each.failure.shape:
-                best.setdefault((self._pile_of[job], each.road), job)
-        return set(best.values())
+        results = [each for each in members if each.failure.shape]
+        of_roads = _best_of_each(results, lambda it: (self._pile_of[it.failure.job], it.road))
+        return {*self._best_of_piles(members), *of_roads}
+
+
+def _best_of_each(members: list[_Member], part_of: Callable[[_Member], object]) -> list[str]:
+    """The best job of each part of these failures, with the best of all first."""
+    best: dict[object, str] = {}
+    for each in sorted(members, key=lambda each: _size_of(each.failure)):
+        best.setdefault(part_of(each), each.failure.job)
+    return list(best.values())
 
 
 def _member_of(job: Job) -> _Member:

@@ -5,6 +5,7 @@ import dataclasses
 import os
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
+from itertools import filterfalse
 from pathlib import Path
 
 from winnow.farm.store.interface import Blobs
@@ -36,7 +37,7 @@ class Installer:
 
         Raises ChildFailedError if it cannot, so that the task is tried on another worker.
         """
-        if (bundle := target.bundle) is not None and not bundles.is_unpacked(bundle):
+        for bundle in filterfalse(bundles.is_unpacked, target.bundles):
             if bundle not in self._fetches or self._fetches[bundle].done():
                 self._fetches[bundle] = asyncio.create_task(self._fetch(bundle))
             # The fetch goes on if this task is cancelled, so that the next task need not begin it

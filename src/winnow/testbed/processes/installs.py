@@ -41,8 +41,7 @@ def installed_folder(target: Target) -> Path:
 
 
 def is_installed(target: Target) -> bool:
-    has_bundle = target.bundle is None or bundles.is_unpacked(target.bundle)
-    return has_bundle and _has_run_recipe(target)
+    return all(map(bundles.is_unpacked, target.bundles)) and _has_run_recipe(target)
 
 
 def _has_run_recipe(target: Target) -> bool:
@@ -61,7 +60,7 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
         return
     folder = installed_folder(target)
     try:
-        if (bundle := target.bundle) is not None:
+        for bundle in target.bundles:
             with bundles.unpacking_lock(bundle):
                 if not bundles.is_unpacked(bundle):
                     bundles.unpack_bundle(bundle, bundles.require_archive(bundle))

@@ -40,8 +40,8 @@ class Workspace:
         self.here = self.folder / "target"
         self.installed = installed_folder(target)
         self.bundle = bundles.unpacked_folder(target.bundle) if target.bundle else None
-        if target.bundle:
-            resources.enter_context(bundles.hold(target.bundle))
+        for bundle in target.bundles:
+            resources.enter_context(bundles.hold(bundle))
         unpack_files(target, self.here)
         self.topology = self.folder / "topology.json"
         self.topology.write_text(format_topology(topology))

@@ -141,6 +141,13 @@ class Target(Settings, frozen=True):
     fuzz_lasting_partial_partitions: bool = False
     fuzz_finds_silent_hosts: bool = False  # the controller finds a host whose ARP it has missed
     fuzz_commands: tuple[Command, ...] = ()  # for the fuzzer's `run` inputs
+    # When a trace is replayed on another build: the bundle in which its invariants' commands lie.
+    recorded_bundle: Bundle | None = None
+
+    @property
+    def bundles(self) -> list[Bundle]:
+        """The bundles that must be unpacked for a run."""
+        return [*filter(None, (self.bundle, self.recorded_bundle))]
 
     @property
     def roles(self) -> list[str]:
