@@ -6,8 +6,10 @@
 
 **Cause.** The recorded invariants were given the recorded build's `{here}`, but the new build's `{bundle}`.
 
-**Fix.** In the command of a recorded invariant, `{bundle}` is now the recorded bundle, which is unpacked beside the new one. A target with no bundle is refused. `{installed}` is still the new build's, so keep an invariant's script in `files` or in the bundle.
+**Fix.** In the command of a recorded invariant, `{bundle}` is now the recorded bundle, which is unpacked beside the new one. A target with no bundle is refused.
 
 **Test.** `test_a_laxer_invariant_in_the_new_builds_bundle_fixes_nothing`.
 
 **Cost.** Such a replay needs both bundles on its machine. A target in a trace has the new key `recorded_bundle`, which changes no build's digest.
+
+**Still open.** `{installed}` is still the new build's, so keep an invariant's script in `files` or in the bundle. `test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing` shows it, and is expected to fail.

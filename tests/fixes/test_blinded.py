@@ -71,6 +71,26 @@ def test_a_laxer_invariant_in_the_new_builds_bundle_fixes_nothing(
     assert api.replay(trace, target=bundled("new", "true")).reproduced == 1
 
 
+@pytest.mark.xfail(reason="only the new build's `install` command is run", strict=True)
+def test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def installing(name: str, script: str) -> Path:
+        command = ["sh", "{installed}/check.sh", "{state_dir}"]
+        invariant = f'[[invariant]]\nname = "own"\ncommand = {json.dumps(command)}'
+        folder = build(
+            tmp_path / name, "open(os.environ['STATE'] + '/harm', 'w')", tables=invariant
+        )
+        text = (folder / "target.toml").read_text().replace("[env]", '[env]\nSTATE = "{state_dir}"')
+        install = ["sh", "-c", f"echo '{script}' > {{installed}}/check.sh"]
+        (folder / "target.toml").write_text(f"install = {json.dumps(install)}\n{text}")
+        return folder
+
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "installs"))
+    trace = record(installing("old", 'test ! -e "$1/harm" || { echo harm; exit 1; }'), DOWN)
+    assert api.replay(trace, target=installing("new", "true")).reproduced == 1
+
+
 def test_a_drop_that_catches_nothing_fixes_nothing_however_many_other_events_came(
     tmp_path: Path,
 ) -> None:
