@@ -8,7 +8,7 @@ Its leader gives up after 17 s with no answer, and its follower takes over after
 **Cause.** The winner's clock ran eight times as fast, and the leader's was left alone. A lease is safe only if the holder's clock is no slower than its rival's.
 
 **Fix.** No clock is hurried while the leader is in service. While a leader that is cut off still lives, the winner's clock is hurried only until it has made up for the time that it lost, and from then on its rivals are slowed.
-So no clock gets ahead of the leader's monotonic clock or of the time of day, and the leader may time its lease by either.
+So no clock gets ahead of the leader's monotonic clock or of the time of day, and the leader may time its lease by either. Such an election is slower, so its winner is favoured for all of `grace`, and not for an eighth.
 
 A first mend let the leader's monotonic clock keep pace with the winner's. A leader that timed its lease by the time of day was still overtaken.
 
@@ -17,5 +17,5 @@ A leader is known only if it is the master of the switches or has a declared rol
 
 **Test.** `tests/replay/test_leases.py`.
 
-**Cost.** An ordered election after a pause or a partition takes longer. In `python -m bench.replaying.elections --runs 9`, the named replica won 45 of 45 elections of Kestrel's both before and after the second mend, which took 298 ms and now take 357.
-Of etcd's it won 37 of 45 after 808 ms, and now 34 of 45 after 1,016 ms. How often whole traces come back was not measured again.
+**Cost.** An ordered election after a pause or a partition takes longer, since the rivals' slow clocks delay their votes. After a partition with a `wait` of 0.2 s, Kestrel's took about 270 ms before the second mend, and take about 550 ms now.
+Whole traces of fresh failures of Kestrel's came back 36 times in 45 before it, and 36 times in 46 after it. That was not measured for any other controller.

@@ -57,6 +57,8 @@ class Orders:
     # The input number of a drop or a hold, and the message that it caught.
     catches: list[tuple[int, int]] = field(default_factory=list)
     timers: list[TimerOrder] = field(default_factory=list)  # all that are in force just now
+    # The processes, by name, whose leader is cut off. Their winners cannot be hurried.
+    unhurried: set[str] = field(default_factory=set)
 
 
 @dataclass(slots=True)

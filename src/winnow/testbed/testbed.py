@@ -109,7 +109,10 @@ class Testbed(Deployment):
             self._set_speeds()
 
     def _set_speeds(self) -> None:
-        orders, everyone = self.policy.orders.timers, (it.id for it in self.supervisor.members)
+        orders, everyone = self.policy.orders.timers, [it.id for it in self.supervisor.members]
+        self.policy.orders.unhurried = {
+            it.name for it in everyone if self._leads(it) and not self.is_in_service(it.machine)
+        }
         if not orders:
             self._gained_s.clear()
         state = self.is_still, self.is_in_service, self._gained_s

@@ -16,8 +16,9 @@ from winnow.testbed.gate.watching import LiveEvent, has_lapsed
 from winnow.testbed.policy import Moment, Orders, TimerOrder
 from winnow.trace.scenarios.lines import ALL_PROCESSES, Ordering, Selector
 
-# For how long the winner is favoured, by default. That is all of `grace` on its own fast clock.
-_FAVOURED_IN_GRACES = 1 / 8
+# By default the winner is favoured for all of `grace` on its own clock. If that is hurried, it is
+# so much of `grace` on the shared one.
+_HURRIED_IN_GRACES = 1 / 8
 
 
 @dataclass
@@ -26,7 +27,7 @@ class _Election:
     victory: Selector | None  # what the winner is to log or send
     end: Selector  # the same from any replica, if others may win
     due_s: float
-    within_s: float
+    within_s: float | None
     due_since: Moment | None = None
 
 
@@ -54,7 +55,6 @@ class Elections:
         assert timers and timers.timers
         winner = first and (first.sender if first.replica is None else first.replica)
         assert isinstance(winner, int | None) and isinstance(timers.replica, int | None)
-        within_s = _FAVOURED_IN_GRACES * self._grace_s if within_s is None else within_s
         order = TimerOrder(timers.timers, timers.replica, winner)
         end = first or Selector()
         end = end if order.process == ALL_PROCESSES else replace(end, replica=None, sender=None)
@@ -77,7 +77,15 @@ class Elections:
                 continue
             election.order = election.order._replace(is_due=True)
             election.due_since = election.due_since or now
-            if not election.victory or has_lapsed(election.within_s, election.due_since, now):
+            if not election.victory or has_lapsed(
+                self._within_s(election), election.due_since, now
+            ):
                 del self.open[key]
                 self.lapsed += [key] if election.victory else []
         self._orders.timers = [each.order for each in self.open.values()]
+
+    def _within_s(self, election: _Election) -> float:
+        if election.within_s is not None:
+            return election.within_s
+        is_hurried = election.order.process not in self._orders.unhurried
+        return self._grace_s * (_HURRIED_IN_GRACES if is_hurried else 1)
