@@ -254,6 +254,7 @@ PLOTS = {
     "revoke-during-an-upload": Plot(credentials.revoke_during_an_upload),
     "speak-without-tls": Plot(credentials.speak_without_tls, has_tls=True),
     "hang-workers-disks": Plot(half_lost.hang_workers_disks, needs_root=True),
+    "cut-workers-from-the-blobs": Plot(half_lost.cut_workers_from_the_blobs, needs_root=True),
     "cut-coordinators-from-the-ledger": Plot(half_lost.cut_from_the_ledger, needs_root=True),
     "cut-coordinators-from-the-blobs": Plot(half_lost.cut_from_the_blobs, needs_root=True),
     "sicken-a-worker": Plot(half_lost.sicken_a_worker),

@@ -16,8 +16,15 @@ _NIGHTS = 2
 
 
 def hang_workers_disks(stage: Stage) -> None:
-    victims = stage.rng.sample(stage.lab.workers, min(2, len(stage.lab.workers) - 3) or 1)
+    victims = _spare_workers(stage)
     with _hung(stage, victims):
+        stage.hold_a_spell("two-lost", victims, _LASTING_S)
+
+
+def cut_workers_from_the_blobs(stage: Stage) -> None:
+    victims = _spare_workers(stage)
+    stage.wait(8, 8)
+    with stage.cut_from_port(victims, "blob", ["out"]):
         stage.hold_a_spell("two-lost", victims, _LASTING_S)
 
 
@@ -57,6 +64,10 @@ def outlast_every_limit(stage: Stage) -> None:
     ):
         time.sleep(_OUTLASTING_S)
         count_campaigns(stage, nights, len(stage.lab.workers) - 1)
+
+
+def _spare_workers(stage: Stage) -> Machines:
+    return stage.rng.sample(stage.lab.workers, min(2, len(stage.lab.workers) - 3) or 1)
 
 
 def _cut_coordinators(stage: Stage, port: str, count: int) -> None:

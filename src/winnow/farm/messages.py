@@ -321,6 +321,7 @@ class Call(_Tagged, frozen=True):
     referrals: int = 0  # how often it was sent to another coordinator since its last task
     failures: int = 0  # how many of its latest tasks have failed in a row
     resting: bool = False  # it takes no task for now
+    is_cut_off: bool = False  # it rests because the stores' blobs are out of its reach
     spent_s: dict[Activity, float] = {}  # since its last call
     protocol: int = 0  # the first releases did not say
 

@@ -65,6 +65,14 @@ async def test_work_goes_on_without_two_stores(rig: BlobRig, fault: int) -> None
         assert await unwarned.get(blob_id(LARGE)) == LARGE
 
 
+async def test_a_worker_can_tell_whether_three_stores_are_within_its_reach(rig: BlobRig) -> None:
+    async with rig.client(worker=True) as blobs:
+        rig.kill(*STORES[:2])
+        assert await blobs.are_in_reach()
+        rig.signal(signal.SIGSTOP, STORES[2])
+        assert not await blobs.are_in_reach()
+
+
 async def test_nothing_is_acknowledged_on_two_copies(rig: BlobRig) -> None:
     rig.kill(*STORES[:3])
     async with rig.client() as blobs:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from contextlib import suppress
 from itertools import pairwise
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import pytest
 
@@ -17,11 +17,14 @@ from bench.farm.standin import (
     plan_for_ever,
     standin_trace,
 )
-from tests.farm.simulation.world import World
+from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.world import Node, World
+from tests.farm.store.memory import MemoryBlobs
 from tests.minimize.planted import Bug
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.coordinator.admission import home_of
-from winnow.farm.messages import Outcome, Task
+from winnow.farm.coordinator.dispatcher import Dispatcher
+from winnow.farm.messages import Call, Outcome, Task
 from winnow.farm.store.interface import UnavailableError
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
@@ -157,3 +160,66 @@ def test_a_night_goes_on_fuzzing_after_its_coordinator_is_lost(
         )
 
     world.run(story())
+
+
+def block_the_blob_port(blocked: list[Node], monkeypatch: pytest.MonkeyPatch) -> None:
+    """For whichever nodes are in the list. Each call takes as long to fail as a real worker's."""
+
+    def block(method: str, fails_after_s: float) -> None:
+        sound = getattr(MemoryBlobs, method)
+
+        async def call(*arguments: Any) -> Any:
+            if all(current_machine() is not node.machine for node in blocked):
+                return await sound(*arguments)
+            await asyncio.sleep(fails_after_s)
+            if method == "are_in_reach":
+                return False
+            raise UnavailableError("no store is within reach")
+
+        monkeypatch.setattr(MemoryBlobs, method, call)
+
+    for method, fails_after_s in ("get", 6), ("put", 25), ("are_in_reach", 4):
+        block(method, fails_after_s)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_job_resumes_within_30_s_when_two_workers_lose_only_the_blobs(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One of the two has just started the job's first replay, whose log it must save."""
+    world, blocked = World(seed), list[Node]()
+    world.trusts_one_machine = False
+    block_the_blob_port(blocked, monkeypatch)
+    planted = Planted(Bug(4, (frozenset([2]),)), replay_s=7.0)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "abcde")
+        await world.start(coordinators=1, workers=0)
+        job = await world.submit(standin_trace(planted, "look", "run"), "key")
+        await world.until(lambda: world.sightings, within_s=30)
+        is_first = {node: node.machine.name == world.sightings[0].worker for node in world.workers}
+        blocked.extend(sorted(world.workers, key=is_first.__getitem__)[-2:])
+        lost_s = world.now_s
+        await world.until(lambda: not world.job(job).is_open, within_s=1000)
+        assert world.job(job).state == "done"
+        starts_s = [each.at_s for each in world.sightings if each.event == "start"]
+        moments_s = [lost_s, *(at_s for at_s in starts_s if at_s > lost_s), world.now_s]
+        assert max(later - each for each, later in pairwise(moments_s)) < RESUMPTION_S
+
+        blocked.clear()
+        healed_s = world.now_s
+        await world.submit(hungry_trace(2.0, "another look", world.chance), "another key")
+        await asyncio.sleep(15)
+        assert len({each.worker for each in world.sightings if each.at_s > healed_s}) == 5
+
+    world.run(story())
+
+
+def test_a_worker_that_loses_the_blobs_counts_once_as_a_loss() -> None:
+    """After a loss the jobs that have waited longest go first, which must not last for ever."""
+    dispatcher, is_loss = Dispatcher("coordinator", 0.1, time.monotonic), []
+    for second in range(4):
+        call = Call("a.worker.1", second, second, resting=second > 0, is_cut_off=second > 0)
+        dispatcher.hear(call, now_s=second)
+        is_loss.append(dispatcher.tick(now_s=second).has_seen_a_loss)
+    assert is_loss == [False, True, False, False]

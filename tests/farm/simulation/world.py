@@ -17,7 +17,9 @@ from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Replay
 from winnow.farm.store.interface import Bus, UnavailableError
+from winnow.farm.tasks import start_watched
 from winnow.farm.worker.node import Worker
+from winnow.farm.worker.reach import WatchedBlobs
 from winnow.minimize.search import Limits
 
 Result = TypeVar("Result")
@@ -113,12 +115,19 @@ class World:
             length = len(self.contents.appends)
             self.sightings.append(Sighting(event, self.now_s, length, machine.name, job, replay))
 
-        performer = StandinPerformer(
-            storage.blobs, self.chance, self._known, watch, self.campaign_s
-        )
+        blobs = WatchedBlobs(storage.blobs)
+        performer = StandinPerformer(blobs, self.chance, self._known, watch, self.campaign_s)
         session = f"{host}.{machine.name}.1" if host else machine.name
         worker = Worker(session, storage.bus, self.chance)
-        return Node(machine, storage.faults, machine.run(worker.serve(performer)))
+
+        async def serve() -> None:
+            watching = start_watched(blobs.watch(worker.note_reach))
+            try:
+                await worker.serve(performer)
+            finally:
+                watching.cancel()
+
+        return Node(machine, storage.faults, machine.run(serve()))
 
     def kill_current_machine(self) -> None:
         machine = current_machine()

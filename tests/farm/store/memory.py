@@ -166,6 +166,9 @@ class MemoryBlobs:
 
         await self._faults.write(change)
 
+    async def are_in_reach(self) -> bool:
+        return not self._faults.cut_off
+
 
 class MemoryBus:
     def __init__(self, contents: Contents, faults: Faults) -> None:

@@ -136,7 +136,7 @@ class FarmView(Struct, frozen=True):
     stores: tuple[StoreHealth, ...]
     workers: int
     idle_workers: int
-    resting_workers: int  # those of the idle that pause after a failed task or a lack of CPU
+    resting_workers: int  # those of the idle that pause for a failed task, or lack CPU or blobs
     jobs: dict[str, int]  # by state
     shares: list[Share]
 

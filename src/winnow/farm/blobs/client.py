@@ -187,6 +187,19 @@ class StoredBlobs:
         except TooFewAnswersError as error:
             raise UnavailableError(self._too_few(error)) from error
 
+    async def are_in_reach(self) -> bool:
+        async def ask(store: RemoteStore) -> None:
+            try:
+                await store.stock()
+            except CallFailedError as failure:
+                if failure.status is None:  # a worker is always refused, and that is an answer
+                    raise
+
+        with contextlib.suppress(TooFewAnswersError):
+            await first_answers(self._stores, ask, self._copies)
+            return True
+        return False
+
     def _in_order(self, blob_id: str) -> Sequence[RemoteStore]:
         by_name = {store.name: store for store in self._stores}
         return [by_name[name] for name in by_preference(by_name, blob_id)]

@@ -154,6 +154,8 @@ class Dispatcher:
                 self._written_off.pop(call.worker)[0].forgive()
         elif call.serial <= worker.call.serial:
             return
+        if call.is_cut_off and not worker.call.is_cut_off:
+            self.note_loss(now_s)
         worker.call, worker.heard_s, self._now_s = call, now_s, now_s
         self._called_s[call.where.worker] = now_s
         self._plan_the_late(now_s)
@@ -321,7 +323,7 @@ class Dispatcher:
 
     def _must_wake(self, call: Call) -> bool:
         """Whether a worker that rests after a starved replay should come back for a job's sake."""
-        is_giving_way = call.resting and not call.failures
+        is_giving_way = call.resting and not (call.failures or call.is_cut_off)
         is_due = is_giving_way and self._now_s - self._woken_s >= WAKE_EVERY_S
         return is_due and self.scheduler.cannot_do_without(call.where)
 

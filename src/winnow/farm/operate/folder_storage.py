@@ -113,6 +113,9 @@ class FolderBlobs:
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         (self.folder / blob_id).unlink(missing_ok=True)
 
+    async def are_in_reach(self) -> bool:
+        return True
+
 
 class InProcessBus:
     """Hands each message to its receivers through the event loop."""

@@ -127,6 +127,9 @@ class Blobs(Protocol):
         generation that is named is deleted. See `TraceRegistry`.
         """
 
+    async def are_in_reach(self) -> bool:
+        """Whether as many stores answer as must save a blob. Even a refusal is an answer."""
+
 
 class Bus(Protocol):
     """Messages that arrive at most once, and are lost while either end is cut off.

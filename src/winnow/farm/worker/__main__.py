@@ -20,6 +20,7 @@ from winnow.farm.worker.disk import Outbox, watch_disk
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.performer import SandboxedPerformer
+from winnow.farm.worker.reach import WatchedBlobs
 from winnow.farm.worker.sandbox import Sandbox, sandbox_for
 from winnow.trace.errors import BadInputError
 from winnow.trace.removal import remove_folder
@@ -50,10 +51,11 @@ async def work(
     folder = sandbox.folder
     worker = Worker(new_session(name, machine), storage.bus, random.Random())
     logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
-    outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
-    installer = Installer(sandbox, storage.blobs, may_install)
+    blobs = WatchedBlobs(storage.blobs)
+    outbox = Outbox(folder / "outbox", blobs, worker.offer)
+    installer = Installer(sandbox, blobs, may_install)
     performer = SandboxedPerformer(
-        sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
+        sandbox, installer, blobs, outbox, folder, worker.session, worker.meter
     )
     presence = Presence(
         name[:100], socket.gethostname()[:64], __version__, machine, WORKER_PROTOCOL
@@ -63,6 +65,7 @@ async def work(
             outbox.deliver(),
             keep_present(storage.bus, presence),
             watch_disk(folder, worker.note_fitness),
+            blobs.watch(worker.note_reach),
             worker.serve(performer),
         )
     finally:

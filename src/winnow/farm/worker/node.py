@@ -35,6 +35,7 @@ from winnow.farm.messages import (
 )
 from winnow.farm.store.interface import Bus, DamagedError, NoSuchBlobError, StoreError
 from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.reach import Reach
 from winnow.replay.attempt import Attempt
 
 logger = logging.getLogger(__name__)
@@ -95,6 +96,7 @@ class Worker:
         self.session = session
         self.meter = Meter()
         self._is_fit = True
+        self._reach: Reach = "sound"
         self._bus = bus
         self._chance = chance
         self._roll: dict[str, float] = {}
@@ -134,6 +136,16 @@ class Worker:
         """A worker that is not fit drops its task and falls silent, so that others take over."""
         self._is_fit = is_fit
 
+    def note_reach(self, reach: Reach) -> None:
+        """A worker takes no task while the blobs may be out of reach, and drops its own once they
+        clearly are.
+        """
+        if reach != self._reach:
+            self._has_news.set()
+        self._reach = reach
+        if reach == "lost" and self._held is not None and self._held.outcome is None:
+            self._let_go()
+
     async def offer(self, campaign: str, trace: str) -> Taken | None:
         """Asks a coordinator to make a job of a failing trace that is already saved on the stores.
 
@@ -163,7 +175,8 @@ class Worker:
             warm_job=self._performer.warm_job,
             referrals=self._referrals,
             failures=self._failures,
-            resting=now_s < self._rest_until_s,
+            resting=now_s < self._rest_until_s or self._reach != "sound",
+            is_cut_off=self._reach != "sound",
             spent_s=self.meter.tell(),
             protocol=messages.WORKER_PROTOCOL,
         )
