@@ -141,3 +141,27 @@ def test_jobs_with_small_shares_resume_within_30_s_on_a_crowded_farm(
         assert not late, f"{len(late)} of {len(jobs)} jobs started no replay within 30 s"
 
     world.run(story())
+
+
+def test_a_job_does_not_stand_still_to_pay_for_the_turns_that_it_had_after_a_loss(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Its share buys it a replay every 18 s. For a minute after the loss it gets one every 10 s."""
+    world = World(seed=0)
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=5)
+        planted = [Planted(Bug(4, (frozenset([2]),)), each_s) for each_s in (6.0, *[1.0] * 8)]
+        traces = [standin_trace(each, f"look{n}", "run") for n, each in enumerate(planted)]
+        slow, *_ = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
+        await asyncio.sleep(30)
+        lost_s = world.now_s
+        for node in world.workers[:2]:
+            node.machine.is_dead = True
+        await asyncio.sleep(150)
+        starts = (each for each in world.sightings if each.job == slow and each.event == "start")
+        moments_s = [lost_s, *(each.at_s for each in starts if each.at_s > lost_s), world.now_s]
+        assert max(later - each for each, later in pairwise(moments_s)) <= 30
+
+    world.run(story())

@@ -250,9 +250,13 @@ class Dispatcher:
         """Works out each job's share of the workers anew, and marks as urgent those that have
         waited too long for one. An urgent job may stop another job's task.
         """
+        if -math.inf < self._recovering_until_s <= now_s:
+            # Jobs have had turns beyond their shares, and would now stand still to pay for them.
+            self.scheduler.forget_debts()
+            self._recovering_until_s = -math.inf
         self.scheduler.reckon(self._head_count(), now_s)
-        # A loss leaves the jobs with large shares in debt. To make that up must wait, or they would
-        # take nearly all workers from those that have had no replay at all since the loss.
+        # After a loss the jobs with large shares are owed much. They may not stop tasks for that,
+        # or they would take nearly all workers from those that have had no replay since the loss.
         is_any_overdue = any(each.overdue_s and each.waiting for each in self.scheduler.claims)
         for claim in self.scheduler.own.values():
             is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share

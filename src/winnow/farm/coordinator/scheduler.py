@@ -227,6 +227,10 @@ class Scheduler:
         self._gather()
         self._divide()
 
+    def forget_debts(self) -> None:
+        for claim in self.own.values():
+            claim.owed_s = 0.0
+
     def count_by_name(self) -> int:
         """How many workers the farm has, for display.
 
