@@ -23,6 +23,7 @@ from tests.farm.store.memory import MemoryBlobs
 from tests.minimize.planted import Bug
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.coordinator.admission import home_of
+from winnow.farm.coordinator.assignments import PREPARATION_S
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.messages import Call, Outcome, Task
 from winnow.farm.store.interface import UnavailableError
@@ -223,3 +224,30 @@ def test_a_worker_that_loses_the_blobs_counts_once_as_a_loss() -> None:
         dispatcher.hear(call, now_s=second)
         is_loss.append(dispatcher.tick(now_s=second).has_seen_a_loss)
     assert is_loss == [False, True, False, False]
+
+
+@pytest.mark.parametrize("hosts", ["abcd", "abc"], ids=["for good", "once, and is needed"])
+def test_a_worker_that_hangs_costs_a_job_the_time_of_only_one_task(
+    hosts: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, sound = World(seed=1), StandinPerformer.perform
+    world.trusts_one_machine = False
+    hung: list[Task] = []
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if current_machine() is world.workers[0].machine and not (hung and hosts == "abc"):
+            hung.append(task)
+            await asyncio.Event().wait()
+        return await sound(self, task, permit)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, hosts)
+        await world.start(coordinators=1, workers=0)
+        trace = standin_trace(Planted(Bug(20, (frozenset([4, 10]),)), 1.0), "look", "run")
+        job = await world.submit(trace, "key")
+        await world.until(lambda: hung, within_s=100)
+        await asyncio.sleep(2 * hung[0].limit_s + PREPARATION_S + 300)
+        assert (world.job(job).state, len(hung)) == ("done", 1)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())

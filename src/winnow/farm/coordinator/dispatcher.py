@@ -217,7 +217,7 @@ class Dispatcher:
         if assignment.stop_reason is None and now_s > assignment.deadline_s:
             hours = (now_s - assignment.began_s) / 3600
             self._stop(assignment, f"{assignment.worker.call.worker} had it for {hours:.1f} hours")
-            assignment.run.note_hang(assignment.task, now_s)
+            assignment.run.note_hang(assignment.task, assignment.began_s, now_s)
         elif assignment.stop_reason and now_s - self._stopping[assignment] > STOP_PATIENCE_S:
             self._lose(assignment, assignment.stop_reason, now_s)
 

@@ -27,7 +27,7 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.farm import messages
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, Unchecked
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.setbacks import Kind, Setbacks
+from winnow.farm.coordinator.setbacks import BENCHED_FOR_S, Kind, Setbacks
 from winnow.farm.jobs import HELD_UP, OPEN_STATES, Job, State
 from winnow.farm.messages import (
     Audit,
@@ -175,6 +175,7 @@ class JobRun(ABC):
         self._census = census
         self._places: dict[str, Place] = {}  # the worker of each task that is held, by its id
         self._benched: frozenset[str] = frozenset()
+        self._hung_until_s: dict[str, float] = {}  # by worker
         self._now_s = 0.0
         self._blocked_since_s = math.inf  # since when only barred workers have been there
         self._stalls: list[Place] = []  # in a row
@@ -340,8 +341,12 @@ class JobRun(ABC):
             if self._strikes >= STRIKES_TO_FAIL:
                 self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
 
-    def note_hang(self, task: Task, now_s: float) -> None:
-        """Notes that a task has outlasted its deadline, and that its worker was told to stop."""
+    def note_hang(self, task: Task, began_s: float, now_s: float) -> None:
+        """Notes that a task has outlasted its deadline, and that its worker was told to stop.
+
+        To try that worker again could cost as much time, so it is benched for just as long.
+        """
+        self._hung_until_s[self._places[task.id].worker] = now_s + (now_s - began_s)
         kind, hang = _KINDS[type(task.work)], Failed("they hang", "worker")
         self._note_setback(kind, self._places[task.id], hang, now_s, now_s)
 
@@ -392,7 +397,12 @@ class JobRun(ABC):
     def tell_time(self, now_s: float) -> None:
         """Ends the pauses that have lasted their time: the job's own, and those of its workers."""
         self._now_s = now_s
+        if now_s - self._blocked_since_s > BENCHED_FOR_S:
+            self._hung_until_s.clear()  # the job cannot do without them
         self._benched = self._setbacks.benched(now_s)
+        hung = {worker for worker, until_s in self._hung_until_s.items() if now_s < until_s}
+        if hung and self._census.can_do_without(hung):
+            self._benched |= hung
         self._is_resting = now_s < self._struck_s + self._rest_s or (
             self._is_stalled and now_s < self._last_stall[0] + STALLED_REST_S
         )
