@@ -26,7 +26,7 @@ OWN_CLOCKS = {
     "store/clock.py": "it stands in until the stores have been heard",
     "launcher/store.py": "a store tells its time",
     "launcher/voter.py": "so does one that is fenced for an operator's word",
-    "blobs/folder.py": "it compares with the times of its own files, and forgets only tombstones",
+    "blobs/folder.py": "it dates tombstones, and keeps a copy if either store's clock says so",
     "operate/certificates.py": "a certificate lasts ten years",
     "operate/folder_storage.py": "there is only one machine",
     "web/html.py": "a page says how long ago something was",

@@ -1,7 +1,7 @@
 """A store's copies, as plain files on its own disk.
 
     blobs/9f/9f86...0a08.0            a copy, sealed, of generation 0
-    blobs/9f/9f86...0a08.0.deleted    a tombstone: that generation was deleted
+    blobs/9f/9f86...0a08.0.deleted    a tombstone: that generation was deleted, and when
     blobs/9f/9f86...0a08.0.damaged    a copy that failed its check, kept until a good one is here
     blobs/arriving/                   what is being written
 
@@ -22,11 +22,12 @@ import resource
 import secrets
 import shutil
 import time
+import zlib
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Mapping
 from pathlib import Path
 from typing import BinaryIO
 
-from winnow.farm.blobs.remote import Listing, Stock
+from winnow.farm.blobs.remote import Deletion, Listing, Stock
 from winnow.farm.blobs.sealed import (
     MAX_MANIFEST_BYTES,
     Key,
@@ -54,6 +55,8 @@ FOLDERS = tuple(f"{number:02x}" for number in range(256))
 
 _DELETED = ".deleted"
 _DAMAGED = ".damaged"
+# A deletion whose date is not known counts as older than every copy, so it removes none.
+_LONG_AGO_UNIX_S = 0.0
 # These errors are about the process, and say nothing of the file that it was reading.
 _NOT_THE_FILES_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
@@ -182,31 +185,34 @@ class BlobFolder:
     async def delete(self, key: Key) -> None:
         await asyncio.to_thread(self._bury, key, time.time())
 
-    def tombstone_ages_s(self, keys: Iterable[Key]) -> list[tuple[Key, float]]:
-        """How long ago each of these files was deleted, of those that have a tombstone. It blocks.
-
-        A date in the future shows that the clock was set back, so that the age could be any.
-        """
-        ages_s = []
+    def deletions(self, keys: Iterable[Key]) -> list[tuple[Key, Deletion]]:
+        """When each of these files was deleted, of those that have a tombstone. It blocks."""
+        found = []
         for key in keys:
             with contextlib.suppress(FileNotFoundError):
-                age_s = _age_s(self._path(key, _DELETED))
-                ages_s.append((key, age_s if age_s >= 0 else math.inf))
-        return ages_s
+                unix_s = _date_in(self._path(key, _DELETED))
+                # A date in the future shows that the clock was set back, so it could be any.
+                unix_s = unix_s if unix_s <= time.time() else _LONG_AGO_UNIX_S
+                found.append((key, Deletion(unix_s, time.time() - unix_s)))
+        return found
 
-    def follow_deletion(self, key: Key, age_s: float) -> None:
-        """Acts on another store's tombstone, which was made `age_s` ago. It blocks.
+    def follow_deletion(self, key: Key, deletion: Deletion) -> None:
+        """Acts on another store's tombstone. It blocks.
 
         A copy that was saved since then is not the one that was deleted, and may have been
         acknowledged: the three stores that took it had lost or missed the tombstone. It is kept as
         the next generation, as it would have been if they had known.
+
+        The date misleads if the two stores' clocks differ, and the age if either clock has been set
+        since. So a copy goes only if it is older by both.
         """
-        deleted_unix_s = time.time() - age_s
+        deleted_unix_s = min(deletion.unix_s, time.time() - deletion.age_s)
         path, later = self._path(key), self._path(Key(key.blob_id, key.generation + 1))
-        if path.exists() and path.stat().st_mtime > deleted_unix_s and not later.exists():
+        # A copy that is there already may be old enough for a tombstone of its own.
+        if _written_unix_s(path) > max(deleted_unix_s, _written_unix_s(later)):
             with self._changing(key):
                 path.rename(later)
-        self._bury(key, max(deleted_unix_s, 0.0))
+        self._bury(key, deleted_unix_s)
 
     def drop(self, key: Key) -> None:
         """Removes this store's copy of a file, without marking the file as deleted from
@@ -283,15 +289,24 @@ class BlobFolder:
 
     def _bury(self, key: Key, deleted_unix_s: float) -> None:
         tombstone = self._path(key, _DELETED)
-        with self._changing(key):
-            _create(tombstone).close()
-        os.utime(tombstone, (deleted_unix_s, deleted_unix_s))
+        with contextlib.ExitStack() as drafts:
+            try:
+                stream = self._open_draft(drafts)
+                os.write(stream.fileno(), _with_checksum(repr(deleted_unix_s).encode()))
+                os.fsync(stream.fileno())
+                with self._changing(key):
+                    tombstone.parent.mkdir(exist_ok=True)
+                    Path(stream.name).rename(tombstone)
+            except OSError:
+                # A full disk must still be able to delete, and an empty file takes no room.
+                with self._changing(key):
+                    _create(tombstone).close()
         sync_folder(tombstone.parent)
         self.drop(key)
 
     def _forget_old_tombstones(self, prefix: str) -> None:
         for tombstone in (self._root / prefix).glob(f"*{_DELETED}"):
-            if _age_s(tombstone) > TOMBSTONE_S:
+            if time.time() - tombstone.stat().st_mtime > TOMBSTONE_S:
                 with self._folders[prefix].changing():
                     tombstone.unlink(missing_ok=True)
 
@@ -376,9 +391,22 @@ class BlobFolder:
             sync_folder(folder)
 
 
-def _age_s(path: Path) -> float:
-    written_unix_s = path.stat().st_mtime
-    return time.time() - written_unix_s
+def _written_unix_s(path: Path) -> float:
+    try:
+        return path.stat().st_mtime
+    except FileNotFoundError:
+        return -math.inf
+
+
+def _with_checksum(date: bytes) -> bytes:
+    return b"%s %08x\n" % (date, zlib.crc32(date))
+
+
+def _date_in(tombstone: Path) -> float:
+    """The date of a deletion is written in its tombstone, since copying a file changes its own."""
+    text = tombstone.read_bytes()
+    date = text.partition(b" ")[0]
+    return float(date) if text == _with_checksum(date) else _LONG_AGO_UNIX_S
 
 
 def _blocks_read() -> int:

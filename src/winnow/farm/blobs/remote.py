@@ -53,6 +53,13 @@ class Listing(Struct, frozen=True):
     unusable: tuple[str, ...] = ()
 
 
+class Deletion(Struct, frozen=True, array_like=True):
+    """When a file was deleted, by the clock of a store that has its tombstone."""
+
+    unix_s: float
+    age_s: float
+
+
 class Stock(Struct, frozen=True):
     """What a blob server says about itself: its free room, and whether it has all its copies."""
 
@@ -135,11 +142,11 @@ class RemoteStore:
         async with self._call("DELETE", f"copies/{key}"):
             pass
 
-    async def tombstone_ages_s(self, keys: Sequence[Key]) -> dict[Key, float]:
-        """How long ago each of these files was deleted, of those for which it has a tombstone."""
-        async with self._call("POST", "tombstones", data=msgspec.msgpack.encode(keys)) as response:
-            ages_s = msgspec.msgpack.decode(await response.read(), type=list[tuple[Key, float]])
-            return dict(ages_s)
+    async def deletions(self, keys: Sequence[Key]) -> dict[Key, Deletion]:
+        """When each of these files was deleted, of those for which it has a tombstone."""
+        async with self._call("POST", "deletions", data=msgspec.msgpack.encode(keys)) as response:
+            found = msgspec.msgpack.decode(await response.read(), type=list[tuple[Key, Deletion]])
+            return dict(found)
 
     async def listing(self, prefix: str) -> Listing:
         async with self._call("GET", f"listings/{prefix}") as response:

@@ -30,6 +30,7 @@ from winnow.farm.blobs.folder import FOLDERS, BlobFolder, WasDeletedError
 from winnow.farm.blobs.remote import (
     PREFIXES,
     CallFailedError,
+    Deletion,
     Listing,
     RemoteStore,
     Stock,
@@ -310,16 +311,23 @@ class Repairer:
     async def _follow_deletions(self, deleted: Mapping[Key, list[str]]) -> None:
         """Removes the copies that are older than every tombstone that the stores have for them."""
         keys = random.sample([*deleted], min(len(deleted), DELETIONS_AT_ONCE))
-        dates: dict[str, dict[Key, float]] = defaultdict(dict)  # by the monotonic clock
+        told: dict[str, dict[Key, Deletion]] = defaultdict(dict)
+        told_s: dict[str, float] = {}
         for name in {name for key in keys for name in deleted[key]}:
             with contextlib.suppress(CallFailedError):
-                ages_s = await self._stores[name].tombstone_ages_s(keys)
-                dates[name] = {key: time.monotonic() - age_s for key, age_s in ages_s.items()}
+                told[name] = await self._stores[name].deletions(keys)
+                told_s[name] = time.monotonic()
+
+        def follow(key: Key) -> None:
+            now_s = time.monotonic()
+            unix_s = min(told[name][key].unix_s for name in deleted[key])
+            age_s = max(told[name][key].age_s + now_s - told_s[name] for name in deleted[key])
+            self._folder.follow_deletion(key, Deletion(unix_s, age_s))
+
         for key in keys:
-            if all(key in dates[name] for name in deleted[key]):
-                oldest_s = time.monotonic() - min(dates[name][key] for name in deleted[key])
+            if all(key in told[name] for name in deleted[key]):
                 with contextlib.suppress(OSError):
-                    await asyncio.to_thread(self._folder.follow_deletion, key, oldest_s)
+                    await asyncio.to_thread(follow, key)
 
     async def _piece_together(self, key: Key) -> None:
         """Mends a blob that is damaged on every store, by taking each chunk where it is good."""

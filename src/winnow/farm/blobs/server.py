@@ -86,7 +86,7 @@ class BlobServer:
                 web.put("/{store}/copies/{key}", self._save),
                 web.get("/{store}/blobs/{blob:[0-9a-f]{64}}", self._read),
                 web.post("/{store}/small", self._read_small),
-                web.post("/{store}/tombstones", self._date_tombstones),
+                web.post("/{store}/deletions", self._date_tombstones),
                 web.post("/{store}/copies/{key}/confirm", self._confirm),
                 web.delete("/{store}/copies/{key}", self._delete),
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
@@ -212,8 +212,8 @@ class BlobServer:
 
     async def _date_tombstones(self, request: web.Request) -> web.Response:
         assert isinstance(self._copies, BlobFolder)
-        ages_s = await asyncio.to_thread(self._copies.tombstone_ages_s, await _keys_in(request))
-        return web.Response(body=msgspec.msgpack.encode(ages_s))
+        deletions = await asyncio.to_thread(self._copies.deletions, await _keys_in(request))
+        return web.Response(body=msgspec.msgpack.encode(deletions))
 
     async def _confirm(self, request: web.Request) -> web.Response:
         await self._copies.confirm(_key_in(request))
