@@ -6,6 +6,6 @@
 
 **Cause.** It was the test's. Its writes and the election that follows them took over 20 s, so the stores did as they should: they started a new epoch, which replaced the frozen servers.
 
-**Fix.** The test waits until each of the two is out of touch or has a new server. What it demands afterwards is unchanged: neither is whole before it has caught up, and nothing is lost when two others die.
+**Fix.** If either of the two servers has been replaced by the time the split is complete, the split is made again on new stores. So all three tests begin with both dead ends in place. Their limits and their workload are unchanged, and a failure is never tried again. A first fix let the test go on with replaced servers, and an independent check found that it then passed with nothing to test.
 
 **Test.** `tests/farm/launcher/test_dead_ends.py`

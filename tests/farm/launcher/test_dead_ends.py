@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
-import os
 import signal
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 import pytest
 
 from bench.storage.rig import STORES, Rig, patiently
-from winnow.farm.store.calls import LedgerCall, Reply, Report, Write
+from tests.farm.launcher.staging import servers_of, signal_servers, staged
+from winnow.farm.store.calls import Head, LedgerCall, Reply, Report, Write
 from winnow.farm.store.interface import EMPTY, StoreError
 from winnow.farm.store.lease import Lease
 
@@ -24,16 +25,11 @@ DURING = [b"during %d" % number for number in range(OVERRULED + 50)]
 
 @dataclass
 class Split:
+    rig: Rig
     minority: list[str]  # their servers are frozen, and each has a dead end in its log
     leader: str  # of the three that went on
     followers: list[str]
-    frozen: list[int]  # the minority's servers
-
-
-def signal_servers(rig: Rig, number: int, names: Sequence[str]) -> None:
-    for name in names:
-        for pid in rig.server_pids(name):
-            os.kill(pid, number)
+    head: Head | None  # the leader's
 
 
 async def append(rig: Rig, log: str, entries: Sequence[bytes]) -> None:
@@ -56,20 +52,43 @@ async def write_in_vain(rig: Rig, names: Sequence[str]) -> None:
             await asyncio.sleep(0.015)
 
 
-@pytest.fixture
-async def split(rig: Rig) -> Split:
+async def make_a_split(rig: Rig) -> Split | None:
     """Freezing each side in turn does what a partition does, and needs no root."""
     await append(rig, "before", BEFORE)
     deposed = await rig.leader()
     companion, *majority = [name for name in STORES if name != deposed]
+    minority = [deposed, companion]
+    servers = servers_of(rig, minority)
     signal_servers(rig, signal.SIGSTOP, majority)
-    await write_in_vain(rig, [deposed, companion])
-    signal_servers(rig, signal.SIGSTOP, [deposed, companion])
-    frozen = rig.server_pids(deposed) + rig.server_pids(companion)
+    await write_in_vain(rig, minority)
+    signal_servers(rig, signal.SIGSTOP, minority)
     signal_servers(rig, signal.SIGCONT, majority)
+
+    def has_ended() -> bool:
+        """A new server starts with an empty log, so the dead end goes with the old one."""
+        return servers_of(rig, minority) != servers
+
+    def is_cut_off(report: Report) -> bool:
+        return not report.in_touch or has_ended()
+
     await append(rig, "during", DURING)
     leader = await rig.leader()
-    return Split([deposed, companion], leader, sorted(set(majority) - {leader}), frozen)
+    await rig.wait_for(is_cut_off, *minority)
+    head = (await rig.wait_for(lambda report: report.is_confirmed, leader))[leader].head
+    if has_ended():
+        return None
+    return Split(rig, minority, leader, sorted(set(majority) - {leader}), head)
+
+
+@pytest.fixture
+async def split(tmp_path: Path) -> AsyncIterator[Split]:
+    async with staged(tmp_path, make_a_split) as made:
+        yield made
+
+
+@pytest.fixture
+def rig(split: Split) -> Rig:
+    return split.rig
 
 
 async def assert_nothing_is_lost(rig: Rig) -> None:
@@ -82,12 +101,7 @@ async def assert_nothing_is_lost(rig: Rig) -> None:
 async def test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up(
     rig: Rig, split: Split
 ) -> None:
-    def is_cut_off_or_replaced(report: Report) -> bool:
-        """On a busy machine the split may last for so long that the stores end it themselves."""
-        return not report.in_touch or not {*rig.server_pids(report.name)} & {*split.frozen}
-
-    await rig.wait_for(is_cut_off_or_replaced, *split.minority)
-    head = (await rig.wait_for(lambda report: report.is_confirmed, split.leader))[split.leader].head
+    head = split.head
     signal_servers(rig, signal.SIGCONT, split.minority)
     whole: set[str] = set()
     async with asyncio.timeout(120):

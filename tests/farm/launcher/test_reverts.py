@@ -19,6 +19,7 @@ import pytest
 
 from bench.storage.rig import STORES, Rig, patiently, until
 from tests.farm.launcher.saving import ENTRIES, entries_of
+from tests.farm.launcher.staging import servers_of, signal_servers, staged
 from winnow.farm.config import Access, StoreConfig, load_config
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import EMPTY, StoreError
@@ -53,32 +54,47 @@ async def undone(rig: Rig, name: str, folder: Path) -> AsyncIterator[Access]:
     rig.signal(signal.SIGCONT, name)
 
 
-async def test_a_reverted_store_makes_no_quorum_with_two_laggards(rig: Rig, tmp_path: Path) -> None:
-    async with undone(rig, "store3", tmp_path / "twin") as access:
+async def revert_beside_laggards(rig: Rig) -> tuple[Rig, set[int]] | None:
+    """Also gives the processes of store3 that go back in time.
+
+    Only the laggards' servers are frozen. If the stores were, they would leave as they woke.
+    """
+    async with undone(rig, "store3", rig.farm.folder / "twin") as access:
+        reverted = {*rig.launchers("store3"), *rig.children("store3")}
         await asyncio.sleep(1)
-        rig.signal(signal.SIGSTOP, *LAGGARDS)
+        servers = servers_of(rig, LAGGARDS)
+        signal_servers(rig, signal.SIGSTOP, LAGGARDS)
         await asyncio.sleep(4)
-        async with connect(access, tmp_path / "writer") as storage, asyncio.timeout(120):
+        async with connect(access, rig.farm.folder / "writer") as storage, asyncio.timeout(120):
             lease = Lease(storage.ledger, "job", EMPTY)
             for entry in ENTRIES:
                 await lease.append([entry])
         rig.signal(signal.SIGSTOP, *HOLDERS)
-    rig.signal(signal.SIGCONT, *LAGGARDS)
+    if len(servers) < len(LAGGARDS) or servers_of(rig, LAGGARDS) != servers:
+        return None
+    signal_servers(rig, signal.SIGCONT, LAGGARDS)
+    return rig, reverted
 
-    # This reader is new, so it remembers nothing of how far the ledger had got.
-    async with rig.client("newcomer") as storage:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(20):
-                while True:
-                    with pytest.raises(StoreError):
-                        await storage.ledger.read("job")
-                    await asyncio.sleep(0.2)
-    assert "may have gone back in time" in rig.farm.log_of("store3").read_text()
 
-    rig.signal(signal.SIGCONT, *HOLDERS)
-    await rig.whole(*STORES)
-    assert await entries_of(rig) == ENTRIES
-    assert not list(rig.farm.folder.glob("nodes/*/ledger/set-aside-*"))
+async def test_a_reverted_store_makes_no_quorum_with_two_laggards(tmp_path: Path) -> None:
+    async with staged(tmp_path, revert_beside_laggards) as (rig, reverted):
+        # This reader is new, so it remembers nothing of how far the ledger had got.
+        async with rig.client("newcomer") as storage:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(20):
+                    while True:
+                        with pytest.raises(StoreError):
+                            await storage.ledger.read("job")
+                        await asyncio.sleep(0.2)
+        assert "may have gone back in time" in rig.farm.log_of("store3").read_text()
+        # The laggards met the twin, so they end such a quorum too. store3 must not rely on that.
+        assert reverted and not reverted & {*rig.launchers("store3"), *rig.children("store3")}
+        assert not rig.server_pids("store3"), "it votes again"
+
+        rig.signal(signal.SIGCONT, *HOLDERS)
+        await rig.whole(*STORES)
+        assert await entries_of(rig) == ENTRIES
+        assert not list(rig.farm.folder.glob("nodes/*/ledger/set-aside-*"))
 
 
 @pytest.mark.xfail(reason="a pause looks like a revert", raises=TimeoutError, strict=True)
