@@ -232,6 +232,24 @@ async def test_a_restored_trace_is_not_deleted_by_the_tombstone_of_its_earlier_l
         assert await patiently(lambda: storage.blobs.get(trace)) == data
 
 
+async def test_the_retention_frees_a_trace_that_a_restore_saved_past_its_tombstone(
+    rig: Rig, tmp_path: Path
+) -> None:
+    async def sweep() -> None:
+        async with rig.client() as storage:
+            registry = Frontend(storage, Catalog(storage.ledger)).registry
+            await patiently(lambda: registry.sweep(time.time() + 60))
+
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+    await winnow(rig, "backup", tmp_path / "saved")
+    await sweep()
+    await winnow(rig, "restore", tmp_path / "saved", "--replace")
+    await rig.whole(*STORES)
+    assert [*rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.1")]
+    await sweep()
+    await until(lambda: not holders(rig, trace), 60)
+
+
 async def test_a_restore_does_not_take_a_farm_that_does_not_show_its_ledger_for_unused(
     rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

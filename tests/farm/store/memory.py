@@ -157,6 +157,9 @@ class MemoryBlobs:
     async def size_bytes(self, blob_id: str) -> int:
         return len(await self.get(blob_id))
 
+    async def latest_generation(self, blob_id: str) -> int:
+        return max(self._generations.get(blob_id, ()), default=0)
+
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         def change() -> None:
             left = self._generations.get(blob_id, set())

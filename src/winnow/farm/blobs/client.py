@@ -172,6 +172,10 @@ class StoredBlobs:
         """Whether `list` would give this blob. It needs no answer from every store either."""
         return blob_id in await self._ids_under(blob_id[:2])
 
+    async def latest_generation(self, blob_id: str) -> int:
+        keys = await self._keys_under(blob_id[:2])
+        return max((key.generation for key in keys if key.blob_id == blob_id), default=0)
+
     async def require_room(self) -> None:
         """Raises UnavailableError unless enough stores answer and have room for new traces."""
 
@@ -294,6 +298,9 @@ class StoredBlobs:
             raise DamagedError(f"every copy of blob {blob_id} is damaged")
 
     async def _ids_under(self, prefix: str) -> Sequence[str]:
+        return sorted({key.blob_id for key in await self._keys_under(prefix)})
+
+    async def _keys_under(self, prefix: str) -> Sequence[Key]:
         # Stores that have lately failed are left out at first. They are waited for only if the
         # others' lists are not enough.
         trusted = [store for store in self._stores if not store.is_distrusted]
@@ -313,7 +320,7 @@ class StoredBlobs:
             )
         copies = set[str]().union(*(listing.copies | listing.damaged for listing in listings))
         copies.difference_update(*(listing.tombstones for listing in listings))
-        return sorted({name.partition(".")[0] for name in copies})
+        return [*filter(None, map(Key.parse, copies))]
 
 
 @contextlib.asynccontextmanager

@@ -110,6 +110,9 @@ class FolderBlobs:
     async def size_bytes(self, blob_id: str) -> int:
         return len(await self.get(blob_id))
 
+    async def latest_generation(self, blob_id: str) -> int:
+        return 0
+
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         (self.folder / blob_id).unlink(missing_ok=True)
 

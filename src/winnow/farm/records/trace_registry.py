@@ -21,7 +21,7 @@ import msgspec
 from msgspec import Struct
 
 from winnow.farm.records.catalog import Catalog, append_settled
-from winnow.farm.store.interface import EMPTY, Append, ConflictError, Storage
+from winnow.farm.store.interface import EMPTY, Append, ConflictError, Storage, UnavailableError
 
 SWEEP_AT_ONCE = 50_000
 # This log's last entry says how far the sweeps have got, for a coordinator that has just started.
@@ -179,6 +179,10 @@ class TraceRegistry:
         as when the trace was submitted again.
         """
         generation = _decoder.decode(latest.entries[-1]).generation
+        # A copy that was saved past a tombstone, as by a restore, has a later generation than the
+        # ledger says. If the stores cannot tell, such a copy stays, and only wastes room.
+        with contextlib.suppress(UnavailableError):
+            generation = max(generation, await self._storage.blobs.latest_generation(trace))
         try:
             version = await self._mark(
                 trace, Deleting(self._storage.ledger.unix_s(), generation), latest.version

@@ -120,6 +120,9 @@ class Blobs(Protocol):
 
     async def size_bytes(self, blob_id: str) -> int: ...
 
+    async def latest_generation(self, blob_id: str) -> int:
+        """The highest generation of which there is a copy, or 0 if there is none."""
+
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         """Deletes a stored file. Call it only once the replicated log records the deletion.
 
