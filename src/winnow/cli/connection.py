@@ -1,5 +1,6 @@
 """How commands reach a farm. `main.py` reports the farm's refusals for all of them."""
 
+import math
 import time
 import uuid
 from collections.abc import Callable
@@ -13,6 +14,9 @@ if TYPE_CHECKING:
     from winnow.farm.client import Client
 
 RETRY_S = 5.0
+# A farm that has not answered yet may have a mistyped address, so it is waited for only this long.
+# That is time enough for coordinators to start again, as all do at once after a restore.
+FIRST_ANSWER_S = 30.0
 
 Answer = TypeVar("Answer")
 
@@ -24,16 +28,19 @@ def connect() -> "Client":
     return Client.from_environment()
 
 
-def patiently(ask: Callable[[], Answer]) -> Answer:
+def patiently(ask: Callable[[], Answer], within_s: float = math.inf) -> Answer:
     """Repeats a question for as long as the farm refuses it. It is for commands that wait."""
     from winnow.farm.client import RefusedError, TokenError
 
+    give_up_s = time.monotonic() + within_s
     while True:
         try:
             return ask()
         except TokenError:
             raise
         except RefusedError as error:
+            if time.monotonic() >= give_up_s:
+                raise
             note(f"still waiting: {error}")
             time.sleep(RETRY_S)
 

@@ -1,5 +1,6 @@
 """The commands that talk to a farm: `submit`, `campaign`, `status`, `fetch` and `cancel`."""
 
+import math
 import random
 import time
 from collections.abc import Callable
@@ -11,7 +12,7 @@ import msgspec
 import typer
 
 from winnow.cli import options
-from winnow.cli.connection import KeyOption, connect, patiently
+from winnow.cli.connection import FIRST_ANSWER_S, KeyOption, connect, patiently
 from winnow.cli.output import example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.farm.jobs import OPEN_STATES, Job, State
@@ -117,20 +118,21 @@ def status(
 ) -> None:
     """Show a job, or list the jobs."""
     client = connect()
+    first_s, later_s = (FIRST_ANSWER_S, math.inf) if wait else (0.0, 0.0)
     if job_id is None:
-        is_busy = wait and _has_open_jobs(client)
+        is_busy = wait and patiently(lambda: _has_open_jobs(client), first_s)
         while is_busy:
             time.sleep(2 * POLL_S)
             is_busy = patiently(lambda: _has_open_jobs(client))
-        jobs = list(client.jobs(**{"state": state} if state else {}))
+        jobs = patiently(lambda: list(client.jobs(**{"state": state} if state else {})), later_s)
         finish(_listing(jobs), {"jobs": jobs})
-    job = client.status(job_id)
+    job = patiently(partial(client.status, job_id), first_s)
     if wait:
         job = follow(client, job, lambda job: note(describe(job)))
     text, result = describe(job), msgspec.structs.asdict(job)
     text += f"\n{job.doubt}" if job.doubt else ""
     if history:
-        result["history"] = log = client.history(job_id)
+        result["history"] = log = patiently(partial(client.history, job_id), later_s)
         text += "".join(
             f"\n{row.number:>6}  {row.subsequence}  {row.inputs:>6} inputs  {row.outcome}"
             for row in log.attempts
