@@ -124,4 +124,4 @@ async def test_a_disk_with_no_room_for_a_date_still_deletes(
     monkeypatch.setattr(folder, "_open_draft", refuse)
     await folder.delete(KEY)
     listing = await folder.listing("")
-    assert (listing.copies, listing.tombstones) == (set(), {str(KEY)})
+    assert not listing.copies and listing.tombstones == {str(KEY)}
