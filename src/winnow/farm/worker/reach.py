@@ -66,6 +66,9 @@ class WatchedBlobs:
         with self._watching():
             return await self._blobs.size_bytes(blob_id)
 
+    async def latest_generation(self, blob_id: str) -> int:
+        return await self._blobs.latest_generation(blob_id)
+
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         await self._blobs.delete(blob_id, generation)
 
