@@ -11,4 +11,4 @@ On a farm whose workers were down, the other failures were not replayed at all, 
 
 **Test.** `test_a_fix_is_not_recorded_unless_the_bugs_other_failures_are_gone_or_set_apart`, `test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failures` and `test_a_bug_that_a_fix_has_set_apart_is_news`.
 
-**Cost.** If the farm goes down during that step, or has no worker for it, the command warns, and its exit status speaks only of its own replays. The next check, or the next night, records the fix.
+**Cost.** If the farm has no worker for that step, the command warns, and its exit status speaks only of its own replays. An outage during it [is inconclusive](bug-a-fix-was-recorded-though-a-failure-was-not-judged.md). The next check, or the next night, records the fix.

@@ -108,6 +108,30 @@ def test_a_fuzzer_that_dies_with_no_answer_fails_the_change(tmp_path: Path) -> N
     assert (status, "could not judge" in summary) == (1, True), summary
 
 
+@pytest.mark.xfail(
+    strict=True, reason="journal/bug-the-action-ran-one-installed-program-for-every-commit.md"
+)
+@pytest.mark.usefixtures("trace")
+def test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program(
+    tmp_path: Path,
+) -> None:
+    """An earlier step of the job has installed the change's program, outside the repository."""
+    installed, target = tmp_path / "installed.py", Path("controller/target.toml")
+    settings = (toy_target(tmp_path / "toy") / "target.toml").read_text()
+    target.write_text(settings.replace("{here}/toy.py", str(installed)))
+    source = Path(toy.__file__).read_text()
+    Path("program.py").write_text(source)
+    base = commit("sound")
+    Path("program.py").write_text(f"__import__('os').environ['MODE'] = {BAD!r}\n{source}")
+    commit("culprit")
+    shutil.copy("program.py", installed)
+    new = record_cuts(target, tmp_path / "new.trace", (1, 2))
+    found = {"bugs": [{"bug": "one", "trace": str(new)}], "failures": [str(new)]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base, build_command="")
+    assert status == 1, summary
+
+
 def test_an_old_bug_does_not_fail_a_change_whose_base_has_moved_on(
     trace: Path,  # noqa: F811
     tmp_path: Path,

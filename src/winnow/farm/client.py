@@ -220,8 +220,12 @@ class Client:
         wanted = {"jobs": jobs, "with_roads": with_roads, "is_news": is_news}
         return self._post(f"bugs/{_segment(bug)}/split", wanted, Bug, key)
 
-    def note_check(self, bug: str, check: records.FixCheck, key: str | None = None) -> Bug:
-        return self._post(f"bugs/{_segment(bug)}/checks", check, Bug, key)
+    def note_check(
+        self, bug: str, check: records.FixCheck, key: str | None = None, jobs: Sequence[str] = ()
+    ) -> Bug:
+        """`jobs` are those whose failures the check has reproduced, as far as that is known."""
+        named = ",".join(jobs[: records.MAX_JOBS_OF_A_CHECK])
+        return self._post(f"bugs/{_segment(bug)}/checks", check, Bug, key, jobs=named)
 
     def edit(self, bug: str, edit: records.BugEdit, key: str | None = None) -> Bug:
         return self._post(f"bugs/{_segment(bug)}/edit", edit, Bug, key)

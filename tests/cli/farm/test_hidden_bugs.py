@@ -1,5 +1,6 @@
 """One bug must not hide another in a real farm's list."""
 
+import math
 from pathlib import Path
 
 import pytest
@@ -7,8 +8,10 @@ import pytest
 from tests.cli.test_commands import as_json
 from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
 from winnow.farm.client import Client
+from winnow.farm.rechecks import known_bugs
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import sort_leftovers
+from winnow.fixes.checking import FixReport
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target_file import load_target
 
@@ -58,3 +61,31 @@ def test_a_failure_that_slipped_unnoticed_comes_to_light_when_the_other_bug_is_f
     (other,) = (each for each in client.bugs().bugs if each.bug != bug)
     assert other.bug in told and other.last_build == build_of(new)
     assert client.status(other.job).original_inputs == 2
+
+
+@pytest.mark.usefixtures("farm")
+def test_a_night_whose_time_ends_before_the_other_failures_are_replayed_records_no_fix(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """No later night would replay them. With the time for it, the next one finds the second bug."""
+    old = toy_target(tmp_path / "old", "crash")
+    new = load_target(toy_target(tmp_path / "new", "second-link"))
+    bug = bug_of(record_cuts(old, tmp_path / "one.trace", (1, 2)))
+    assert bug_of(record_cuts(old, tmp_path / "two.trace", (1, 2), (3, 4))) == bug
+    monkeypatch.setattr(known_bugs, "check_build", lambda *_: FixReport("fixed", "it passed"))
+    client = Client.from_environment()
+    (hurried,) = known_bugs.KnownBugs(client, new, "tonight").recheck(-math.inf)
+    assert (hurried.finding, hurried.bug.fixed_build) == ("inconclusive", None)
+    (later,) = known_bugs.KnownBugs(client, new, "tomorrow").recheck(math.inf)
+    assert (later.finding, len(client.bugs().bugs)) == ("gone", 2)
+
+
+@pytest.mark.usefixtures("farm")
+def test_a_failure_of_a_build_with_other_replicas_does_not_keep_a_bug_open(tmp_path: Path) -> None:
+    one, two = (toy_target(tmp_path / name, "crash") for name in ("one", "two"))
+    (two / "target.toml").write_text("replicas = 2" + (two / "target.toml").read_text())
+    bug = bug_of(record_cuts(one, tmp_path / "one.trace", (1, 2)))
+    assert bug_of(record_cuts(two, tmp_path / "two.trace", (1, 2))) == bug
+    mended = toy_target(tmp_path / "mended")
+    as_json("fixed", bug, "--target", mended, "--confidence", "0.75")
+    assert as_json("bugs", bug)["bug"]["state"] == "fixed"

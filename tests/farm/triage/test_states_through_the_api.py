@@ -16,12 +16,13 @@ from winnow.farm.api.shapes import BuildUse
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
 from winnow.farm.rechecks import bug_traces
-from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
 from winnow.farm.rechecks.leftovers import sort_leftovers
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.triage.records import BugEdit, FixCheck, FixVerdict, News
 from winnow.farm.triage.service import Triage
-from winnow.fixes.checking import FixReport
+from winnow.fixes.checking import BuildComparison, FixReport
+from winnow.fixes.counts import Counts
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
@@ -170,17 +171,17 @@ def test_a_fix_is_not_recorded_unless_the_bugs_other_failures_are_gone_or_set_ap
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "reboot", 200, build=V1))
     bug = client.merge(*(client.bug(job).bug.bug for job in ("job1", "job2"))).bug
 
-    def still_failing(*_: object) -> tuple[list[str], int]:
+    def still_failing(*_: object) -> Leftovers:
         if mishap == "the farm goes down":
             raise FarmError("no coordinator answers")
-        return ["job2"], 0
+        return Leftovers(["job2"], [])
 
     monkeypatch.setattr(FarmReplays, "still_failing", still_failing)
     monkeypatch.setattr(Client, "farm", lambda _: SimpleNamespace(workers=1))
     monkeypatch.setattr(fixes, "connect", lambda: client)
     told = fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
     assert client.bug(bug).bug.fixed_build is None
-    assert told.verdict == ("fixed" if mishap == "the farm goes down" else "still-there")
+    assert told.verdict == ("inconclusive" if mishap == "the farm goes down" else "still-there")
 
 
 def test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failures(
@@ -197,7 +198,7 @@ def test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failure
 def test_a_bug_that_a_fix_has_set_apart_is_news(client: Client, contents: Contents) -> None:
     """A night does that with nobody watching."""
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
-    site: Any = SimpleNamespace(still_failing=lambda blobs, *_: ([*blobs], 0))
+    site: Any = SimpleNamespace(still_failing=lambda blobs, *_: Leftovers([*blobs], []))
     sort_leftovers(client, client.bug("job1").bug, Target("t", ("t",)), site)
 
     async def news() -> list[News]:
@@ -226,9 +227,51 @@ def test_the_result_of_a_return_is_replayed_however_many_results_have_come_since
         _save(contents, found(f"job{number}", road, now_s + number, Build(str(number) * 32, "")))
     monkeypatch.setattr(Client, "fetch", lambda *_: b"")
     monkeypatch.setattr(bug_traces, "FailingTrace", lambda name, data, blob: blob)
+    monkeypatch.setattr(bug_traces, "_obstacle", lambda *_: "")
     bug, build = client.bug("first").bug, Target("t", ("t",))
     traces = bug_traces.traces_of_bug(
         client, bug, with_original=False, other_shapes=8, to_check=build
     )
     replayed = [*map(str, traces)]
     assert "return" in replayed and len(set(replayed)) == len(replayed) == 1 + 8 + 8 + 1
+
+
+def _tell(client: Client, bug: str, target: Target, failing: str = "") -> None:
+    """Records a check as `winnow fixed` does, in which the trace with this name has failed."""
+    hit = BuildComparison(failing, Counts(reproduced=1), Counts(reproduced=1))
+    report = FixReport("still-there", "", [hit]) if failing else FixReport("fixed", "")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(fixes, "connect", lambda: client)
+        fixes._tell_the_farm(bug, report, target)
+
+
+def test_a_check_that_only_another_bugs_failure_failed_leaves_with_that_failure(
+    client: Client, contents: Contents
+) -> None:
+    _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V2))
+    bug, mended = client.bug("job1").bug.bug, Target("t", ("t",))
+    _tell(client, bug, mended, "failure in v2 of job job2")
+    other = client.split(bug, ["job2"])
+    _tell(client, bug, mended)
+    assert (client.bug(bug).bug.state, other.last_build) == ("fixed", build_of(mended))
+
+
+@pytest.mark.parametrize(
+    ("jobs", "states"),
+    [
+        (["job1"], ["came-back", "fixed"]),
+        (["job2"], ["fixed", "came-back"]),
+        ([], ["came-back", "came-back"]),
+    ],
+)
+def test_a_bug_that_came_back_while_it_was_merged_is_still_back_once_that_is_undone(
+    client: Client, contents: Contents, jobs: list[str], states: list[str]
+) -> None:
+    _save(contents, failure("job1", "flap", build=V1), failure("job2", "reboot", build=V1))
+    bugs = [client.bug(job).bug.bug for job in ("job1", "job2")]
+    for bug in bugs:
+        client.note_check(bug, _check("fixed", V2))
+    merged = client.merge(*bugs).bug
+    assert client.note_check(merged, _check("still-there", V3), jobs=jobs).state == "came-back"
+    client.split(merged, [])
+    assert [client.bug(bug).bug.state for bug in bugs] == states

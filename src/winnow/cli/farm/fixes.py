@@ -217,40 +217,57 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
     failures have been replayed. Returns the finding, which those replays may have overturned.
     """
     from winnow.farm.client import FarmError
-    from winnow.farm.rechecks.farm_replays import FarmReplays
-    from winnow.farm.rechecks.leftovers import (
-        StillThereError,
-        is_gone_by_its_own_road,
-        sort_leftovers,
-    )
+    from winnow.farm.rechecks.bug_traces import failing_jobs
+    from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road
     from winnow.farm.triage.records import FixCheck
 
     build, verdict, reason = build_of(target), finding.verdict, finding.reason
     try:
         client = connect()
         known = client.bug(bug).bug
+        jobs = failing_jobs(finding, known)
+        has_more = is_gone_by_its_own_road(finding) and known.failures > 1
+        has_workers = has_more and client.farm().workers > 0
+        if has_more and not has_workers and verdict == "fixed":
+            note("The fix is not recorded: no worker can replay the bug's other failures.")
+            return finding
         try:
-            has_more = is_gone_by_its_own_road(finding) and known.failures > 1
-            has_workers = has_more and client.farm().workers > 0
-            if has_more and not has_workers and verdict == "fixed":
-                note("The fix is not recorded: no worker can replay the bug's other failures.")
-                return finding
             if has_workers:
-                note("The farm is replaying the bug's other failures on this build.")
-                note(sort_leftovers(client, known, target, FarmReplays(client)) or "None fails.")
-                # What failed is then another bug's. To note it here would keep this one open.
-                if verdict == "still-there" and client.bug(bug).bug.shapes < known.shapes:
-                    verdict = "inconclusive"
-                    reason = "only roads that have now been split off still failed"
-        except StillThereError as error:
-            verdict, reason = "still-there", str(error)
-            finding = msgspec.structs.replace(finding, verdict=verdict, reason=reason)
-        known = client.note_check(bug, FixCheck(verdict, build.label, reason[:1000], build.digest))
+                _replay_other_failures(client, known, target)
+        except NotFixedError as error:
+            jobs += error.jobs
+            if verdict == "fixed" or error.jobs:
+                verdict, reason = error.verdict, str(error)
+                finding = msgspec.structs.replace(finding, verdict=verdict, reason=reason)
+        else:
+            # What failed is then another bug's. To note it here would keep this one open.
+            if verdict == "still-there" and client.bug(bug).bug.shapes < known.shapes:
+                verdict, reason = (
+                    "inconclusive",
+                    "only roads that have now been split off still failed",
+                )
+        check = FixCheck(verdict, build.label, reason[:1000], build.digest)
+        known = client.note_check(bug, check, jobs=jobs)
         if verdict == "fixed" and known.state != "fixed":
             note(f"The fix is not recorded: {_why_it_stays_open(known, build)}.")
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
     return finding
+
+
+def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> None:
+    from winnow.farm.client import FarmError, TokenError
+    from winnow.farm.rechecks.farm_replays import FarmReplays
+    from winnow.farm.rechecks.leftovers import NotFixedError, sort_leftovers
+
+    note("The farm is replaying the bug's other failures on this build.")
+    try:
+        note(sort_leftovers(client, bug, target, FarmReplays(client)) or "None fails.")
+    except TokenError:
+        raise  # whoever may only read is still told what the replays here have shown
+    except FarmError as error:
+        reason = f"the bug's other failures could not be replayed: {error}"
+        raise NotFixedError("inconclusive", reason) from error
 
 
 def _why_it_stays_open(bug: "Bug", checked: Build) -> str:

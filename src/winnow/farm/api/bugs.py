@@ -52,12 +52,20 @@ async def split(wanted: SplitRequest, bugs: Bugs, token: Submitter, bug: Id, key
 
 
 @router.post("/{bug}/checks")
-async def note_check(check: FixCheck, bugs: Bugs, token: Submitter, bug: Id, key: Key) -> Bug:
+async def note_check(
+    check: FixCheck,
+    bugs: Bugs,
+    token: Submitter,
+    bug: Id,
+    key: Key,
+    jobs: Annotated[str, Query(max_length=8000)] = "",
+) -> Bug:
     """Record whether a build has fixed this bug, as `winnow fixed` or a night's fuzzing found.
 
-    Nothing else marks a bug as fixed.
+    Nothing else marks a bug as fixed. `jobs` are the whole ids, with commas between them, of the
+    jobs whose failures the check has reproduced.
     """
-    return await bugs.note_check(bug, check, key, token.name)
+    return await bugs.note_check(bug, check, key, token.name, tuple(filter(None, jobs.split(","))))
 
 
 @router.post("/{bug}/edit")

@@ -1,10 +1,13 @@
 """Fetches a bug's traces from the farm, so that they can be replayed against another build."""
 
+import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 from winnow.farm.client import Client
 from winnow.farm.triage.records import Bug, Failure
+from winnow.fixes.checking import FixReport
+from winnow.fixes.comparable import comparable_build
 from winnow.fixes.replaying import FailingTrace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
@@ -47,22 +50,52 @@ def traces_of_bug(
         blobs[f"result of job {other}"] = client.status(other).result
     if others[other_shapes:]:
         warn(f"Of its {len(others)} other shapes, {other_shapes} are replayed.")
+    samples: set[str] = set()
     for failure in _of_other_builds(failures, bug, to_check) if to_check else ():
         if failure.job not in others[:other_shapes]:
             its = client.status(failure.job)
-            blobs[f"failure in {failure.build}"] = its.result if failure.shape else its.trace
+            name = f"failure in {failure.build} of job {its.job}"
+            blobs[name] = its.result if failure.shape else its.trace
+            if its.job not in (*bug.merged_jobs, *bug.returns):
+                samples.add(name)
     for its in map(client.status, (*bug.merged_jobs, *bug.returns) if to_check else ()):
         if (blob := its.result or its.trace) not in (first, *blobs.values()):
             is_other_road = its.result and its.shape != bug.shape
             blobs[f"{'result' if is_other_road else 'failure'} of job {its.job}"] = blob
     gone = []
     for name, blob in blobs.items():
+        if not blob:
+            continue
         try:
-            yield from [FailingTrace(name, client.fetch(blob), blob)] if blob else []
+            trace = FailingTrace(name, client.fetch(blob), blob)
         except BadInputError as error:
-            gone.append(f"its {name} cannot be replayed: {error}")
+            advice = "submit it again, or give `winnow fixed` an --original"
+            gone.append(f"its {name} cannot be replayed: {error} ({advice})")
+            continue
+        obstacle = _obstacle(trace, to_check) if to_check else ""
+        if not obstacle:
+            yield trace
+        elif name in samples:  # it only shows the bug again, with replicas or inputs that are gone
+            warn(f"The {name} is left out: {obstacle}.")
+        else:
+            gone.append(f"its {name} cannot be replayed: {obstacle} (`winnow split` takes it out)")
     if gone:
-        raise BadInputError(f"{gone[0]} (submit it again, or give `winnow fixed` an --original)")
+        raise BadInputError(gone[0])
+
+
+def _obstacle(trace: FailingTrace, build: Target) -> str:
+    try:
+        comparable_build(trace.cover.header.target, build)
+    except BadInputError as error:
+        return str(error)
+    return ""
+
+
+def failing_jobs(report: FixReport, bug: Bug) -> list[str]:
+    """The jobs whose traces failed on the new build, by the names that `traces_of_bug` gave."""
+    failing = (each.trace for each in report.comparisons if each.new.reproduced)
+    named = (re.search(r" of job (\S+)$", name) for name in failing)
+    return sorted({each[1] if each else bug.job for each in named})
 
 
 def fetch_bundles(client: Client, traces: Iterable[FailingTrace]) -> None:

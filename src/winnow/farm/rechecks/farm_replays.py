@@ -4,17 +4,20 @@ import math
 import time
 import uuid
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.fixes.comparable import comparable_build
 from winnow.fixes.replaying import Replayable, ReplayOrder
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
+from winnow.trace.file import parse_cover
 from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import Target
 
@@ -25,6 +28,16 @@ _AT_ONCE = 10_000
 # No machine makes more than two in five, so the others then have made at least _MISSES_TO_DOUBT.
 _TIMES_TO_CONFIRM = (3, 30)
 _MISSES_TO_DOUBT = 18
+# Among thousands of traces on a loaded farm, some get no verdict at the first try.
+_TRIES_FOR_A_VERDICT = 4
+
+
+class Leftovers(NamedTuple):
+    """What became of some traces on one build, by their names. The others have passed."""
+
+    failing: list[str]
+    unjudged: list[str]
+    unreplayable: int = 0  # deleted, or recorded with replicas or inputs that this build lacks
 
 
 class FarmReplays:
@@ -60,24 +73,54 @@ class FarmReplays:
         answers = dict(zip(times, self._run_jobs(requests), strict=True))
         return [answers[each].pop(0) for each in wanted]
 
-    def still_failing(
-        self, blobs: Mapping[str, str], build: Target, times: int
-    ) -> tuple[list[str], int]:
-        """Replays each trace `times` times on `build`. Returns the names of those that still fail,
-        and the count of those of which that could not be told.
+    def still_failing(self, blobs: Mapping[str, str], build: Target, times: int) -> Leftovers:
+        """Replays each trace `times` times on `build`, and again if most of those had no verdict.
 
         `blobs` maps a name of the caller's choice to the id of a trace on the farm.
         """
-        stored, jobs = self._store(build), {}
-        for name, blob in blobs.items():
-            with suppress(BadInputError):  # the retention has deleted it
-                jobs[name] = self._start(ReplayRequest(blob, times, stored))
-        outcomes = {
-            name: {each.outcome for each in self._attempts_of(self._ended(job), times)}
-            for name, job in jobs.items()
-        }
-        judged = sum(each != {"inconclusive"} for each in outcomes.values())
-        return [name for name in outcomes if "reproduced" in outcomes[name]], len(blobs) - judged
+        stored, waiting = self._store(build), list(blobs)
+        outcomes: dict[str, Counter[str]] = {name: Counter() for name in blobs}
+        unreplayable: set[str] = set()
+
+        def is_unjudged(name: str) -> bool:
+            is_settled = name in unreplayable or outcomes[name]["reproduced"]
+            return not is_settled and 2 * outcomes[name]["missed"] < times
+
+        for _ in range(_TRIES_FOR_A_VERDICT):
+            jobs: dict[str, Job] = {}
+            with self._cancelled_by_ctrl_c(jobs.values()):
+                for name in waiting:
+                    try:
+                        jobs[name] = self._start(ReplayRequest(blobs[name], times, stored))
+                    except BadInputError:  # the retention has deleted it
+                        unreplayable.add(name)
+                for name, job in jobs.items():
+                    attempts = self._attempts_of(self._ended(job), times)
+                    outcomes[name].update(each.outcome for each in attempts)
+            if time.monotonic() > self._deadline_s:
+                break
+            waiting = [*filter(is_unjudged, waiting)]
+            unreplayable.update(it for it in waiting if not self._can_replay(blobs[it], build))
+            waiting = [*filter(is_unjudged, waiting)]
+        failing = [name for name in blobs if outcomes[name]["reproduced"]]
+        return Leftovers(failing, [*filter(is_unjudged, blobs)], len(unreplayable))
+
+    def _can_replay(self, blob: str, build: Target) -> bool:
+        try:
+            comparable_build(parse_cover(self._client.fetch(blob), blob).header.target, build)
+        except BadInputError:
+            return False
+        return True
+
+    @contextmanager
+    def _cancelled_by_ctrl_c(self, jobs: Iterable[Job]) -> Iterator[None]:
+        try:
+            yield
+        except KeyboardInterrupt:
+            with suppress(FarmError):
+                for job in jobs:
+                    self._client.cancel(job.job)
+            raise
 
     def fetch(self, stored: StoredBuild) -> Target:
         target = decode_build(self._client.fetch(stored.blob))
@@ -99,15 +142,10 @@ class FarmReplays:
         if time.monotonic() > self._deadline_s:
             return [[_not_made("there was no time left")] * each.times for each in requests]
         jobs: list[Job] = []
-        try:
+        with self._cancelled_by_ctrl_c(jobs):
             jobs += map(self._start, requests)
             for at, job in enumerate(jobs):
                 jobs[at] = self._ended(job)
-        except KeyboardInterrupt:
-            with suppress(FarmError):
-                for job in jobs:
-                    self._client.cancel(job.job)
-            raise
         return [
             self._with_second_witness(job, request)
             for job, request in zip(jobs, requests, strict=True)

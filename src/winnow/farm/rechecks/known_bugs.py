@@ -20,9 +20,9 @@ from msgspec import Struct
 
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
-from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
+from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.rechecks.leftovers import StillThereError, is_gone_by_its_own_road, sort_leftovers
+from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road, sort_leftovers
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
@@ -151,13 +151,15 @@ class KnownBugs:
             (report,) = after_a_glance_at_originals(
                 self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
             ).values()
-        verdict, reason = report.verdict, report.reason
+        verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
         if not was_fixed and is_gone_by_its_own_road(report):
             try:
                 leftovers = sort_leftovers(self._client, bug, self._target, site)
-            except StillThereError as error:
-                verdict, reason, leftovers = "still-there", str(error), ""
-            if verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
+            except NotFixedError as error:
+                leftovers, jobs = "", [*jobs, *error.jobs]
+                if verdict == "fixed":
+                    verdict, reason = error.verdict, str(error)
+            if report.verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
                 return self._recheck(self._client.bug(bug.bug).bug, site)
             reason = f"{reason}. {leftovers}".rstrip(". ")
         if was_fixed and verdict == "fixed":
@@ -165,7 +167,8 @@ class KnownBugs:
         build = self._stored.build
         check = FixCheck(verdict, build.label, reason[:1000], build.digest)
         # The same verdict is news again if another check has come in between.
-        bug = self._client.note_check(bug.bug, check, f"{self._key} {verdict} {bug.checked_unix_s}")
+        key = f"{self._key} {verdict} {bug.checked_unix_s}"
+        bug = self._client.note_check(bug.bug, check, key, jobs)
         if verdict == "inconclusive":
             return Recheck(bug, "inconclusive", reason)
         if verdict == "fixed":

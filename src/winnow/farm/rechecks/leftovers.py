@@ -10,9 +10,11 @@ the fixed build:
   the bug that is now fixed, or they were taken for its duplicates. Those are also minimized now.
 """
 
+from collections.abc import Sequence
+
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, FixCheck
+from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, FixCheck, FixVerdict
 from winnow.fixes.checking import FixReport
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
@@ -25,8 +27,15 @@ _REPLAYS_OF_A_ROAD = 5
 _REPLAYS_OF_AN_ORIGINAL = 2
 
 
-class StillThereError(Exception):
-    """Some of a bug's failures still fail, and cannot be made a bug of their own."""
+class NotFixedError(Exception):
+    """The bug's other failures keep it open: some still fail and cannot be made a bug of their own,
+    or some were not judged. Nothing would replay those again once the bug was marked as fixed.
+    """
+
+    def __init__(self, verdict: FixVerdict, reason: str, jobs: Sequence[str] = ()) -> None:
+        super().__init__(reason)
+        self.verdict = verdict
+        self.jobs = jobs  # whose failures still fail
 
 
 def is_gone_by_its_own_road(report: FixReport) -> bool:
@@ -44,13 +53,15 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
     """Replays a fixed bug's other failures on the fixed build, and separates those that still fail.
 
     Such failures were never that bug, so they become a new one. Returns sentences that say what was
-    done, or "" if every one of them has passed. Raises StillThereError if they must stay in the
-    bug, as when they are all that it had before a merge.
+    done, or "" if every one of them has passed. Raises NotFixedError if they must stay in the
+    bug, as when they are all that it had before a merge, or if one got no verdict.
     """
     build, told = build_of(fixed), []
+    owed: list[str] = []
 
     def set_apart(blobs: dict[str, str], times: int, what: str) -> list[str]:
-        jobs, unjudged = site.still_failing(blobs, fixed, times)
+        jobs, unjudged, unreplayable = site.still_failing(blobs, fixed, times)
+        owed.extend(unjudged)
         if jobs:
             key = f"leftovers {what} {jobs[0]}"
             try:
@@ -58,16 +69,18 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
                     bug.bug, jobs[:MAX_SPLIT_JOBS], key, what == "road", is_news=True
                 )
             except BadInputError as error:
-                raise StillThereError(
+                raise NotFixedError(
+                    "still-there",
                     f"the failure of job {jobs[0]} still fails, and cannot be split off (if it is "
-                    f"another bug, `winnow split {bug.bug}` undoes the merge)"
+                    f"another bug, `winnow split {bug.bug}` undoes the merge)",
+                    jobs,
                 ) from error
             reason = f"it still fails, now that bug {bug.bug} is fixed"
             check = FixCheck("still-there", build.label, reason, build.digest)
             client.note_check(made.bug, check, key)
             told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
-        if unjudged:
-            told.append(f"Deleted, or replayed with no verdict: {counted(unjudged, what)}.")
+        if unreplayable:
+            told.append(f"Deleted, or not comparable with it: {counted(unreplayable, what)}.")
         return jobs
 
     failures = client.bug(bug.bug).failures
@@ -81,4 +94,11 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
     for job in set_apart(traces, _REPLAYS_OF_AN_ORIGINAL, "original"):
         if others[job].state == "duplicate":
             client.submit(client.fetch(traces[job]), f"leftover {job}")
+    if owed:
+        reason = (
+            f"{counted(len(set(owed)), 'other failure')} of the bug got no verdict on this build, "
+            f"such as that of job {owed[0]} (`winnow fixed` replays them with no limit of time, "
+            "and `winnow split` takes one out)"
+        )
+        raise NotFixedError("inconclusive", ". ".join([reason, *told]).rstrip("."))
     return " ".join(told)

@@ -12,6 +12,7 @@ from winnow.trace.targets.build import MAX_LABEL_LENGTH, Build, Digest
 
 LOG = "triage"
 MAX_SPLIT_JOBS = 10_000
+MAX_JOBS_OF_A_CHECK = 50
 MAX_REPLAYS_IN_A_JOB = 1000
 MAX_SUSPECTS = 1000
 
@@ -218,6 +219,7 @@ class Split(Struct, frozen=True, tag=True):
 class Checked(Struct, frozen=True, tag=True):
     bug: str
     check: FixCheck
+    jobs: tuple[str, ...] = ()  # whose failures it reproduced; an earlier version noted none
 
 
 class Edited(Struct, frozen=True, tag=True):

@@ -95,10 +95,14 @@ class Triage:
         assert isinstance(decision, records.Split | records.Unmerged)
         return self.bug(decision.bug)
 
-    async def note_check(self, bug: str, check: records.FixCheck, key: str, by: str) -> Bug:
-        await self._record(
-            lambda: records.Checked(self._sorted(bug).bug, check), f"check {bug} {key}", by
-        )
+    async def note_check(
+        self, bug: str, check: records.FixCheck, key: str, by: str, jobs: tuple[str, ...] = ()
+    ) -> Bug:
+        def decide() -> Decision:
+            are_known = all(map(self.sorter.bug_of, jobs))
+            return records.Checked(self._sorted(bug).bug, check, jobs if are_known else ())
+
+        await self._record(decide, f"check {bug} {key}", by)
         return self.bug(bug)
 
     async def edit(self, bug: str, edit: BugEdit, key: str, by: str) -> Bug:

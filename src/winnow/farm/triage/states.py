@@ -11,6 +11,9 @@ Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is 
 A clean check fixes nothing if the bug has been seen in that very build, or if the build is older
 than every build that has shown the bug and is not the current one.
 
+A check that finds the bug still there names the failures that it reproduced. It counts against
+whichever bug those belong to, so it goes with them in a split, and when a merge is undone.
+
 So the farm needs no history from git. It orders builds by when it first has evidence of them, and
 takes the build that a night is fuzzing to be the current one. All times are by the farm's own clock
 (`store/clock.py`), except the date of a trace that a user has submitted. If that date lies in the
@@ -77,12 +80,16 @@ class _Notes:
     checks_of_piles: dict[str, _Checks] = field(default_factory=dict)
     checks_when_alone: _Checks = field(default_factory=list)
 
+    def since_its_merge(self, checks: Iterable[tuple[FixCheck, float]]) -> _Checks:
+        return [it for it in checks if not self.checks_of_piles or it[1] > self.merged_unix_s]
+
 
 class BugStates:
     def __init__(self) -> None:
         self.stored: list[records.StoredBuild] = []  # of campaigns and nights, oldest first
         self.told: set[str] = set()  # the keys of the news that the webhook has accepted
         self._notes: dict[str, _Notes] = defaultdict(_Notes)
+        self._reproduced_by: dict[str, _Checks] = {}  # by job
         self._appeared_unix_s: dict[Build, float] = {}
         self._last_night_unix_s: dict[Build, float] = {}
         # By target: the build of its latest night, until a campaign is begun on another.
@@ -98,8 +105,12 @@ class BugStates:
 
     def take_entry(self, entry: Entry) -> None:
         match entry.decision:
-            case records.Checked(bug, check):
-                self._notes[bug].checks.append((check, entry.unix_s))
+            case records.Checked(bug, check, jobs):
+                if jobs and check.verdict == "still-there":
+                    for job in jobs:
+                        self._reproduced_by.setdefault(job, []).append((check, entry.unix_s))
+                else:
+                    self._notes[bug].checks.append((check, entry.unix_s))
                 self._note_build(check.checked_build, entry.unix_s)
                 if check.checked_build in self._current.values():
                     self._checks_of_current.add((check, entry.unix_s))
@@ -133,8 +144,14 @@ class BugStates:
                 self._notes[made].split_unix_s = entry.unix_s if is_news else None
             case records.Unmerged(bug):
                 notes = self._notes[bug]
-                # A check of the merged bug may have replayed only the other's traces.
+                # A clean check of the merged bug may have replayed only the other's traces. But one
+                # that found it, and does not say in which failure, may speak of any part.
+                of_piles = self._checks_by_pile(bug)
                 notes.checks, notes.checks_of_piles = notes.checks_when_alone, {}
+                for pile, checks in of_piles.items():
+                    own = self._notes[pile]
+                    found = (each for each in checks if each[0].verdict == "still-there")
+                    own.checks = _in_order([*own.checks, *own.since_its_merge(found)])
                 notes.regroupings.append(_Regrouping(entry.unix_s))
                 if notes.edits.get("ticket") == notes.inherited_ticket:
                     notes.edits["ticket"] = notes.inherited_ticket = ""
@@ -149,7 +166,8 @@ class BugStates:
         """
         notes = self._notes.get(bug.bug) or _Notes()
         parts = self._parts_before_the_merge(notes, failures, pile_of)
-        checks = [*_check_that_fixed_all(parts), *notes.checks]
+        found = notes.since_its_merge(self._checks_that_reproduced(failures))
+        checks = _in_order([*_check_that_fixed_all(parts), *notes.checks, *found])
         seen = _sightings(failures, checks)
         news, fix = self._follow(bug.bug, seen, checks, notes.regroupings)
         is_fixed = bool(news) and news[-1].event == "fixed"
@@ -192,6 +210,9 @@ class BugStates:
                     break
         return tuple(dict.fromkeys(jobs))
 
+    def _checks_that_reproduced(self, failures: Iterable[Failure]) -> _Checks:
+        return [check for each in failures for check in self._reproduced_by.get(each.job, ())]
+
     def _checks_by_pile(self, bug: str) -> dict[str, _Checks]:
         notes = self._notes[bug]
         earlier = notes.checks_of_piles or {bug: []}
@@ -202,8 +223,10 @@ class BugStates:
     ) -> list[_Part]:
         parts = []
         earlier = [each for each in failures if each.submitted_unix_s <= notes.merged_unix_s]
-        for pile, checks in notes.checks_of_piles.items():
+        for pile, noted in notes.checks_of_piles.items():
             own = [each for each in earlier if pile_of[each.job] == pile]
+            found = self._checks_that_reproduced(own)
+            checks = _in_order([*noted, *(it for it in found if it[1] <= notes.merged_unix_s)])
             parts.append(_Part(checks, *self._follow(pile, _sightings(own, checks), checks)))
         return parts
 
@@ -289,6 +312,10 @@ class BugStates:
         if is_earlier:
             self._appeared_unix_s[build] = unix_s
         return is_earlier
+
+
+def _in_order(checks: _Checks) -> _Checks:
+    return sorted(dict.fromkeys(checks), key=lambda each: each[1])
 
 
 def _check_that_fixed_all(parts: list[_Part]) -> _Checks:
