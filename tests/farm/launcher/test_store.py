@@ -13,7 +13,8 @@ import pytest
 from bench.storage.rig import STORES, Rig, flip_bit, patiently, until
 from chaos.machine import pids_of
 from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
-from winnow.farm.blobs.remote import by_preference
+from winnow.farm.blobs.remote import by_preference, remote_stores
+from winnow.farm.blobs.sealed import Key
 from winnow.farm.config import COPIES
 from winnow.farm.launcher import run, voter
 from winnow.farm.launcher.copy import verify
@@ -21,6 +22,7 @@ from winnow.farm.launcher.replica import DivergedError, Replica
 from winnow.farm.launcher.store import serve
 from winnow.farm.operate.configure import STORE_FILE
 from winnow.farm.store.calls import LedgerCall, Read, Reply
+from winnow.farm.store.clock import FarmClock
 from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
 from winnow.farm.tasks import stop
 
@@ -296,3 +298,16 @@ async def test_the_operator_s_own_server_is_the_one_that_runs(rig: Rig, tmp_path
     await rig.serving("store1")
     assert Path(f"/proc/{rig.server_pids('store1')[0]}/exe").resolve() == own.resolve()
     own.unlink()
+
+
+async def test_a_tombstone_is_dated_no_later_than_the_farm_s_time(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or a store whose clock was fast would later delete what had been saved since."""
+    monkeypatch.setattr(FarmClock, "unix_s", lambda _: 1e9)
+    async with rig.client() as storage:
+        key = Key(await storage.blobs.put(b"trace"))
+        await storage.blobs.delete(key.blob_id)
+        async with remote_stores(storage.caller.access) as stores:
+            told = [await store.deletions([key]) for store in stores]
+    assert {each[key].unix_s for each in told if each} == {1e9}

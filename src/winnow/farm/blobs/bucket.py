@@ -7,6 +7,7 @@ bucket's keys, with which it could overwrite or delete any trace.
 
 import contextlib
 import datetime
+import math
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterator
 
 from obstore.exceptions import BaseError
@@ -81,7 +82,7 @@ class BlobBucket:
         async for _ in self.read(key.blob_id):
             pass
 
-    async def delete(self, key: Key) -> None:
+    async def delete(self, key: Key, unix_s: float = math.inf) -> None:
         with _outages():
             await self._store.delete_async(str(key))
 

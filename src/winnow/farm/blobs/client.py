@@ -10,6 +10,7 @@ Only "there is no such blob" needs every store's word, since the silent one may 
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
 from http import HTTPStatus
 from pathlib import Path
@@ -109,6 +110,8 @@ class StoredBlobs:
     def __init__(self, stores: Sequence[RemoteStore], copies: int) -> None:
         self._stores = stores
         self._copies = copies
+        # Gives the farm's time, where that is known. No tombstone is dated later.
+        self.unix_s: Callable[[], float] = lambda: math.inf
 
     async def put(self, source: bytes | Path, generation: int = 0) -> str:
         manifest = await asyncio.to_thread(manifest_of, source)
@@ -154,10 +157,10 @@ class StoredBlobs:
 
         Any other store that has a copy drops it when it sees those tombstones.
         """
-        key = Key(blob_id, generation)
+        key, unix_s = Key(blob_id, generation), self.unix_s()
         try:
             await first_answers(
-                self._in_order(blob_id), lambda store: store.delete(key), self._copies
+                self._in_order(blob_id), lambda store: store.delete(key, unix_s), self._copies
             )
         except TooFewAnswersError as error:
             raise UnavailableError(f"blob {blob_id} cannot be deleted now: {error}") from error

@@ -182,8 +182,9 @@ class BlobFolder:
         self._trust(name for name in doubted - {*map(str, suspects)} if name.startswith(prefix))
         return cost_s
 
-    async def delete(self, key: Key) -> None:
-        await asyncio.to_thread(self._bury, key, time.time())
+    async def delete(self, key: Key, unix_s: float = math.inf) -> None:
+        """`unix_s` is the farm's time. A later date could delete copies that are yet to come."""
+        await asyncio.to_thread(self._bury, key, min(time.time(), unix_s))
 
     def deletions(self, keys: Iterable[Key]) -> list[tuple[Key, Deletion]]:
         """When each of these files was deleted, of those that have a tombstone. It blocks."""

@@ -1,6 +1,7 @@
 """A client for one store's blob server, with one method for each of its HTTP calls."""
 
 import contextlib
+import math
 import ssl
 import time
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Sequence
@@ -138,8 +139,8 @@ class RemoteStore:
         async with self._call("POST", f"copies/{key}/confirm"):
             pass
 
-    async def delete(self, key: Key) -> None:
-        async with self._call("DELETE", f"copies/{key}"):
+    async def delete(self, key: Key, unix_s: float = math.inf) -> None:
+        async with self._call("DELETE", f"copies/{key}", params={"unix_s": repr(unix_s)}):
             pass
 
     async def deletions(self, keys: Sequence[Key]) -> dict[Key, Deletion]:

@@ -220,7 +220,7 @@ class BlobServer:
         return web.Response()
 
     async def _delete(self, request: web.Request) -> web.Response:
-        await self._copies.delete(_key_in(request))
+        await self._copies.delete(_key_in(request), float(request.query.get("unix_s", "inf")))
         return web.Response()
 
     async def _list(self, request: web.Request) -> web.Response:

@@ -30,6 +30,7 @@ class ReplicatedStorage:
         self.monitor = StoreMonitor(caller, folder)
         self.ledger = ReplicatedLedger(caller, self.monitor)
         self.blobs = blobs
+        blobs.unix_s = self.ledger.unix_s
         self.bus = StoreBus(caller.access)
 
     def health(self) -> Health:
