@@ -9,8 +9,8 @@ The key of a trace that was only saved, or of a night, was accepted for anything
 
 **Fix.** `Frontend.require_key_for` looks at every use that a key can have had, and the comparison covers all that a request chooses. The key of a trace that is only saved is written to the ledger. That same trace may still get a job under it.
 
-Two requests of different kinds that overlap in time can both be accepted, since they write to different logs. Each then has just what it asked for.
+At first two requests of different kinds that overlapped in time could still both be accepted, since they wrote to different logs. Now every request claims its key in that one log before it creates a job.
 
-**Test.** `test_a_key_serves_only_the_request_that_first_had_it`.
+**Test.** `test_a_key_serves_only_the_request_that_first_had_it` and `test_of_different_requests_that_race_for_one_key_only_one_is_accepted`.
 
-**Cost.** An upload with no job takes two reads of the ledger and one more write, of about 100 bytes, which is kept. Every other request takes one or two more reads.
+**Cost.** Every request with a key takes one or two more reads of the ledger, and one more write, of about 100 bytes, which is kept.

@@ -7,8 +7,8 @@ must have checked with `Storage.require_writable` that the stores can take it.
 """
 
 import asyncio
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -46,8 +46,11 @@ _plan_decoder = msgspec.msgpack.Decoder(CampaignPlan)
 
 class KeyInUseError(BadInputError):
     def __init__(self, used_for: Job | str) -> None:
-        """`used_for` is the key's job, or the id of a trace that was only saved."""
-        what = f"job {used_for.job}" if isinstance(used_for, Job) else f"trace {used_for[:12]}"
+        """`used_for` is the key's job, or else what it was claimed for."""
+        if isinstance(used_for, Job):
+            what = f"job {used_for.job}"
+        else:
+            what = f"trace {used_for[:12]}" if hashing.is_blob_id(used_for) else f"a {used_for}"
         super().__init__(f"that key was used for something else, {what} (choose another)")
 
 
@@ -89,10 +92,9 @@ class Frontend:
         await self._put(data)
         await self._register(data, cover, trace, by)
         with _partly_done():
-            if job:
-                existing = await self._create(job)
-            elif not existing:
-                await self._use_key_up(key, trace)
+            if job or not existing:
+                async with self.claiming(key, trace):
+                    existing = await self._create(job) if job else None
         return Receipt(trace, existing.job if existing else None)
 
     async def require_key_for(self, kind: jobs.Kind, key: str, trace: str = "") -> Job | None:
@@ -105,21 +107,27 @@ class Frontend:
             return own
         if used:
             raise KeyInUseError(used[0])
-        await self._require_key_not_used_up(key, trace)
+        await self._require_no_other_claim(key, trace or kind)
         return None
 
-    async def _require_key_not_used_up(self, key: str, trace: str) -> None:
-        for saved in (await self._storage.ledger.read(_log_of_key(key))).entries:
-            if saved.decode() != trace:
-                raise KeyInUseError(saved.decode())
+    @asynccontextmanager
+    async def claiming(self, key: str, use: str) -> AsyncIterator[None]:
+        """Gives a key to one `use` for good, and then runs the block that creates its jobs.
 
-    async def _use_key_up(self, key: str, trace: str) -> None:
-        """Records the key of a trace that is only saved, and so has no job to stand for its key."""
-        ledger = self._storage.ledger
+        The use is the id of a trace, or else the kind of job. Requests of different kinds write to
+        different logs, so only this write can decide between two that overlap.
+        """
         try:
-            await append_settled(ledger, _log_of_key(key), trace.encode(), store.EMPTY)
+            await append_settled(self._storage.ledger, _log_of_key(key), use.encode(), store.EMPTY)
         except store.ConflictError:
-            await self._require_key_not_used_up(key, trace)
+            await self._require_no_other_claim(key, use)
+        with _partly_done():
+            yield
+
+    async def _require_no_other_claim(self, key: str, use: str) -> None:
+        for claimed in (await self._storage.ledger.read(_log_of_key(key))).entries:
+            if claimed.decode() != use:
+                raise KeyInUseError(claimed.decode())
 
     async def take_finding(self, campaign: str, trace: str, guessed_by: str = "") -> Receipt:
         """Creates the job that minimizes a failing trace, which a worker found in the fuzzing job
@@ -192,8 +200,8 @@ class Frontend:
             )
             for run, seed in enumerate(seeds)
         ]
-        await self._create(runs[0])
-        with _partly_done():
+        async with self.claiming(key, "campaign"):
+            await self._create(runs[0])
             for start in range(1, len(runs), CREATE_AT_ONCE):
                 await asyncio.gather(*map(self._create, runs[start : start + CREATE_AT_ONCE]))
         return [job.job for job in runs]
@@ -256,7 +264,8 @@ class Frontend:
             submitted_by=by,
             submitted_unix_s=self._farm_time(),
         )
-        return await self._create(job)
+        async with self.claiming(key, "replay"):
+            return await self._create(job)
 
     async def attempts(self, job: Job) -> list[Attempt]:
         """The record of each of the job's replays that has ended."""

@@ -18,7 +18,7 @@ import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable
-from contextlib import suppress
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from itertools import count
 
@@ -143,11 +143,19 @@ class Nights:
 
     # What clients ask
 
-    async def start(self, wanted: NightRequest, key: str, by: str, now_unix_s: float) -> Job:
+    async def start(
+        self,
+        wanted: NightRequest,
+        key: str,
+        by: str,
+        now_unix_s: float,
+        claiming: AbstractAsyncContextManager[None] | None = None,
+    ) -> Job:
         """Creates the job for a night of fuzzing.
 
         The same `key` returns the same job again, so that a request can safely be repeated. A new
         job is made only if the earlier one ended without a single run that passed or failed.
+        `claiming` keeps the key from other kinds of request (see `Frontend.claiming`).
         """
         target, blobs = wanted.target, self._storage.blobs
         packed = {
@@ -190,7 +198,8 @@ class Nights:
             submitted_by=by,
             submitted_unix_s=now_unix_s,
         )
-        return _if_it_is(wanted, plans, await self._catalog.create(job))
+        async with claiming or nullcontext():
+            return _if_it_is(wanted, plans, await self._catalog.create(job))
 
     async def report(self, job: Job) -> NightReport:
         """What a night of fuzzing has tried and found so far. Call `Triage.refresh` first."""

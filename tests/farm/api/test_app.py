@@ -2,6 +2,8 @@ import asyncio
 import re
 import socket
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 from unittest.mock import AsyncMock
 from urllib.parse import quote
@@ -95,6 +97,19 @@ def test_a_key_serves_only_the_request_that_first_had_it(first: str, http: httpx
     assert status_of(first) == 200
     statuses = {name: status_of(name) for name in REQUESTS}
     assert statuses == dict.fromkeys(REQUESTS, 409) | {first: 200}
+
+
+def test_of_different_requests_that_race_for_one_key_only_one_is_accepted(farm: Served) -> None:
+    def status_of(key: int, name: str) -> int:
+        path, body = REQUESTS[name]
+        return clients[name].post(f"/v1/{path}&key={key}", content=body).status_code
+
+    names = ("a trace", "another trace, only saved", "three runs", "a night")
+    clients = {name: _client(farm) for name in names}
+    farm.storage.faults.max_delay_s = 0.05
+    with ThreadPoolExecutor(len(names)) as pool:
+        for key in range(3):
+            assert sorted(pool.map(partial(status_of, key), names)) == [200, 409, 409, 409]
 
 
 def test_a_trace_that_was_only_saved_can_get_a_job_under_the_same_key(http: httpx.Client) -> None:

@@ -60,7 +60,8 @@ async def start_night(farm: Farm, token: Submitter, key: Key, wanted: NightReque
     await farm.frontend.require_bundle(wanted.target)
     await farm.frontend.require_key_for("night", key)
     now_unix_s = farm.storage.ledger.unix_s()
-    return await farm.coordinator.nights.start(wanted, key, token.name, now_unix_s)
+    claiming = farm.frontend.claiming(key, "night")
+    return await farm.coordinator.nights.start(wanted, key, token.name, now_unix_s, claiming)
 
 
 @router.post("/builds")
