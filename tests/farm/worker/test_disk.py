@@ -1,6 +1,9 @@
 import asyncio
 from pathlib import Path
 
+import pytest
+
+from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
@@ -33,6 +36,21 @@ def test_a_failing_trace_outlives_a_restart_until_it_is_acknowledged(tmp_path: P
         second_life.cancel()
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-finding-holds-its-worker-on-full-stores.md")
+def test_a_finding_that_the_farm_has_no_room_for_does_not_hold_its_worker(tmp_path: Path) -> None:
+    async def leave_unanswered(campaign: str, trace: str) -> None:
+        """As a coordinator does while the stores are nearly full."""
+        await asyncio.sleep(10)
+
+    async def story() -> None:
+        outbox = Outbox(tmp_path, MemoryStorage().blobs, leave_unanswered)
+        tasks = [*map(asyncio.create_task, (outbox.send("campaign", b"trace"), outbox.deliver()))]
+        assert (await asyncio.wait(tasks[:1], timeout=700))[0], "the worker still waits"
+
+    with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
+        runner.run(story())
 
 
 def test_a_cached_trace_is_used_unless_it_is_damaged(tmp_path: Path) -> None:
