@@ -34,10 +34,11 @@ _ANSWER_BEFORE_SAVING = (
     ),
     Edit(
         "farm/frontend.py",
-        "await self._create(runs[0])",
+        'async with self.claiming(key, "campaign"):',
         "async def save(): await self._put(data); [await self._create(job) for job in runs]\n"
         "        asyncio.create_task(save())\n"
-        "        return [job.job for job in runs]",
+        "        return [job.job for job in runs]\n"
+        "        if False:",
     ),
 )
 

@@ -292,10 +292,18 @@ def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_r
 
     async def story() -> None:
         await world.start(coordinators=3, workers=8)
-        job = await world.submit(standin_trace(seldom, "look", "run"), "key")
-        await world.until(lambda: not world.job(job).is_open, within_s=1200)
-        assert (world.job(job).state, world.job(job).result) == ("not-certified", None)
-        assert world.job(job).uncertified is not None
+        # About one search in five has no logged hit of a trace that it still believes in.
+        handed_over = 0
+        for number in range(6):
+            job = await world.submit(standin_trace(seldom, "look", f"run{number}"), f"key{number}")
+            await world.until(lambda: not world.job(job).is_open, within_s=1200)  # noqa: B023
+            ended = world.job(job)
+            assert (ended.state, ended.result) == ("not-certified", None)
+            history = await world.ask(lambda each: each.frontend.history(ended))  # noqa: B023
+            hits = {row.log for row in history.attempts if row.outcome == "reproduced"}
+            assert ended.uncertified in {None, *hits}
+            handed_over += ended.uncertified is not None
+        assert handed_over >= 3
 
     world.run(story())
 

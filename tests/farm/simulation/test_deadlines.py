@@ -143,16 +143,15 @@ def test_jobs_with_small_shares_resume_within_30_s_on_a_crowded_farm(
     world.run(story())
 
 
-def test_a_job_does_not_stand_still_to_pay_for_the_turns_that_it_had_after_a_loss(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    """Its share buys it a replay every 18 s. For a minute after the loss it gets one every 10 s."""
+def longest_wait_of_a_slow_job_s(replay_s: float, monkeypatch: pytest.MonkeyPatch) -> float:
+    """In the 150 s after a loss that leaves it a third of a worker."""
     world = World(seed=0)
     monkeypatch.setattr(Search, "plan", plan_for_ever)
 
-    async def story() -> None:
+    async def story() -> float:
         await world.start(coordinators=1, workers=5)
-        planted = [Planted(Bug(4, (frozenset([2]),)), each_s) for each_s in (6.0, *[1.0] * 8)]
+        replays_s = replay_s, *[1.0] * 8
+        planted = [Planted(Bug(4, (frozenset([2]),)), each_s) for each_s in replays_s]
         traces = [standin_trace(each, f"look{n}", "run") for n, each in enumerate(planted)]
         slow, *_ = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
         await asyncio.sleep(30)
@@ -162,6 +161,20 @@ def test_a_job_does_not_stand_still_to_pay_for_the_turns_that_it_had_after_a_los
         await asyncio.sleep(150)
         starts = (each for each in world.sightings if each.job == slow and each.event == "start")
         moments_s = [lost_s, *(each.at_s for each in starts if each.at_s > lost_s), world.now_s]
-        assert max(later - each for each, later in pairwise(moments_s)) <= 30
+        return max(later - each for each, later in pairwise(moments_s))
 
-    world.run(story())
+    return world.run(story())
+
+
+def test_a_job_does_not_stand_still_to_pay_for_the_turns_that_it_had_after_a_loss(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Its share buys it a replay every 18 s. For a minute after the loss it gets one every 10 s."""
+    assert longest_wait_of_a_slow_job_s(6.0, monkeypatch) <= 30
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-costly-job-waits-over-30-s-for-its-turn.md")
+def test_a_job_with_costly_replays_starts_one_every_30_s_for_as_long_as_a_loss_lasts(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    assert longest_wait_of_a_slow_job_s(15.0, monkeypatch) <= 30
