@@ -64,6 +64,15 @@ def test_campaigns_above_their_part_give_way_before_speculation() -> None:
     assert scheduler.victims(0.1) == [*6 * [Pick(fuzz)], Pick(early, speculative=True)]
 
 
+def test_campaigns_give_way_to_searches_that_are_each_due_less_than_a_worker() -> None:
+    searches = [(f"job{number}", f"group{number}", 0, 1) for number in range(4)]
+    scheduler = _scheduler(3, ("fuzz", CAMPAIGNS, 3, 3), *searches)
+    assert scheduler.victims(0.0) == []
+    for key, *_ in searches:
+        scheduler.own[key].stands_still = True
+    assert scheduler.victims(0.1) == 2 * [Pick(scheduler.own["fuzz"])]
+
+
 def test_a_worker_stays_with_its_trace_unless_another_job_is_clearly_behind() -> None:
     scheduler = _scheduler(10, ("warm", "a", 4, 9), ("other", "b", 4, 9))
     scheduler.own["other"].owed_s = 1.0

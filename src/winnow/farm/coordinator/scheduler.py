@@ -92,8 +92,13 @@ class Claim(Struct, array_like=True, gc=False):
 
     @property
     def lacking(self) -> int:
-        """How many more workers the job must have, even if other tasks are stopped for them."""
-        return min(self.waiting, max(math.floor(self.share) - self.running, self.urgent))
+        """How many more workers the job must have, even if other tasks are stopped for them.
+
+        One that is due less than a worker waits its turn, unless it stands still: a campaign can
+        hold a worker for hours.
+        """
+        due = math.ceil(self.share) if self.stands_still else math.floor(self.share)
+        return min(self.waiting, max(due - self.running, self.urgent))
 
     def count_running(self, speculative: bool, change: int) -> None:
         if speculative:
