@@ -130,4 +130,187 @@ Their code is in commit 4488833.
 
 ## Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
+One file for each bug: how it showed, who found it, what caused it, how it was fixed, and which test shows it. Those that are still open are also among [the known issues](../README.md#known-issues).
+
+- ["No input can go" was false for a bug with a window in time](bug-no-input-can-go-from-a-window-in-time.md)
+- ["No input can go" was said of an early result](bug-an-early-result-was-called-minimal.md)
+- [A GitHub issue stayed closed although its bug was back](bug-an-issue-stayed-closed-though-its-bug-was-back.md)
+- [A `winnow up` that was killed left nodes that `winnow down` could not see](bug-up-left-nodes-that-down-could-not-see.md)
+- [A backup or a restore that lacked blobs exited with 0](bug-incomplete-backups-exited-with-0.md)
+- [A backup that came before any coordinator had started missed a rotation](bug-a-backup-missed-a-fresh-rotation.md)
+- [A bug that Winnow could no longer see was called fixed](bug-a-blinded-check-said-fixed.md)
+- [A bug that came back by the same shape was never replayed](bug-a-return-by-the-same-shape-was-never-replayed.md)
+- [A bug that came one time in three was certified as "5 of 5"](bug-five-hits-in-fifteen-were-five-of-five.md)
+- [A bug that had only moved was called fixed, with no word of what was tried](bug-a-moved-bug-was-called-fixed.md)
+- [A bug that hangs on a race between timers seldom comes back (open)](bug-races-between-timers-seldom-replay.md)
+- [A bug's page erased a newer ticket and owner](bug-an-old-page-erased-a-ticket.md)
+- [A build that crashed, hung or did no work was called fixed](bug-a-broken-build-was-called-fixed.md)
+- [A bundle of 33 kB took 2 GiB of a worker's memory](bug-a-bundle-took-a-workers-memory.md)
+- [A campaign that outgrew its trace had its honest workers taken for liars](bug-a-campaign-outgrew-its-trace.md)
+- [A check stayed with the wrong bug after a split, and was lost when a merge was undone](bug-a-check-stayed-behind-when-its-failure-left.md)
+- [A clean check closed a bug in a build that had it, or that was older than it](bug-a-check-closed-a-bug-that-it-could-not-have-fixed.md)
+- [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
+- [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
+- [A controller could hide files from the limit on its disk](bug-a-controller-hid-files-from-the-disk-limit.md)
+- [A controller that goes by one of the kernel's rarer times fails while idle time is skipped (open)](bug-the-kernels-other-times-are-not-skipped.md)
+- [A controller that went by `/proc/uptime` failed while idle time was skipped](bug-the-uptime-was-not-skipped.md)
+- [A controller that went by the times of files failed while idle time was skipped](bug-the-times-of-files-were-not-skipped.md)
+- [A coordinator that had lost only the blobs stopped its nights](bug-a-half-lost-coordinator-stops-its-nights.md)
+- [A copy that could not be opened counted as sound for ever, and its store said that it was whole](bug-a-copy-that-cannot-be-opened.md)
+- [A crash that the closing probe set off could never be minimized](bug-the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
+- [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
+- [A failure was listed under another bug, with no word of doubt](bug-one-bug-hides-another.md)
+- [A finding holds its worker while the stores are nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
+- [A flood that lost TTL hid a loop that set it anew](bug-a-flood-hid-a-loop-that-set-the-ttl.md)
+- [A job could lock the builds of other jobs, which were then blamed](bug-a-job-locked-the-builds-of-others.md)
+- [A job could stand still for over 30 s after a loss, while the only worker that could serve it rested](bug-a-needed-worker-rests.md)
+- [A job of replays that was accepted during a sweep lost its trace](bug-the-retention-took-a-new-jobs-trace.md)
+- [A job stood still a minute after a loss](bug-a-job-stood-still-a-minute-after-a-loss.md)
+- [A job whose tasks could not be done kept trying at full speed, and did not say why](bug-an-outage-keeps-a-job-spinning.md)
+- [A job with costly replays can wait over 30 s for its turn while machines are lost](bug-a-costly-job-waits-over-30-s-for-its-turn.md)
+- [A line of slashes froze every coordinator](bug-a-line-of-slashes-froze-every-coordinator.md)
+- [A machine that had once filled its quota never got a failing trace of over 1 MiB in again](bug-a-quota-kept-a-trace-out-for-ever.md)
+- [A merge forgot that its bugs were fixed, so `regress` stopped replaying them](bug-a-merge-forgot-that-bugs-were-fixed.md)
+- [A merge took a bug of the same shape and build out of the check](bug-a-merged-bug-of-the-same-shape-was-never-replayed.md)
+- [A merge with an open entry took a fixed bug out of `regress`](bug-a-merge-took-a-bug-out-of-regress.md)
+- [A merged bug was recorded as fixed, though one of its failures had just failed on that build](bug-a-fix-was-recorded-though-a-failure-remained.md)
+- [A move that an election lost by itself counted as the recorded bug](bug-a-move-lost-in-an-election-of-its-own.md)
+- [A night blamed a sound controller, for a network or a failure that was not its own](bug-a-night-blames-a-sound-controller.md)
+- [A night ended before its last failing traces had arrived](bug-a-night-ended-before-its-last-traces-arrived.md)
+- [A night ended before its work was in, or stood still for one blob](bug-a-night-ends-too-soon.md)
+- [A night exited with 0 though its build had a bug](bug-a-night-passes-with-a-bug.md)
+- [A night of an earlier commit was counted as having had no clean runs](bug-old-nights-count-no-clean-runs.md)
+- [A night passed with a bug that it had just split off](bug-a-night-passed-the-bug-that-it-split-off.md)
+- [A night that could count no more situations said that new ones had stopped](bug-a-full-book.md)
+- [A night that ran out of time recorded a fix, and buried a failure that still failed](bug-a-fix-was-recorded-though-a-failure-was-not-judged.md)
+- [A night was called clean though its runs were not made, or could not have failed](bug-a-night-passes-without-its-work.md)
+- [A night's key was accepted for another night, and a revoked token waited for ever](bug-a-nights-key-and-token.md)
+- [A node lost the bus and lived on, or died of one connection or one message](bug-a-node-lived-on-deaf.md)
+- [A replica that was deadlocked, or never came back from a restart, counted as finished](bug-a-deadlocked-replica-counted-as-finished.md)
+- [A restart wiped out a deadlock, and the run was called clean (partly open)](bug-a-restart-wiped-out-a-deadlock.md)
+- [A restore brought back deleted traces, and could lose one that it had put back](bug-a-restore-and-the-retention.md)
+- [A restore from a store's own file left out its last writes](bug-a-restore-left-out-a-stores-last-writes.md)
+- [A restore to a new farm brought back the tokens that a rotation had voided](bug-a-restore-revived-voided-tokens.md)
+- [A result stated a rate that only the search's own load gave it](bug-a-rate-that-needed-the-searchs-own-load.md)
+- [A result that was certified after a revocation could rest on the revoked machine's hits](bug-revoked-machine-in-an-open-batch.md)
+- [A result's rate counted starved replays that hit, and not those that missed](bug-a-rate-counted-starved-hits.md)
+- [A retention turned "still there" into "fixed", and stopped `regress`](bug-a-retention-closed-a-bug.md)
+- [A revoked token could download for as long as its coordinator was cut off](bug-a-revoked-token-read-from-a-cut-off-coordinator.md)
+- [A revoked token finished an upload, and got a job](bug-a-revoked-token-finished-its-upload.md)
+- [A run whose `members` command failed was called clean](bug-a-failed-members-command-passed-for-clean.md)
+- [A sandboxed job outlived its kill](bug-a-job-outlived-its-kill.md)
+- [A search can slip to another bug without saying so](bug-a-search-slips-in-silence.md)
+- [A search ignored Ctrl-C or SIGTERM that came while it started a replay](bug-a-search-ignored-a-signal.md)
+- [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
+- [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
+- [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
+- [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)
+- [A starving job could have the one worker that it may not use stopped again and again](bug-pre-emption-frees-the-wrong-worker.md)
+- [A stolen admin token outlived `--rotate-secrets`](bug-tokens-outlived-a-rotation.md)
+- [A store whose VM was reverted could vote without noticing](bug-a-reverted-store-could-vote.md)
+- [A store with a large ledger was killed, or given up, while it worked](bug-a-store-with-a-large-ledger-was-killed-at-work.md)
+- [A story said that an input followed a message which never came](bug-an-input-followed-a-message-that-never-came.md)
+- [A story said that timing did not matter, and two exports did not keep their promise](bug-a-story-and-two-exports-were-false.md)
+- [A target with large files never got a result](bug-large-files-got-no-result.md)
+- [A test of dead ends failed on a busy machine](bug-a-test-of-dead-ends-failed-under-load.md)
+- [A test of reverts no longer noticed a reverted store that went on voting](bug-a-test-of-reverts-had-lost-its-laggards.md)
+- [A test of the fuzzer failed by chance](bug-a-test-of-the-fuzzer-failed-by-chance.md)
+- [A test that is expected to fail was printed as failed](bug-an-expected-failure-was-printed-as-failed.md)
+- [A tombstone that was copied without its date deleted a restored trace](bug-a-copied-tombstone-looked-new.md)
+- [A trace that was named by its id came without its bundle](bug-a-trace-by-its-id-came-without-its-bundle.md)
+- [A webhook's receiver killed every coordinator](bug-a-webhooks-receiver-killed-every-coordinator.md)
+- [A worker of another release was given tasks](bug-a-worker-of-another-release-was-given-tasks.md)
+- [A worker that had lost only the blobs kept taking tasks](bug-a-worker-without-the-blobs-kept-taking-tasks.md)
+- [A worker that hangs held up the same job again and again](bug-a-hanging-worker-held-up-a-job-again-and-again.md)
+- [A worker whose disk hung kept its task, and so its job, for ever](bug-a-hung-worker-keeps-its-task.md)
+- [A worker's notes said that a replay was for a certificate whenever its log was kept](bug-a-workers-notes-called-any-logged-replay-a-batch.md)
+- [Added stores could put two of a blob's three copies on one machine](bug-two-copies-on-one-machine.md)
+- [After a loss, jobs with large shares kept the others waiting for over 30 s](bug-large-shares-went-first-after-a-loss.md)
+- [After a restart, the retention deleted nothing until it had read its whole past again](bug-the-retention-stopped-after-a-restart.md)
+- [After a restore, a worker replayed the trace of a job that was gone](bug-a-worker-replayed-a-dropped-jobs-trace.md)
+- [After the retention was raised, the farm still deleted a trace by the old one](bug-a-longer-retention-still-deleted.md)
+- [An earlier version's result of another crash was kept in place of the true one](bug-an-earlier-versions-false-result-was-kept.md)
+- [An empty entry in PYTHONPATH showed controllers the folder of their worker](bug-pythonpath-showed-the-workers-folder.md)
+- [An error in one job could end a coordinator or a worker, or be met again for ever](bug-one-jobs-error-ends-a-node.md)
+- [An invariant that raised `CancelledError` looked like a violation](bug-a-cancelled-invariant-looked-like-a-violation.md)
+- [An invariant whose script lay in the bundle came from the new build](bug-an-invariant-in-a-bundle-came-from-the-new-build.md)
+- [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
+- [Another crash was certified, if harmless lines stood before or after its complaint](bug-a-complaint-was-hidden-by-the-lines-round-it.md)
+- [Any trouble of the old build excused any trouble of the new one](bug-any-trouble-of-the-old-build-excused-the-new.md)
+- [Campaigns starved searches that were each due less than a worker](bug-campaigns-starved-searches-with-small-shares.md)
+- [Choosing the winner of an election made sound controllers fail](bug-a-chosen-winner-broke-a-lease.md)
+- [Commands deleted or overwrote their own input, a smaller result, or other files](bug-commands-destroyed-their-input.md)
+- [Different crashes were taken for one, and one crash for two](bug-different-crashes-were-taken-for-one.md)
+- [Each night that had ended took workers from all later ones](bug-ended-nights-take-workers.md)
+- [Files that vanished under a store were missed ever later, while it said that it was whole](bug-vanished-blobs-were-missed-late.md)
+- [Half of a fix was taken out, and a night and `regress` did not notice](bug-half-of-a-fix-was-taken-out-unnoticed.md)
+- [Junk that a workers' machine has written is never removed](bug-junk-is-never-removed.md)
+- [Later results pushed a bug's return out of the check](bug-later-results-pushed-a-return-out-of-the-check.md)
+- [Merging an open bug into a fixed one closed both of their issues](bug-a-merge-closed-both-issues.md)
+- [One bug with no result stopped `winnow tickets` for all](bug-a-bug-with-no-result-stopped-all-tickets.md)
+- [One connection with no token wedged a coordinator](bug-one-connection-wedged-a-coordinator.md)
+- [One failure of a build with other replicas made `winnow fixed` refuse every build](bug-a-failure-with-other-replicas-refused-every-check.md)
+- [One folder that one store could not list stopped repair on every store](bug-one-folder-stopped-all-repair.md)
+- [One key was accepted for other requests than its first](bug-one-key-served-other-requests.md)
+- [One machine could hand in a failure that ran a program of its own](bug-a-finding-could-bring-its-own-program.md)
+- [One machine could make a bug look fixed by rejecting the logs of hits](bug-one-machine-throws-hits-away.md)
+- [One machine could put a command of its own into a certified result](bug-one-machine-forges-a-result.md)
+- [One machine on which a build did not start kept a true fix from passing](bug-one-sick-machine-keeps-a-fix-from-passing.md)
+- [One machine's false first diagnosis made a new bug a duplicate](bug-a-false-first-diagnosis-hid-a-new-bug.md)
+- [One machine's key can flood the coordinators with messages](bug-one-machine-can-flood-the-bus.md)
+- [One machine's word could bring a fixed bug back](bug-one-forged-hit.md)
+- [One record that could not be read kept every later job's history in the ledger](bug-one-unreadable-record-stopped-all-archiving.md)
+- [One sick machine ended campaigns as failed](bug-one-sick-machine-failed-campaigns.md)
+- [One sick worker could leave a sound trace uncertified, or fail its job](bug-one-sick-worker-ends-a-job.md)
+- [One store whose disk had become read-only held up four sound ones](bug-a-read-only-disk-held-up-four-sound-stores.md)
+- [One store with a full or damaged disk held up four sound ones](bug-one-full-or-damaged-disk-held-up-four-sound-stores.md)
+- [One trace stopped every coordinator, for good](bug-one-trace-stopped-every-coordinator-for-good.md)
+- [Replays that could not run were taken for misses, and used a search up](bug-an-outage-ended-a-search.md)
+- [Stores called five sound disks empty or damaged, and asked for an operator](bug-sound-disks-were-called-damaged.md)
+- [Stores counted as whole though every copy of one of their blobs was damaged](bug-whole-with-a-lost-blob.md)
+- [Summing up a bug with millions of failures holds a coordinator's loop](bug-summing-up-a-bug-holds-a-coordinator.md)
+- [The Action blamed a change for an old bug, once the base had been merged into it](bug-the-action-blamed-a-change-that-had-merged-its-base.md)
+- [The Action runs one installed program for every commit](bug-the-action-ran-one-installed-program-for-every-commit.md)
+- [The GitHub Action blamed an innocent change if its base had moved on](bug-the-action-blamed-a-change-whose-base-had-moved.md)
+- [The GitHub Action passed a new bug that hid behind a common one](bug-the-action-passes-a-hidden-bug.md)
+- [The GitHub Action passed every new bug if git could not read the checkout](bug-the-action-passed-when-git-failed.md)
+- [The answer to a repeated request for replays showed an ended job as queued](bug-a-repeated-request-shows-an-old-status.md)
+- [The check of a farm did not read some acknowledged traces back](bug-the-check-did-not-read-some-traces-back.md)
+- [The check of a fix kept three copies of the controller for each neighbour](bug-a-check-kept-a-copy-of-the-controller-for-each-neighbour.md)
+- [The check of a fix passes a bug that has moved out of its reach (open)](bug-what-the-check-of-a-fix-cannot-see.md)
+- [The check of a flood that decrements the TTL ran out of its budget](bug-a-flood-that-loses-ttl-ran-out-of-budget.md)
+- [The clock that skips idle time made sound controllers fail](bug-the-skipping-clock-crashed-sound-controllers.md)
+- [The coordinators' TLS key outlived a rotation](bug-a-tls-key-outlived-a-rotation.md)
+- [The playbook's machines did not work as the documents said](bug-the-playbook-and-its-documents.md)
+- [The pytest plugin passed a scenario whose command had failed](bug-pytest-passed-a-scenario-whose-command-failed.md)
+- [The pytest plugin passed over results that were links to nowhere](bug-pytest-passed-over-links-to-nowhere.md)
+- [The retention never freed a trace that a restore had brought back](bug-the-retention-never-freed-a-restored-trace.md)
+- [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bug-one-folder-storage-did-not-sync.md)
+- [The webhook was not told that a bug came back, if an earlier return had been split off](bug-the-webhook-missed-a-return-after-a-split.md)
+- [Three sound stores wait for all five after a third fault has passed](bug-three-stores-wait-after-a-third-fault.md)
+- [Three stores waited for all five, if two were lost just as an epoch began](bug-three-stores-waited-after-a-loss-as-an-epoch-began.md)
+- [Three tests counted on winning a race of 5 ms](bug-three-tests-counted-on-winning-a-race.md)
+- [To revoke a machine with many workers could hold up one coordinator after another](bug-a-revocation-held-up-a-long-search.md)
+- [Trouble with a file gave the wrong exit status, or threw a run away](bug-wrong-exit-statuses-and-runs-thrown-away.md)
+- [Two exits with different plain complaints were taken for one crash](bug-two-plain-complaints-were-one-crash.md)
+- [Two small uploads kept every trace out of a coordinator](bug-two-small-uploads-kept-every-trace-out.md)
+- [Two stores lost a NATS route for good, and all five said that they were whole](bug-a-route-between-two-stores-was-lost-for-good.md)
+- [What an earlier commit had written was misread, and nothing noticed](bug-records-of-earlier-commits-were-misread.md)
+- [Winnow's own check of the invariants stopped the heartbeats](bug-a-slow-check-stopped-the-heartbeats.md)
+- [With a retention, a bug that was split off could never be called fixed](bug-a-retention-kept-a-split-bug-from-being-fixed.md)
+- [`--max-seconds` ended with no result for a bug that came every time](bug-a-short-budget-gave-no-result.md)
+- [`bisect --good` blamed an innocent commit](bug-bisect-blamed-an-innocent-commit.md)
+- [`bisect --good` destroyed uncommitted work when git had started it](bug-bisect-destroyed-uncommitted-work.md)
+- [`bisect --good` judged every commit with the newest one's submodules](bug-bisect-kept-the-newest-submodules.md)
+- [`fixed` stated a confidence that it did not have](bug-fixed-stated-a-false-confidence.md)
+- [`fuzz --keep-going` forgot failures that it had never reported](bug-keep-going-forgot-unreported-failures.md)
+- [`make test` failed without packages that the README did not name](bug-make-test-failed-without-packages.md)
+- [`regress` passed a renamed controller with no bug replayed](bug-regress-passed-a-renamed-controller.md)
+- [`status --wait` gave up just after a restore](bug-status-gave-up-after-a-restore.md)
+- [`verify` accepted a result that disagreed with itself](bug-verify-knew-inputs-only-by-number.md)
+- [`winnow backup` could destroy the only backup, and exit with 0](bug-a-backup-destroyed-the-one-before.md)
+- [`winnow bisect BUG` blamed an innocent build, and recorded that on the farm](bug-bisect-blamed-an-innocent-build.md)
+- [`winnow configure` passed over `--tls` in silence](bug-configure-passed-over-options.md)
+- [`winnow restore` replaced a farm that was in use, without `--replace`](bug-a-restore-took-a-used-farm-for-new.md)
+- [`winnow tickets` left an issue closed, overruled a person, or changed another's issue](bug-tickets-turned-the-wrong-way.md)
+- [`winnow up` stopped a farm that was still checking a large ledger](bug-up-gave-up-on-a-large-ledger.md)

@@ -14,7 +14,7 @@ The word "fault" is common in a network's logs, so it now counts as "error" does
 **What it cannot tell.** Two crashes are still one if either says nothing new, or if their complaints stand above one and the same stack. So are two whose complaints differ in one word, speak of no error and are followed by a farewell.
 A trace from before these rules has no such lines, so only its reports and its status count.
 
-**Test.** `test_another_complaint_is_another_crash_whatever_stands_round_it` and `test_harmless_lines_round_a_complaint_make_no_other_crash` in `tests/testbed/processes/test_crash.py`.
+**Test.** `test_another_complaint_is_another_crash_whatever_stands_round_it` and `test_harmless_lines_round_a_complaint_make_no_other_crash` in `tests/testbed/processes/test_crash.py`. `test_a_silent_exit_is_another_crash_than_one_with_a_complaint` is expected to fail.
 
 **Cost.** `last_words` have the new fields `new_lines` and `said`. One crash is taken for two if both logs end with a harmless line of their own, which each says only once, and a result may then keep a needless input.
 So it may if a caught exception with a stack comes just before the complaint, since that may as well be the cause.

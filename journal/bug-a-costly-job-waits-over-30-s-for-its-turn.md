@@ -4,7 +4,7 @@
 
 **How it showed.** Under the full load, with one sick worker, a job resumed 2.5 s after the fault. From 56 s after it, the job started no replay for 31.3 s, and `python -m chaos` called the promise of 30 s broken. The machine was overloaded.
 
-**Found by.** The test suite.
+**Found by.** The project's check of a running farm.
 
 **Cause.** Only for a minute after a loss do waiting jobs go first. After that a job gets its fair share of workers' time, so costly replays come seldom, and the check of a log takes a turn too. That job had one turn for such a check, and its next 19 s later.
 

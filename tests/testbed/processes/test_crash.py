@@ -218,3 +218,8 @@ def test_another_complaint_is_another_crash_whatever_stands_round_it(log: str, s
 def test_harmless_lines_round_a_complaint_make_no_other_crash(one: str, other: str) -> None:
     assert same_violation(crash(one), crash(other))
     assert same_violation(crash(other), crash(one))
+
+
+@pytest.mark.xfail(reason="the one complaint looks like harmless noise", strict=True)
+def test_a_silent_exit_is_another_crash_than_one_with_a_complaint() -> None:
+    assert not same_violation(crash("started\nthe lease went backwards"), crash("started"))
