@@ -1,17 +1,18 @@
 # `regress` passed a renamed controller with no bug replayed
 
-**How it showed.** A target had a picture among its files. A build that took a fix out also renamed the target. `winnow regress` said "0 fixed bugs: 0 back", and exited with 0.
+**How it showed.** A target had a picture among its files. A build that took a fix out also renamed the target. `winnow regress` said "0 fixed bugs: 0 back", and exited with 0. So it did for a controller in a bundle, whose start script was taken for its source. And a night replayed no known bug after any change of the name, even from `ctl` to `ctl-1.10`.
 
-**Found by.** An independent check of the clients.
+**Found by.** An independent check of the clients. Another, of the fix, found the bundle and the night.
 
 **Cause.** One binary file made Winnow ignore all of a target's source, so that only the names decided. And a bug that could not be shown to be this controller's was left out as another's.
 
 **Fix.** A binary file that both builds have no longer hides their source. If the files cannot decide, and the farm has no failure under the target's name, the bugs stay in and are inconclusive.
+A night under a name that has no bug yet replays the bugs that this controller had fixed under other names. It records nothing of them, since the name may be a branch's.
 
-**What is left.** Once the farm has a failure under the new name, a compiled controller that was renamed looks exactly like a second controller: two names, each with failures, and files that do not match.
+**What is left.** A night knows only the bugs of its own name once that has any, and none of a compiled controller whose name has another first word. Once the farm has a failure under the new name, a compiled controller that was renamed looks exactly like a second controller: two names, each with failures, and files that do not match.
 To replay the other's bugs anyway would blame one controller for breaking another's policy. To call them inconclusive would fail every pull request on a farm with two compiled controllers.
 
 **Test.** `tests/fixes/test_comparable.py::test_a_picture_among_its_files_does_not_make_a_renamed_controller_another`, and `test_regress_does_not_pass_a_renamed_controller_with_no_bug_replayed` in `tests/cli/farm/test_stored_builds.py`.
-`test_nor_once_the_farm_has_a_failure_under_the_new_name` is expected to fail.
+`test_a_start_script_does_not_show_that_two_bundles_are_different_controllers` and `test_a_night_under_a_new_name_replays_the_fixed_bugs` have the other two cases. `test_nor_once_the_farm_has_a_failure_under_the_new_name` is expected to fail.
 
-**Cost.** `regress` of a second compiled controller is inconclusive until the farm has a failure of it.
+**Cost.** `regress` of a second compiled or packaged controller is inconclusive until the farm has a failure of it.

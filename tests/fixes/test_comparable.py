@@ -6,11 +6,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.comparable import comparable_build, may_be_renamed
 from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
-from winnow.trace.targets.target import Check, Fingerprints, Switches, Target, TargetFile
+from winnow.trace.targets.target import Bundle, Check, Fingerprints, Switches, Target, TargetFile
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -54,6 +54,12 @@ def test_a_picture_among_its_files_does_not_make_a_renamed_controller_another() 
     comparable_build(old, replace(old, name="acme", files=(*old.files, TargetFile("new", b""))))
     with pytest.raises(BadInputError, match="is not a build of"):
         comparable_build(old, replace(old, name="acme", files=(*HERON.files, logo)))
+
+
+def test_a_start_script_does_not_show_that_two_bundles_are_different_controllers() -> None:
+    bundle = Bundle("0" * 64, 1, 1)
+    assert may_be_renamed(replace(KESTREL, bundle=bundle), replace(HERON, bundle=bundle))
+    assert not may_be_renamed(replace(KESTREL, bundle=bundle), HERON)
 
 
 def test_another_controller_is_refused_even_under_the_same_name() -> None:

@@ -178,7 +178,7 @@ def are_kindred(name: str, other: str) -> bool:
 
 def is_one_controller(recorded: Target, build: Target) -> bool:
     is_kindred = are_kindred(recorded.name, build.name)
-    if names_decide(recorded, build):
+    if _names_decide(recorded, build):
         program_of = attrgetter("command", "processes", "files")
         if is_kindred or program_of(recorded) == program_of(build):
             return True
@@ -190,7 +190,13 @@ def is_one_controller(recorded: Target, build: Target) -> bool:
     return shared >= (_SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES)
 
 
-def names_decide(recorded: Target, build: Target) -> bool:
+def may_be_renamed(recorded: Target, build: Target) -> bool:
+    """Whether two targets could be one controller, although their names and files differ."""
+    are_packaged = all(each.bundle or each.install for each in (recorded, build))
+    return are_packaged or _names_decide(recorded, build)
+
+
+def _names_decide(recorded: Target, build: Target) -> bool:
     """Whether their files cannot show that two targets are different controllers. The builds of a
     compiled one need not look alike.
     """

@@ -292,6 +292,14 @@ def test_regress_does_not_pass_a_renamed_controller_with_no_bug_replayed(renamed
     assert "is not a build of" in bug["reason"]
 
 
+def test_a_night_under_a_new_name_replays_the_fixed_bugs(renamed: Path, tmp_path: Path) -> None:
+    report = night(compiled_build(tmp_path / "v4", "crash", "ctl-1.10"), "v4")
+    assert [each["finding"] for each in report["known"]] == ["back"]
+    assert [bug["state"] for bug in report["bugs"]] == ["fixed"]
+    other = winnow("night", KESTREL, *NO_FUZZING, "--json")
+    assert (other.returncode, json.loads(other.stdout)["known"]) == (0, [])
+
+
 @pytest.mark.xfail(reason="it looks exactly like a second controller", strict=True)
 def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_path: Path) -> None:
     as_json("cancel", as_json("submit", crash_trace(renamed, tmp_path / "new.trace"))["job"])

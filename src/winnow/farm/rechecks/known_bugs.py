@@ -13,6 +13,7 @@ finds its replays already made.
 import math
 import time
 from collections.abc import Callable, Sequence
+from itertools import compress
 from multiprocessing.pool import ThreadPool
 from typing import Literal, TypeVar
 
@@ -28,7 +29,8 @@ from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
-from winnow.fixes.replaying import ReplayOrder
+from winnow.fixes.comparable import is_one_controller
+from winnow.fixes.replaying import ReplayOrder, TracesOfBug
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
@@ -69,9 +71,16 @@ class KnownBugs:
     def recheck(self, deadline_s: float) -> list[Recheck]:
         """Replays every known bug of this controller on the new build, and records which are fixed
         or back.
+
+        Under a name that has no bug yet, it replays those that were fixed under other names. It
+        records nothing of them, since the new name may be a branch's.
         """
         listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
         bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
+        if all(bug.state == "unsorted" for bug in listing.bugs):
+            fixed = [bug for bug in self._client.bugs().bugs if bug.state == "fixed"]
+            are_own = _for_each(fixed, self._is_of_this_controller, deadline_s)
+            bugs = [*compress(fixed, are_own)]
 
         def recheck(bug: Bug) -> Recheck:
             try:
@@ -134,6 +143,10 @@ class KnownBugs:
         """
         return bug.state == "fixed" or bug.last_build != self._stored.build
 
+    def _is_of_this_controller(self, bug: Bug) -> bool:
+        traces = TracesOfBug(traces_of_bug(self._client, bug, with_original=False, other_shapes=0))
+        return any(is_one_controller(it.cover.header.target, self._target) for it in traces.found)
+
     def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
         return FarmReplays(self._client, f"{self._key} {bug.bug}", deadline_s, [self._stored])
 
@@ -164,6 +177,8 @@ class KnownBugs:
             reason = f"{reason}. {leftovers}".rstrip(". ")
         if was_fixed and verdict == "fixed":
             return Recheck(bug, "still-fixed", reason)
+        if bug.target != self._stored.target:
+            return Recheck(bug, "back" if verdict == "still-there" else "inconclusive", reason)
         build = self._stored.build
         check = FixCheck(verdict, build.label, reason[:1000], build.digest)
         # The same verdict is news again if another check has come in between.
