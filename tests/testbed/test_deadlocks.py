@@ -10,6 +10,7 @@ from tests.minimize.toy import make_target, winnow
 from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.replay.driver import Replayer
 from winnow.testbed.options import Options
+from winnow.testbed.settling.strain import Strain
 from winnow.trace.targets.target import Check, Target, TargetFile
 
 WATCHED = Options(watches_out_grace=True)
@@ -28,6 +29,14 @@ while True:
     if sys.argv[1] in sys.argv[3:]:
         threading.Thread(target=read, args=[connection]).start()
 """
+
+
+@pytest.fixture
+def calm_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+    """On a busy machine a replay with no violation is rightly inconclusive, whatever the controller
+    did. These tests are about what it did.
+    """
+    monkeypatch.setattr(Strain, "trouble", "")
 
 
 def only_crash(target: Target) -> Target:
@@ -50,12 +59,15 @@ def test_a_later_fault_does_not_hide_a_deadlock(tmp_path: Path, then: list[objec
     assert "replica 0 had stopped reading" in summary.unjudged
 
 
+@pytest.mark.usefixtures("calm_machine")
 def test_a_build_that_deadlocks_before_a_restart_has_no_clean_replay(tmp_path: Path) -> None:
     trace = run(tmp_path, only_crash(toy(grace_s=0.3)), LINK_DOWN, SETTLE, *RESTART)
     attempt = Replayer(trace, only_crash(toy(MODE="hang", grace_s=0.3))).attempt()
     assert (attempt.outcome, attempt.is_controllers_doing) == ("inconclusive", True)
+    assert "replica 0 had stopped reading" in attempt.reason
 
 
+@pytest.mark.usefixtures("calm_machine")
 def test_an_older_traces_restart_does_not_wait_for_the_replica(tmp_path: Path) -> None:
     """Its bug may need a replica to be killed in the middle of a long sleep."""
     trace = run(tmp_path, only_crash(toy(MODE="hang", grace_s=0.3)), LINK_DOWN, SETTLE, *RESTART)
