@@ -236,6 +236,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An invariant whose script lay in the bundle came from the new build](bug-an-invariant-in-a-bundle-came-from-the-new-build.md)
 - [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
 - [Another crash was certified, if harmless lines stood before or after its complaint](bug-a-complaint-was-hidden-by-the-lines-round-it.md)
+- [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
 - [Any trouble of the old build excused any trouble of the new one](bug-any-trouble-of-the-old-build-excused-the-new.md)
 - [Campaigns starved searches that were each due less than a worker](bug-campaigns-starved-searches-with-small-shares.md)
 - [Choosing the winner of an election made sound controllers fail](bug-a-chosen-winner-broke-a-lease.md)

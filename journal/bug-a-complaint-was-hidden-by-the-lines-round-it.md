@@ -8,7 +8,7 @@ It took only a harmless "link fault" or a caught exception before the complaint,
 **Cause.** [A plain complaint](bug-two-plain-complaints-were-one-crash.md) counted only if it was the very last line, and no fresh report came before it.
 
 **Fix.** Winnow no longer tries to pick the complaint out. If a process exits or aborts, it keeps those of its last twelve different lines that follow the latest inputs and the last stack, and were said only once.
-Two crashes are different if each has such a line that the other never said. Noise in only one of them changes nothing. Nor do lines marked INFO or DEBUG, or harmless ones that differ in one word, unless they are the last.
+Two crashes are different if each has such a line that the other never said. Noise in only one of them changes nothing. Nor do lines marked INFO or DEBUG, or harmless ones that differ in one word, unless they are the last. Both rules were [mended later](bug-a-random-name-made-one-crash-many.md).
 The word "fault" is common in a network's logs, so it now counts as "error" does: only in the last line.
 
 **What it cannot tell.** Two crashes are still one if either says nothing new, or if their complaints stand above one and the same stack. So are two whose complaints differ in one word, speak of no error and are followed by a farewell.

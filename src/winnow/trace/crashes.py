@@ -22,13 +22,15 @@ crashes are different if *each* ends with something new that the other never sai
     no route to the gateway      the lease went backwards     no route to the gateway
     shutting down                shutting down                shutting down
 
-The first and the third are one crash, and the second is another.
+The first and the third are one crash, and the second is another. Where no report names them, two
+crashes also differ if their very last lines are new and differ, since a process may survive what
+another has died of.
 """
 
 import re
 import zlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -51,6 +53,8 @@ _FATAL = re.compile(
 )
 _ERROR = re.compile(r"error|(?<!de)fault", re.IGNORECASE)
 _LOW_LEVEL = re.compile(r"""\b(?:INFO|DEBUG|TRACE)\b|\blevel"?[=:] ?"?(?:info|debug)|^I\d{4} """)
+_WARNING = re.compile(r"""\bWARN(?:ING)?\b|\blevel"?[=:] ?"?warn|^W\d{4} """)
+_PATH = re.compile(r"[ =]/\w+/")
 _ABORTED = "signal 6"
 # Python's exception groups draw a box round their tracebacks.
 _BOX = re.compile(r"^ +(?:\| ?|\+[-+ \d]*$|\+ (?=Exception Group))")
@@ -140,17 +144,37 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
     names = [each.name for each in entries]
     times_said = Counter(reversed(names))  # the latest first
     near_the_end = list(times_said)[:_ENTRIES_SEARCHED]
-    new_lines: list[str] = []
+    new_lines: dict[str, str] = {}  # each as it was printed, by its name
     for entry, name in zip(reversed(entries), reversed(names), strict=True):
         if entry.at < stale_lines or entry.function or name not in near_the_end:
             break
         # A line that calls itself unimportant counts only if nothing new came after it.
         if times_said[name] == 1 and not (new_lines and _LOW_LEVEL.search(entry.line)):
-            new_lines.append(name)
+            new_lines[name] = entry.line
     if not new_lines:
         return words
     said = " ".join(map(_digest, list(times_said)[:_MOST_LINES_REMEMBERED]))
-    return replace(words, new_lines=tuple(new_lines), said=said)
+    loose = tuple(_loose_among(new_lines, _has_fresh_report(words)))
+    return replace(words, new_lines=tuple(new_lines), loose_lines=loose, said=said)
+
+
+def _loose_among(new_lines: Mapping[str, str], has_report: bool) -> Iterator[str]:
+    """The new lines that look harmless. Each may hold a random name, which no mask finds."""
+    (last_name, last_line), *earlier = new_lines.items()
+    # The last line is most likely the complaint, and surely so if there is nothing else.
+    if _LOW_LEVEL.search(last_line) and (has_report or earlier):
+        yield last_name
+    elif has_report and _PATH.search(last_line) and not _sounds_grave(last_name):
+        yield last_name  # it says where the process has left its state
+    yield from (name for name, line in earlier if _WARNING.search(line) or not _sounds_grave(name))
+
+
+def _sounds_grave(line: str) -> bool:
+    return bool(_ERROR.search(line) or _FATAL.search(line))
+
+
+def _has_fresh_report(words: LastWords) -> bool:
+    return bool(words.names) and not words.is_stale
 
 
 def _digest(name: str) -> str:
@@ -232,23 +256,31 @@ def is_same_crash(one: Witness, other: Witness) -> bool:
         return False
     if _has_news_for(less, more) and _has_news_for(more, less):
         return False
+    if len({_plain_complaint(less), _plain_complaint(more)} - {""}) > 1:
+        return False
     if _bare(less) == _bare(more) or (less.is_cut and _bare(more).endswith(_bare(less))):
         return True
     return more.is_stale and not _bare(less)
 
 
 def _has_news_for(one: LastWords, other: LastWords) -> bool:
-    """Whether one crash ends with a line that the other never said.
-
-    A harmless line may hold a random name, which no mask finds. So a line may differ in one word,
-    unless it is the last new one or speaks of an error.
+    """Whether one crash ends with a line that the other never said. A line that looks harmless may
+    differ in one word.
     """
-    for at, line in enumerate(one.new_lines):
-        is_exact = at == 0 or _ERROR.search(line) or _FATAL.search(line)
-        is_reworded = not is_exact and any(_differ_in_a_word(line, it) for it in other.new_lines)
+    for line in one.new_lines:
+        is_loose = line in one.loose_lines
+        is_reworded = is_loose and any(_differ_in_a_word(line, it) for it in other.new_lines)
         if _digest(line) not in other.said and not is_reworded:
             return True
     return False
+
+
+def _plain_complaint(words: LastWords) -> str:
+    """The hash of the log's very last line, if that is new and is the best guess at the cause."""
+    if _has_fresh_report(words) or not words.new_lines or words.new_lines[0] in words.loose_lines:
+        return ""
+    digest = _digest(words.new_lines[0])
+    return digest if words.said.startswith(digest) else ""
 
 
 def _differ_in_a_word(one: str, other: str) -> bool:
@@ -292,7 +324,7 @@ def with_crash_read_anew(summary: Summary, rewords: bool = False) -> Summary:
     # If hardly anything stands above its last words, their beginning may be missing.
     above = sum(each.at < reading.at for each in _entries_of(log))
     is_cut = len(log) == TAIL_LINES and above < _MOST_REPORTS
-    words = replace(reading.last_words, process=process, is_cut=is_cut, new_lines=(), said="")
+    words = LastWords(reading.last_words.names, process, reading.last_words.is_stale, is_cut)
     if any(map(_GOROUTINE.match, log)) and not _GO_PANIC.match(reading.error):
         words = LastWords("", process, is_cut=True)  # only the end of Go's stacks was kept
     is_its_log = bool(tail) and witness.text.partition(f"{witness.kind}: ")[2] in tail

@@ -208,7 +208,9 @@ def test_another_complaint_is_another_crash_whatever_stands_round_it(log: str, s
     ("one", "other"),
     [
         ("link fault at switch 7\nno route", "no route"),
-        ("no route\nheard from a peer", "no route"),
+        ("no route\nINFO heard from a peer", "no route"),
+        ("FATAL no route\nsaving\nheard from a peer", "FATAL no route\nsaving"),
+        ("link fault\na host has moved\nno route\nno route", "link fault\nno route\nno route"),
         ("serving request qwerty\nno route", "serving request asdfg\nno route"),
         ("INFO a host has moved\nno route", "INFO flushed all tables\nno route"),
         ("link 1 is down\nlink 2 is down\na host has moved\nno route", "link 2 is down\nno route"),
@@ -220,6 +222,57 @@ def test_harmless_lines_round_a_complaint_make_no_other_crash(one: str, other: s
     assert same_violation(crash(other), crash(one))
 
 
+def is_one_crash(log: str, word: str, other_word: str) -> bool:
+    return same_violation(*(crash(log.replace("WORD", each)) for each in (word, other_word)))
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        python("react", "KeyError: 3") + "\nINFO:root:state dumped as WORD",
+        python("react", "KeyError: 3") + '\n{"level":"info","msg":"state dumped as WORD"}',
+        python("react", "KeyError: 3") + "\nstate dumped to /var/tmp/dump-WORD",
+        "no route\nINFO:root:state dumped as WORD",
+        "WARNING:root:metrics error, request WORD will be retried\nno route",
+    ],
+)
+def test_a_random_name_in_a_harmless_line_makes_no_other_crash(log: str) -> None:
+    assert is_one_crash(log, "qhzkwa", "mbxrte")
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        "INFO started\nINFO cannot WORD",
+        "link fault\nWARNING cannot WORD",
+        "link fault\ncannot WORD /etc/routes",
+        "ERROR cannot WORD\nINFO shutting down",
+        python("export", "OSError: no metrics") + "\ncannot WORD",
+    ],
+)
+def test_but_another_word_in_the_complaint_does(log: str) -> None:
+    assert not is_one_crash(log, "read", "send")
+
+
+def test_a_complaint_that_the_controller_survived_does_not_make_its_crash_the_same() -> None:
+    recorded, other = crash("no route"), crash("no route\nthe lease went backwards")
+    assert not same_violation(recorded, other) and not same_violation(other, recorded)
+
+
+@pytest.mark.xfail(reason="the harmless line looks like a complaint", strict=True)
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ("no route\nheard from a peer", "no route"),
+        ("ERROR request qhzkwa failed\nno route", "ERROR request mbxrte failed\nno route"),
+    ],
+)
+def test_noise_that_looks_like_a_complaint_makes_no_other_crash(one: str, other: str) -> None:
+    assert same_violation(crash(one), crash(other))
+
+
 @pytest.mark.xfail(reason="the one complaint looks like harmless noise", strict=True)
 def test_a_silent_exit_is_another_crash_than_one_with_a_complaint() -> None:
     assert not same_violation(crash("started\nthe lease went backwards"), crash("started"))
+    silent = crash_violation(0, 1, ["started"], stale_lines=1)
+    assert not same_violation(crash("started\nthe lease went backwards"), silent)
