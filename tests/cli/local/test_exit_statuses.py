@@ -167,3 +167,19 @@ def test_a_search_ends_on_a_signal_that_comes_while_it_forks(name: str, tmp_path
     target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
     words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
     assert subprocess.run([sys.executable, "-c", program, *words], check=False).returncode == 130
+
+
+def test_or_just_after_it_has_forked(tmp_path: Path) -> None:
+    program = """if True:
+        from multiprocessing.process import BaseProcess
+        from winnow.cli.main import main
+        def start_and_be_interrupted(process, start=BaseProcess.start):
+            start(process)
+            raise KeyboardInterrupt
+        BaseProcess.start = start_and_be_interrupted
+        main()
+    """
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
+    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
+    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=60)
+    assert done.returncode == 130

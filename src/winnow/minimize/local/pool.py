@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from multiprocessing.connection import Connection, wait
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from winnow.replay.attempt import Attempt, Subsequence
@@ -27,10 +28,11 @@ _TIME_TO_TIDY_S = 3.0
 
 
 class _Worker:
-    def __init__(self, replay: Replay) -> None:
+    def __init__(self, replay: Replay, processes: list[BaseProcess]) -> None:
         context = multiprocessing.get_context("fork")
         self.connection, theirs = context.Pipe()
         self.process = context.Process(target=_serve, args=(replay, theirs, os.getpid()))
+        processes.append(self.process)  # before it starts, since Ctrl-C can come at any moment
         self.process.start()
         theirs.close()
 
@@ -46,7 +48,7 @@ class Pool:
     def __init__(self, replay: Replay) -> None:
         self._replay = replay
         self._idle: list[_Worker] = []
-        self._dismissed: list[_Worker] = []
+        self._processes: list[BaseProcess] = []  # all that may still be alive
         self._tasks: dict[int, _PooledReplay] = {}
 
     def start(
@@ -58,7 +60,7 @@ class Pool:
         real_time: bool = False,
         has_rival: bool = False,
     ) -> None:
-        worker = self._idle.pop() if self._idle else _Worker(self._replay)
+        worker = self._idle.pop() if self._idle else _Worker(self._replay, self._processes)
         self._tasks[number] = _PooledReplay(worker, subsequence, time.monotonic() + patience_s)
         try:
             worker.connection.send((subsequence, log, real_time, has_rival))
@@ -86,10 +88,10 @@ class Pool:
         for worker in [*self._idle, *(task.worker for task in self._tasks.values())]:
             self._dismiss(worker)
         deadline_s = time.monotonic() + _TIME_TO_TIDY_S
-        for worker in self._dismissed:
-            worker.process.join(max(0.0, deadline_s - time.monotonic()))
-            worker.process.kill()
-            worker.process.join()
+        for process in filter(BaseProcess.is_alive, self._processes):
+            process.join(max(0.0, deadline_s - time.monotonic()))
+            process.kill()
+            process.join()
 
     def _answer(self, number: int) -> Attempt:
         worker = self._tasks[number].worker
@@ -110,8 +112,7 @@ class Pool:
     def _dismiss(self, worker: _Worker) -> None:
         worker.process.terminate()
         worker.connection.close()
-        self._dismissed = [each for each in self._dismissed if each.process.is_alive()]
-        self._dismissed.append(worker)
+        self._processes = [each for each in self._processes if each.is_alive()]
 
 
 def _serve(replay: Replay, connection: Connection, parent: int) -> None:
