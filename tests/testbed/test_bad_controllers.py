@@ -180,7 +180,7 @@ def test_nor_so_short_a_one_while_another_replica_is_paused(tmp_path: Path) -> N
     target = replace(target, check=replace(target.check, invariants=("crash",)))
     lines = [PEER_OUT, LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE]
     lines += [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
-    assert run(tmp_path, target, *lines, options=WATCHED).summary.unjudged
+    assert "replica 0" in run(tmp_path, target, *lines, options=WATCHED).summary.unjudged
 
 
 def test_the_probe_for_a_deadlock_spares_a_paused_replica_and_leaves_no_record(
