@@ -9,3 +9,5 @@
 **Fix.** The tests hold the master's request for the ports, and fail the link only once it has been sent. That fired in 20 of 20 recordings beside four busy loops, so the trigger's test has one try where it had four. The two tests of long replays replace a replay that the machine has spoilt, as a search does.
 
 **Test.** `tests/targets/test_kestrel_bugs.py::test_a_trigger_breaks_its_invariant_and_is_noted`, and the two tests of long replays in `tests/replay/test_driver.py`. The first of those two needs a miss, so it still fails on one core beside two busy loops, where every miss is rightly inconclusive.
+
+An independent check found the new tests somewhat weaker. So only a replay that was short of CPU is now replaced, and `test_a_long_replay_wins_a_race_of_a_few_milliseconds` still replays the bare race.

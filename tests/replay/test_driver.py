@@ -79,11 +79,24 @@ def sure_trigger(bug: str, topology: Topology) -> list[Line]:
 
 
 def unspoilt(replayer: Replayer, subsequence: Subsequence | None = None) -> Attempt:
-    """Replaces a replay that the machine has kept from a verdict, as a search does."""
+    """Replaces a replay that a shortage of CPU has kept from a verdict, as a search does."""
     for _ in range(10):
-        if not (attempt := replayer.attempt(subsequence)).is_spoilt:
+        attempt = replayer.attempt(subsequence)
+        if not (attempt.is_spoilt and attempt.was_starved):
             return attempt
     pytest.fail(f"ten replays in a row were spoilt, such as: {attempt.reason}")
+
+
+def test_a_long_replay_wins_a_race_of_a_few_milliseconds(tmp_path: Path) -> None:
+    """On a busy machine nearly half of all runs lose it, so the recording and the replay may each
+    be tried again.
+    """
+    topology, path, target = load_topology("leaf-spine:16"), tmp_path / "trace", ["half-handshake"]
+    race = load_scenario(KESTREL / "triggers" / "half-handshake.jsonl", topology, 3)
+    lines = [*[Line("host-send", host="h1", to="h3")] * 32, SETTLE, *race]
+    assert any(record(kestrel(target), topology, lines, path).violation for _ in range(12))
+    replayer = Replayer(read_trace(path))
+    assert any(replayer.attempt().outcome == "reproduced" for _ in range(12))
 
 
 def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_path: Path) -> None:

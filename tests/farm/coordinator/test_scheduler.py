@@ -73,6 +73,18 @@ def test_campaigns_give_way_to_searches_that_are_each_due_less_than_a_worker() -
     assert scheduler.victims(0.1) == 2 * [Pick(scheduler.own["fuzz"])]
 
 
+def test_the_share_of_campaigns_is_rounded_up_once_and_not_for_each_coordinator() -> None:
+    searches = [(f"job{number}", f"group{number}", 0, 1) for number in range(4)]
+    scheduler = _scheduler(3, *((f"fuzz{it}", CAMPAIGNS, 1, 9) for it in range(3)), *searches)
+    for key, *_ in searches:
+        scheduler.own[key].stands_still = True
+    victims = scheduler.victims(0.0)
+    assert [pick.claim.group for pick in victims] == 2 * [CAMPAIGNS]
+    freed = victims[0].claim
+    freed.running, freed.owed_s = 0, 100.0
+    assert (pick := scheduler.pick(None)) and pick.claim.group != CAMPAIGNS
+
+
 def test_a_worker_stays_with_its_trace_unless_another_job_is_clearly_behind() -> None:
     scheduler = _scheduler(10, ("warm", "a", 4, 9), ("other", "b", 4, 9))
     scheduler.own["other"].owed_s = 1.0

@@ -178,6 +178,7 @@ class Scheduler:
         self.session = session
         self.own: dict[str, Claim] = {}
         self.claims: list[Claim] = []  # ours, and those in the others' latest bulletins
+        self._campaigns: list[Claim] = []  # of those, one for each coordinator at most
         # The counts of HeadCount, for the whole farm.
         self.workers = self.idle = self.sound = self.resting = self.passed_over = 0
         self._counts: list[HeadCount] = []  # each coordinator's latest
@@ -282,9 +283,17 @@ class Scheduler:
         entitled = (
             claim
             for claim in self._ranked[is_own]
-            if claim.waits_for(place) and (claim.group != CAMPAIGNS or claim.running < claim.share)
+            if claim.waits_for(place) and (claim.group != CAMPAIGNS or self._is_due_more(claim))
         )
         return max(islice(entitled, SHORTLIST), key=Claim.need, default=None)
+
+    def _is_due_more(self, campaigns: Claim) -> bool:
+        return campaigns.running < campaigns.share and self._campaigns_surplus() < 0
+
+    def _campaigns_surplus(self) -> int:
+        """How many workers all campaigns have beyond their share, which is rounded up only once."""
+        share = math.ceil(round(sum(claim.share for claim in self._campaigns), 6))
+        return sum(claim.running for claim in self._campaigns) - share
 
     def bars(self, place: Place) -> bool:
         """Whether some job has a task that the worker at `place` may not have."""
@@ -362,6 +371,15 @@ class Scheduler:
             count = claim.spare_running if speculative else claim.running - math.ceil(claim.share)
             count = count if speculative else min(count, claim.running - claim.unfit)
             ranked += [(speculative, rank, claim.key, claim) for rank in range(count)]
+        # Each coordinator's campaigns may be within their own share, rounded up, and all of them
+        # together still beyond theirs.
+        surplus = self._campaigns_surplus() - sum(not each[0] for each in ranked)
+        others = [
+            (False, -1, claim.key, claim)
+            for claim in sorted(self._campaigns, key=lambda each: each.key)
+            if claim.running > claim.share and claim.share % 1 and not claim.unfit
+        ]
+        ranked += others[: max(surplus, 0)]
         # Campaigns go first. They lose more work, but a user may be waiting for a search.
         ranked.sort(key=lambda each: (not each[0], *each[1:3]), reverse=True)
         return [Pick(claim, speculative) for speculative, _, _, claim in ranked]
@@ -387,10 +405,11 @@ class Scheduler:
         self.claims = list(self.own.values())
         for bulletin, _ in self._bulletins.values():
             self.claims += bulletin.claims
+        self._campaigns = [claim for claim in self.claims if claim.group == CAMPAIGNS]
 
     def _divide(self) -> None:
         """Works out how many workers each job is due, by the rules at the top of this file."""
-        campaigns = [claim for claim in self.claims if claim.group == CAMPAIGNS]
+        campaigns = self._campaigns
         jobs = [claim for claim in self.claims if claim.group != CAMPAIGNS]
         guesses = sum(claim.spare_running + claim.spare_waiting for claim in jobs)
         # A night keeps its larger share only of the workers that users' own jobs leave over.
