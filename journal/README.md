@@ -240,6 +240,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Any trouble of the old build excused any trouble of the new one](bug-any-trouble-of-the-old-build-excused-the-new.md)
 - [Campaigns starved searches that were each due less than a worker](bug-campaigns-starved-searches-with-small-shares.md)
 - [Choosing the winner of an election made sound controllers fail](bug-a-chosen-winner-broke-a-lease.md)
+- [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bug-a-winner-made-up-for-time-from-before-the-lease.md)
 - [Commands deleted or overwrote their own input, a smaller result, or other files](bug-commands-destroyed-their-input.md)
 - [Different crashes were taken for one, and one crash for two](bug-different-crashes-were-taken-for-one.md)
 - [Each night that had ended took workers from all later ones](bug-ended-nights-take-workers.md)

@@ -8,7 +8,7 @@ Its leader gives up after 17 s with no answer, and its follower takes over after
 **Cause.** The winner's clock ran eight times as fast, and the leader's was left alone. A lease is safe only if the holder's clock is no slower than its rival's.
 
 **Fix.** No clock is hurried while the leader is in service. While a leader that is cut off still lives, the winner's clock is hurried only until it has made up for the time that it lost, and from then on its rivals are slowed.
-So no clock gets ahead of the leader's monotonic clock or of the time of day, and the leader may time its lease by either. Such an election is slower, so its winner is favoured for all of `grace`, and not for an eighth.
+That counts [from when it could last hear from the leader](bug-a-winner-made-up-for-time-from-before-the-lease.md). So no clock gains on the leader's monotonic clock or on the time of day while the lease runs out, and the leader may time its lease by either. Such an election is slower, so its winner is favoured for all of `grace`, and not for an eighth.
 
 A first mend let the leader's monotonic clock keep pace with the winner's. A leader that timed its lease by the time of day was still overtaken.
 

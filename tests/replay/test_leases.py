@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import all_of, run
+from winnow.replay.driver import Replayer
 from winnow.trace.events import StateChange
+from winnow.trace.file import read_trace
 from winnow.trace.targets.target import Check, Peers, StatePattern, Target, TargetFile
 
 # Replica 0 leads, and gives up once it has had no answer for 17 s. Replica 1 takes over once it has
@@ -93,3 +95,27 @@ def test_nor_while_a_lease_lasts_that_the_leader_times_by_the_time_of_day(tmp_pa
     trace = run(tmp_path, target, partition, {"do": "settle", "wait": 40})
     assert trace.summary.violation is None
     assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
+
+
+def test_nor_by_the_time_that_it_lost_while_a_partition_had_healed(tmp_path: Path) -> None:
+    partition = {"do": "partition", "replica": 0}
+    flap = [
+        partition | {"order": [WON_BY_1 | {"wait": 25}]},
+        {"do": "heal", "replica": 0, "wait": 2},
+    ]
+    trace = run(tmp_path, LEASES, *flap, partition | {"wait": 20}, {"do": "settle", "wait": 40})
+    assert trace.summary.violation is None
+    assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
+
+
+def test_nor_in_the_replay_of_a_leader_that_was_cut_off_in_two_steps(tmp_path: Path) -> None:
+    """Replica 2 only looks on. The replay orders the election from the first partition on."""
+    code = CONTROLLER.replace(b"await_silence(20)", b"await_silence(20 if replica == 1 else 10**6)")
+    target = replace(LEASES, replicas=3, files=(TargetFile("leases.py", code),))
+    partition = {"do": "partition", "replica": 0}
+    steps = [partition | {"peer": 2}, partition | {"wait": 40}]
+    recorded = run(tmp_path, target, *steps, {"do": "settle", "wait": 40})
+    Replayer(recorded).attempt(log=tmp_path / "log")
+    for trace in (recorded, read_trace(tmp_path / "log")):
+        assert trace.summary.violation is None
+        assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]

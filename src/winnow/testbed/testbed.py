@@ -17,6 +17,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.clock.speeds import LONGEST_HURRIED_STEP_S, speeds_for
@@ -115,8 +116,19 @@ class Testbed(Deployment):
         }
         if not orders:
             self._gained_s.clear()
+        self._write_off_lost_time(everyone)
         state = self.is_still, self.is_in_service, self._gained_s
         self.clock.set_speeds(speeds_for(orders, everyone, self._leads, *state))
+
+    def _write_off_lost_time(self, everyone: list[ProcessId]) -> None:
+        """A lease runs from the leader's last heartbeat. So a clock may never make up for the time
+        that it has lost while its process could still hear from the leader.
+        """
+        reachable = {it.machine for it in everyone if self.is_reachable(it.machine)}
+        for leader in filter(self._leads, everyone):
+            for machine in self.exchange.conditions.reached_from(leader.machine, reachable):
+                process = ProcessId(machine, leader.name)
+                self._gained_s[process] = max(self._gained_s[process], 0.0)
 
     def _wait(self, longest_s: float) -> list[tuple[int, int]]:
         """Returns the sockets that are ready.

@@ -95,6 +95,16 @@ class Conditions:
     def is_cut_at_all(self, replica: int) -> bool:
         return any(replica in (line.replica, line.peer) for line in self._cuts.values())
 
+    def reached_from(self, machine: int, machines: set[int]) -> set[int]:
+        """Those of the `machines` that can hear from this one, directly or through each other."""
+        cut = {frozenset((line.replica, line.peer)) for line in self._cuts.values()}
+        reached: set[int] = set()
+        fresh = machines & {machine}
+        while fresh:
+            reached |= fresh
+            fresh = {it for it in machines - reached if any({it, by} not in cut for by in fresh)}
+        return reached
+
     def most_connected(self, replicas: frozenset[int]) -> int:
         """The size of the largest group of these replicas in which no partition separates
         any two.
