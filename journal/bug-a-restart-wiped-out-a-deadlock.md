@@ -8,12 +8,13 @@ A build that deadlocked before a trace's restart had clean replays, and so had a
 **Cause.** Winnow [looked for a deadlock](bug-a-deadlocked-replica-counted-as-finished.md) only at the end of a run.
 
 **Fix.** The probe is also sent before each group of inputs that has a crash, wipe, pause or partition, and those inputs wait until it has been read. A search's replays do the same, so that their timing is that of the recording.
-At the end, a controller of one replica must read its new connections if it has no others. Eight of eight such runs of the toy now exit with 4.
+A replica must also [read its new connections](bug-deadlocked-replicas-were-taken-for-standbys.md) if it has no others. Eight of eight such runs of the toy now exit with 4.
 
 That probe is not sent while a machine is down, paused, cut off or slowed, since a sound replica may be waiting for it, nor in the replays of an older trace, whose bug may need the kill to come during a sleep.
 So after a settle, Winnow also notes the connections on which a replica that no fault hinders has left something unread. If that lasts for all of `grace`, and the replica then loses those connections, the run has no verdict.
 
 **One case is still open.** Where no probe comes between a deadlock and a restart that ends it within about one and a half times `grace`, it is not seen. It looks just like a sound replica that was killed in a short sleep.
+Nor is it seen if all the switches connect anew that soon, and another machine is still out at the end of the run.
 
 **Test.** `tests/testbed/test_deadlocks.py`, and `test_a_restart_does_not_wipe_out_a_deadlock` in `tests/testbed/test_bad_controllers.py`. There, `test_nor_so_short_a_one_while_another_replica_is_paused` shows the open case, and is expected to fail.
 

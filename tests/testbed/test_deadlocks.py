@@ -11,6 +11,7 @@ from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.replay.driver import Replayer
 from winnow.testbed.options import Options
 from winnow.testbed.settling.strain import Strain
+from winnow.trace.file import read_trace
 from winnow.trace.targets.target import Check, Target, TargetFile
 
 WATCHED = Options(watches_out_grace=True)
@@ -98,3 +99,76 @@ def test_standbys_need_not_read_if_some_replica_does(
     later = SETTLE | {"wait": 1}
     summary = run(tmp_path, target, LINK_DOWN, later, later, crash, options=WATCHED).summary
     assert (summary.violation, not summary.unjudged) == (None, is_judged), summary.unjudged
+
+
+def record(folder: Path, target: Path, *lines: object) -> tuple[int, str]:
+    scenario, trace = folder / "scenario.jsonl", folder / "run.trace"
+    scenario.write_text("\n".join(map(json.dumps, lines)))
+    status, _, errors = winnow("record", target, "-t", "ring:4", "-s", scenario, "-o", trace)
+    return status, errors
+
+
+def put_before(target: Path, line: str, code: str) -> None:
+    program = target / "controller.py"
+    program.write_text(program.read_text().replace(line, f"{code}\n{line}"))
+
+
+@pytest.mark.parametrize(
+    ("load_s", "then", "expected"),
+    [(4, [], 0), (4, [SETTLE, *RESTART], 0), (3600, [], 4), (3600, [SETTLE, *RESTART], 4)],
+    ids=["at the end", "before a fault", "never, at the end", "never, before a fault"],
+)
+def test_a_restarted_replica_that_listens_before_it_has_loaded_gets_all_of_startup(
+    tmp_path: Path, load_s: int, then: list[object], expected: int
+) -> None:
+    """It is slow in its second life only."""
+    target = make_target(tmp_path / "toy", "def react(switch):\n    pass")
+    with (target / "target.toml").open("a") as settings:
+        settings.write("startup = 10\n")
+    lives = "with open('lives', 'ab') as lives:\n    lives.write(b'.')\n"
+    sleep = f"time.sleep({load_s} * (os.path.getsize('lives') == 2))"
+    put_before(target, "selector = sel", lives + sleep)
+    status, errors = record(tmp_path, target, *RESTART, *then)
+    assert status == expected, errors
+
+
+@pytest.mark.parametrize(
+    ("hang", "stand_by", "expected"),
+    [("True", "False", 4), ("me == 1", "False", 4), ("True", "me", 4), ("False", "me", 0)],
+    ids=["all hang", "one hangs", "the only one that serves hangs", "standbys beside a sound one"],
+)
+def test_new_connections_do_not_make_standbys_of_deadlocked_replicas(
+    tmp_path: Path, hang: str, stand_by: str, expected: int
+) -> None:
+    code = f"me = int(sys.argv[2])\ndef react(switch):\n    time.sleep(3600 * ({hang}))"
+    target = make_target(tmp_path / "toy", code, top="replicas = 3")
+    settings = target / "target.toml"
+    settings.write_text(settings.read_text().replace('port}"', 'port}", "{replica}"'))
+    put_before(target, "selector = sel", f"time.sleep(3600 * ({stand_by}))")
+    program = target / "controller.py"  # a connection that is reset must not kill it
+    closed = "b'' if key.fileobj.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) else "
+    program.write_text(program.read_text().replace("head = ", f"head = {closed}"))
+    resets = [
+        {"do": "channel-reset", "replica": replica, "switch": switch}
+        for replica in range(3)
+        for switch in (1, 2, 3, 4)
+    ]
+    status, errors = record(tmp_path, target, LINK_DOWN, SETTLE, *resets)
+    assert status == expected, errors
+
+
+@pytest.mark.parametrize(
+    "first", [[], [{"do": "link-down", "a": 3, "b": 4}]], ids=["alone", "late"]
+)
+def test_a_crash_that_the_probe_before_a_fault_sets_off_is_minimized(
+    tmp_path: Path, first: list[object]
+) -> None:
+    """The run ends before the fault is recorded, so no replay has a fault to probe before."""
+    target = make_target(tmp_path / "toy", "def react(switch):\n    pass")
+    put_before(target, "        if kind == 6:", "        assert not (kind == 2 and 1 in down)")
+    crash = RESTART[0] | {"wait": 5}
+    assert record(tmp_path, target, LINK_DOWN, SETTLE, *first, crash)[0] == 1
+    trace, minimal = tmp_path / "run.trace", tmp_path / "minimal.trace"
+    _, found, _ = winnow("minimize", trace, "-o", minimal, "--jobs", 2)
+    assert (found["certified"], found["inputs"]) == (True, 1), found["reason"]
+    assert any("ECHO_REQUEST" in each for each in read_trace(trace).summary.warnings)

@@ -50,8 +50,8 @@ AT_THE_START = "at the start"
 
 _WARNINGS_IN_AN_ERROR = 5
 _CRASHED_WHEN_PROBED = (
-    "the crash came after each switch had sent the ECHO_REQUEST with which a run ends, which is "
-    "not among the trace's events"
+    "the crash came after the switches had sent the ECHO_REQUEST that looks for a deadlock, which "
+    "is not among the trace's events"
 )
 _ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
@@ -132,8 +132,7 @@ class Run:
     def start(self) -> None:
         self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
         self.startup_s = self.testbed.now_s
-        self.testbed.has_started = True
-        self.testbed.note_standbys()
+        self.testbed.note_started()
         self.testbed.spin_watch.note_started()
 
     def begin_burst(self, lines: Iterable[Line]) -> None:
@@ -170,6 +169,8 @@ class Run:
         testbed.tend(flushes=False)
         testbed.stir()
         testbed.inputs += 1
+        if KINDS[line.do].cuts_off:
+            testbed.has_probed = False  # a replay of this input will probe before it too
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         if changed and (fault := fault_made_by(line)):
@@ -202,6 +203,9 @@ class Run:
         if self._burst or (is_last and line.wait_s):
             self._grace_ends_s = testbed.now_s + grace_s
         is_watched = is_last and testbed.options.watches_out_grace
+        probes = is_watched or (is_last and testbed.options.probes)
+        if probes:
+            patience_s += testbed.startup_left_s
         settled = settle(
             testbed,
             self._patient_s() if is_last else line.quiet_s or self.quiet_s,
@@ -211,7 +215,7 @@ class Run:
             patience_s=grace_s if self._unjudged else patience_s,
             awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
-            probes=is_watched or (is_last and testbed.options.probes),
+            probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):

@@ -51,7 +51,8 @@ class Testbed(Deployment):
         # Whether every process was idle, with nothing to read, at the end of the last iteration.
         self.is_still = False
         self.has_started = False
-        self.has_probed = False
+        self._started_s = inf  # when the start-up ended
+        self.has_probed = False  # with a probe that no recorded input would bring about again
         self.inputs = 0
         self.failed_commands = 0  # counts the inputs whose commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
@@ -284,25 +285,54 @@ class Testbed(Deployment):
                 )
         return ""
 
-    def note_standbys(self) -> None:
+    @property
+    def startup_left_s(self) -> float:
+        """How much of `startup` the latest process to be restarted still has. It may listen at
+        once and read only when it has loaded, so its silence until then is no sign of a deadlock.
+        """
+        latest_s = max(member.started_s for member in self.supervisor.members)
+        if latest_s < self._started_s:
+            return 0.0
+        return max(latest_s + self.target.check.startup_s - self.now_s, 0.0)
+
+    @property
+    def are_all_in_service(self) -> bool:
+        return all(map(self.is_in_service, range(len(self.machines))))
+
+    def note_started(self) -> None:
         """Finds out, once all have started, which silence of a replica is no sign of a deadlock.
 
         One of several replicas may accept no switch until it leads. It may also greet them and
-        read nothing, but that is believed only if one does so from the start, while another reads.
+        read nothing, while another reads. Either is believed only if one does so from the start.
         """
+        self.has_started, self._started_s = True, self.now_s
         ports = self.control_ports
         greet_only = [port.has_greeted_only for port in ports]
         for port in ports:
-            port.may_stand_by = len(ports) > 1
             port.may_greet_only = any(greet_only) and not all(greet_only)
+        has_standbys = len(ports) > 1 and not all(port.is_serving for port in ports)
+        for port in ports:
+            port.may_stand_by = has_standbys
 
-    def probe_replicas(self) -> list[ControlPort]:
+    def probe_replicas(self, most: int | None = None) -> list[ControlPort]:
         """Gives each replica that no fault hinders something to read. Returns their ports."""
         ports = [port for port in self.control_ports if self._may_read(port.replica)]
         for port in ports:
-            port.probe()
+            port.probe(most, may_be_waiting=not self.are_all_in_service)
             self.has_probed = True
         return ports
+
+    def why_unread(self, probed: list[ControlPort]) -> str:
+        """Names a replica that has yet to read its probe, or returns "". A standby need not read,
+        unless no replica does.
+        """
+        silent = [port for port in probed if not port.has_read_probe()]
+        for port in silent:
+            if not port.is_standing_by:
+                return f"replica {port.replica} had stopped reading from its switches"
+        if len(silent) == len(self.control_ports):
+            return "every replica had stopped reading from its switches"
+        return ""
 
     def run_command(
         self, number: int, command: tuple[str, ...], is_overdue: Callable[[], bool] | None = None

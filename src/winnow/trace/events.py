@@ -154,7 +154,8 @@ class Summary(Struct, frozen=True):
     idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
     crash_rules: int = 0  # the version of the rules by which a crash was named (see crashes.py)
     frozen_s: float = 0.0  # for how long Winnow had no core, and passed no heartbeat on
-    # The violation came after the ECHO_REQUEST that looks for a deadlock at the end of a run.
+    # The violation came after the ECHO_REQUEST that looks for a deadlock, either at the end of the
+    # run or before a fault that then never went in.
     follows_probe: bool = False
 
     @property

@@ -48,7 +48,8 @@ class ControlPort:
         self.is_overdue = False  # it has had all of `startup` to listen, and gets no more
         self.last_opened_s = 0.0
         self.may_stand_by = False  # whether it may rightly leave its switches to another replica
-        self.may_greet_only = False  # and may do so even after it has spoken to them
+        self.is_standing_by = False  # whether it did so at the latest probe
+        self.may_greet_only = False  # whether it may stand by even after it has spoken to them
         self.has_spoken = False  # whether it has sent any OpenFlow 1.3 message in this run
 
     @property
@@ -96,17 +97,27 @@ class ControlPort:
             if each.has_spoken and not (self.may_greet_only and each.was_never_read):
                 yield each
 
-    def probe(self, most: int | None = None) -> None:
+    @property
+    def is_serving(self) -> bool:
+        return any(self._in_use())
+
+    def probe(self, most: int | None, may_be_waiting: bool) -> None:
         """Sends an ECHO_REQUEST on each connection that the replica has taken into use.
 
         A replica that is deadlocked looks just like one that has finished its work, since both are
         asleep. Only the one that has finished reads the request. It need not answer.
+
+        If it has taken none into use, its new connections are watched instead, unless it
+        `may_be_waiting` for another machine. A standby is sent nothing, since the switches'
+        greetings wait there already.
         """
         self._probed = list(islice(self._in_use(), most))
-        if not (self._probed or self.may_stand_by):  # every switch has connected anew, in vain
-            self._probed = list(self._connections.values())[:most]
-        for connection in self._probed:
-            connection.write_probe()
+        self.is_standing_by = self.may_stand_by and not self._probed
+        if not (self._probed or may_be_waiting):
+            self._probed = list(islice(self._connections.values(), most))
+        if not self.is_standing_by:
+            for connection in self._probed:
+                connection.write_probe()
 
     def has_read_probe(self) -> bool:
         while self._probed and not self._probed[-1].is_unread:

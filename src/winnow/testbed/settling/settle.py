@@ -172,25 +172,18 @@ def why_deadlocked(testbed: Testbed) -> str:
     It does nothing while a fault is in force for whose end a sound replica might be waiting.
     """
     is_slowed = testbed.exchange.conditions.is_slow or testbed.exchange.holds_any
-    if is_slowed or not all(map(testbed.is_in_service, range(len(testbed.machines)))):
+    if is_slowed or not testbed.are_all_in_service:
         return ""
     patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
+    patience_s += testbed.startup_left_s
     clock = _GraceClock(testbed, 2 * patience_s)
-    for port in testbed.control_ports:
-        port.probe(most=_MOST_PROBED_IN_MID_RUN)
-    while (why := _why_unread(testbed.control_ports)) and not testbed.crash:
+    probed = testbed.probe_replicas(most=_MOST_PROBED_IN_MID_RUN)
+    while (why := testbed.why_unread(probed)) and not testbed.crash:
         if clock.elapsed_s() >= patience_s:
             return why
         if clock.is_exhausted():
             return _STARVED
         testbed.run_once()
-    return ""
-
-
-def _why_unread(probed: list[ControlPort]) -> str:
-    for port in probed:
-        if not port.has_read_probe():
-            return f"replica {port.replica} had stopped reading from its switches"
     return ""
 
 
@@ -333,7 +326,7 @@ class _WorkWatch:
         """Probes the replicas at the first call, and names one that has not read its probe yet."""
         if self._probed is None:
             self._probed = self._testbed.probe_replicas()
-        return _why_unread(self._probed)
+        return self._testbed.why_unread(self._probed)
 
 
 class _GraceClock:
