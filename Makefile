@@ -46,8 +46,9 @@ lint: dev
 quick: dev
 	$(BIN)/pytest --quiet --numprocesses 2 $$(grep -v '^#' tests/quick.txt)
 
+# Idle workers take tests from the others, or one of them is left with all the slow ones.
 test: lint site
-	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
+	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal $(PYTEST_FLAGS)
 
 # The documents as a site, in build/site. It needs no network, and fails on a broken link.
 site: dev

@@ -7,7 +7,7 @@ certify its crash, and list it under the real controller's name, and `winnow rep
 
 **Cause.** [Every step from a trace to its result](bug-one-machine-forges-a-result.md) was checked against the trace. But a trace that fuzzing found is itself one machine's word, and nothing was checked against the campaign.
 
-**Fix.** Unless one machine is trusted, a coordinator takes a finding only if it is a fuzzer's trace of the very build, commands and topology of a campaign that the farm has, with no plan or certificate attached. And no worker surveys a fuzzer's trace
+**Fix.** Unless one machine is trusted, a coordinator takes a finding only if it is a fuzzer's trace of the very build, commands and topology of a campaign that the farm has, with no plan or certificate attached, and with seeds only in the variables that the target names. And no worker surveys a fuzzer's trace
 that has a `run` input, or an argument or a host of a declared input, which its target does not offer. Its job fails, and says why.
 
 A trace that has no result has not been through the second check, so to replay one that fuzzing found still trusts the machine that found it.

@@ -176,6 +176,7 @@ class Frontend:
         plan = _plan_decoder.decode(await self._storage.blobs.get(run.campaign.plan))
         # No digest covers the fuzzer's commands.
         are_offered = {*header.target.fuzz_commands} <= {*plan.target.fuzz_commands}
+        are_offered &= {seed.name for seed in header.seeds} <= {*plan.target.drawn_seeds}
         if not are_offered or (build.digest, header.topology) != (run.build.digest, plan.topology):
             raise BadInputError(f"it is not a run of what job {run.job} fuzzes")
 

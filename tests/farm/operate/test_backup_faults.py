@@ -404,3 +404,33 @@ async def test_a_restore_from_a_killed_stores_own_file_has_its_last_writes(
     files = [next(each.glob("farm-*.sqlite")) for each in kept]
     drafts = [tmp_path / f"draft{number}" for number in range(len(files))]
     assert max(head.version for head in map(backup._copy_ledger, files, drafts)) == version
+
+
+async def test_a_backup_is_not_put_beside_the_journal_of_another_ledger(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """A restore would apply that journal to it, and so go back to an earlier state."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    await back_up(access, saved)
+    (saved / "ledger.sqlite-wal").write_bytes(b"")
+    await back_up(access, saved)
+    (saved / "ledger.sqlite-wal").write_bytes(b"the journal of a store's own file")
+    with pytest.raises(BadInputError, match="another folder"):
+        await back_up(access, saved)
+
+
+async def test_a_restored_trace_is_out_of_reach_of_a_tombstone_on_a_disk_that_returns(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The trace may have been deleted after the backup, at a date that a wrong clock gave."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+    await back_up(access, saved)
+    await lose_every_disk(rig)
+    await restore(access, saved, may_replace=False)
+    async with rig.client() as storage:
+        await patiently(lambda: storage.blobs.delete(trace, 0))
+        assert await patiently(lambda: storage.blobs.get(trace)) == a_trace(0)
+        registry = Frontend(storage, Catalog(storage.ledger)).registry
+        await patiently(lambda: registry.sweep(time.time() + 60))
+    await until(lambda: not holders(rig, trace))

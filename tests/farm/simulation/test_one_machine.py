@@ -59,6 +59,7 @@ from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
 from winnow.replay.plan import PLAN
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation
 
@@ -492,6 +493,7 @@ def test_a_machine_gets_no_job_for_a_trace_that_would_run_a_program_of_its_own(
         assert not await is_accepted(target=replace(TARGET, command=("evil",)))
         assert not await is_accepted(target=replace(TARGET, fuzz_commands=(("evil",),)))
         assert not await is_accepted(made_by="record")
+        assert not await is_accepted(seeds=(Seed("FAIL_AFTER", (1,)),))
         assert not await is_accepted("no-such-campaign")
         assert not await is_accepted(topology=load_topology("ring:4"))
         with_a_plan = replace(trace, attachments=trace.attachments | {PLAN: b"a plan"})

@@ -76,6 +76,11 @@ class Transfer(Struct):
 async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
     """`rotation` is that of the configuration. No coordinator may have put it in the ledger yet."""
     (folder / "blobs").mkdir(mode=0o700, parents=True, exist_ok=True)
+    if (journal := folder / f"{LEDGER_FILE}-wal").exists() and journal.stat().st_size:
+        raise BadInputError(
+            f"{journal} is the journal of a store's own ledger, and a restore would apply it to"
+            " this backup (choose another folder)"
+        )
     with _scratch_in(folder) as scratch, contextlib.closing(Copy(scratch / LEDGER_FILE)) as draft:
         try:
             await draft.open()
@@ -283,7 +288,7 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         if not may_replace:
             await _patiently(partial(_require_unused, access))
         async with connect_blobs(access) as blobs:
-            restored = await _put_back(blobs, source, named, transfer)
+            restored = await _put_back(blobs, source, named, transfer, not may_replace)
             if not may_replace:
                 await _patiently(partial(_require_unused, access))
             await backup.open()
@@ -296,7 +301,7 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
 
 
 async def _put_back(
-    blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer
+    blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer, is_new: bool
 ) -> set[str]:
     """Uploads a backup's blobs, and notes those that neither it nor the farm has a good copy of.
 
@@ -310,7 +315,10 @@ async def _put_back(
         if not await asyncio.to_thread(_is_sound, path):
             unsound.add(path.name)
             return
-        await blobs.put(path, named.generations.get(path.name, 0))
+        # A trace may have been deleted since the backup. New disks have no tombstone to step past,
+        # and an old disk may yet return with one.
+        steps = int(is_new and path.name in named.generations)
+        await blobs.put(path, named.generations.get(path.name, 0) + steps)
         restored.add(path.name)
         transfer.copied_bytes += path.stat().st_size
         if path.name in named.archives:
@@ -354,7 +362,7 @@ def _copy_ledger(source: Path, draft: Path) -> Head:
     shutil.copyfile(path, draft)
     # The last writes of a store that was not stopped in good order are only in its journal.
     with contextlib.suppress(FileNotFoundError):
-        shutil.copyfile(f"{path}-wal", f"{draft}-wal")
+        shutil.copyfile(f"{path.resolve()}-wal", f"{draft}-wal")
     with contextlib.suppress(DamagedCopyError):
         if (head := verify(draft)) is not None:
             return head
