@@ -41,8 +41,8 @@ def checked(verdict: FixVerdict, build: Build, unix_s: float) -> Entry:
     return at(unix_s, Checked(FLAP, FixCheck(verdict, build.label, "", build.digest)))
 
 
-def begun(build: Build, unix_s: float, is_night: bool) -> Entry:
-    return at(unix_s, Stored(StoredBuild("sample", build, "0" * 64), is_night))
+def begun(build: Build, unix_s: float, is_night: bool, target: str = "sample") -> Entry:
+    return at(unix_s, Stored(StoredBuild(target, build, "0" * 64), is_night))
 
 
 def after(*steps: Job | Entry) -> Sorter:
@@ -137,6 +137,28 @@ def test_a_merged_bug_is_fixed_only_if_each_part_was_and_undoing_that_restores_e
     assert (merged.state, merged.fixed_build) == (state, fixed_in)
     sorter.take_entry(at(900, Unmerged(FLAP)))
     assert (sorter.bug(FLAP, 0).state, sorter.bug(FLAP, 0).fixed_build) == (alone, V2)
+
+
+@pytest.mark.parametrize("is_night", [True, False])
+@pytest.mark.parametrize(
+    ("next_name", "buggy", "state"),
+    [
+        ("ctl-1.10", V2, "new"),
+        ("ctl-1.10", V3, "new"),
+        ("other", V2, "new"),
+        ("other", V3, "fixed"),
+    ],
+)
+def test_the_last_night_under_a_former_name_does_not_keep_its_build_current(
+    next_name: str, buggy: Build, state: str, is_night: bool
+) -> None:
+    """Only in the last case is V2 of another controller, for all that the farm can tell."""
+    sorter = Sorter()
+    sorter.take_entry(begun(V1, 50, is_night=True, target="ctl-1.9"))
+    sorter.take_entry(begun(V2, 90, is_night, next_name))
+    sorter.take_job(seen(buggy, 100))
+    sorter.take_entry(checked("fixed", V1, 200))
+    assert sorter.bug(FLAP, 0).state == state
 
 
 def test_an_old_build_fixes_a_bug_once_a_night_has_gone_back_to_it() -> None:

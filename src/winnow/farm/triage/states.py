@@ -31,6 +31,7 @@ from msgspec.structs import asdict, replace
 from winnow.farm.jobs import Job
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugState, Entry, Failure, FixCheck, News
+from winnow.fixes.comparable import are_kindred
 from winnow.trace.targets.build import Build
 
 
@@ -45,6 +46,13 @@ class _Sighting(NamedTuple):
 class _Fix(NamedTuple):
     unix_s: float
     build: Build
+
+
+class _Current(NamedTuple):
+    """What is known of the build of a latest night."""
+
+    target: str
+    fuzzed_since: set[str]  # the digests of builds
 
 
 class _Regrouping(NamedTuple):
@@ -92,9 +100,10 @@ class BugStates:
         self._reproduced_by: dict[str, _Checks] = {}  # by job
         self._appeared_unix_s: dict[Build, float] = {}
         self._last_night_unix_s: dict[Build, float] = {}
-        # By target: the build of its latest night, until a campaign is begun on another.
-        self._current: dict[str, Build] = {}
-        self._checks_of_current: set[tuple[FixCheck, float]] = set()
+        # The build of each controller's latest night, until a campaign is begun on another.
+        self._current: dict[Build, _Current] = {}
+        # Each check of such a build, with the digests of the builds that had been fuzzed since.
+        self._checks_of_current: dict[tuple[FixCheck, float], frozenset[str]] = {}
 
     def take_job(self, job: Job) -> bool:
         """Notes when the job's build first appeared. True if that may change some bug's state."""
@@ -112,8 +121,8 @@ class BugStates:
                 else:
                     self._notes[bug].checks.append((check, entry.unix_s))
                 self._note_build(check.checked_build, entry.unix_s)
-                if check.checked_build in self._current.values():
-                    self._checks_of_current.add((check, entry.unix_s))
+                if current := self._current.get(check.checked_build):
+                    self._checks_of_current[check, entry.unix_s] = frozenset(current.fuzzed_since)
             case records.Edited(bug, edit):
                 changes = asdict(edit).items()
                 self._notes[bug].edits |= {name: text for name, text in changes if text is not None}
@@ -122,11 +131,10 @@ class BugStates:
             case records.Stored(stored, is_nights):
                 self.stored.append(stored)
                 self._note_build(stored.build, entry.unix_s)
+                self._note_fuzzing(stored)
                 if is_nights:
                     self._last_night_unix_s[stored.build] = entry.unix_s
-                    self._current[stored.target] = stored.build
-                elif self._current.get(stored.target) != stored.build:
-                    self._current.pop(stored.target, None)
+                    self._current[stored.build] = _Current(stored.target, set())
             case records.Announced(_, key) if key:
                 self.told.add(key)
             case records.Merged(bug, into):
@@ -263,7 +271,7 @@ class BugStates:
             for check, unix_s in checks
             if check.verdict == "fixed"
             if self._current_unix_s(check.checked_build) >= first_unix_s
-            or (check, unix_s) in self._checks_of_current
+            or self._was_current(check, unix_s, failed_in)
             or check.digest in failed_in
         ]
         events: list[_Fix | _Sighting | _Regrouping] = [*fixes, *seen, *others]
@@ -299,6 +307,21 @@ class BugStates:
         if seen.build is None or seen.build.digest == fix.build.digest:
             return True
         return min(seen.recorded_unix_s, self._current_unix_s(seen.build)) > fix.unix_s
+
+    def _note_fuzzing(self, stored: records.StoredBuild) -> None:
+        """A target's name may hold its version, so a build follows those of kindred names too."""
+        for build, current in list(self._current.items()):
+            if build != stored.build and are_kindred(current.target, stored.target):
+                del self._current[build]
+            else:
+                current.fuzzed_since.add(stored.build.digest)
+
+    def _was_current(self, check: FixCheck, unix_s: float, failed_in: set[str]) -> bool:
+        """Whether a check was of the latest night's build. Whatever their names, that build is
+        outdated by one that has shown the bug and has been fuzzed since.
+        """
+        fuzzed_since = self._checks_of_current.get((check, unix_s))
+        return fuzzed_since is not None and fuzzed_since.isdisjoint(failed_in)
 
     def _current_unix_s(self, build: Build) -> float:
         """When a build last became the current one: by appearing, or by being a night's."""
