@@ -71,6 +71,42 @@ def test_a_laxer_invariant_in_the_new_builds_bundle_fixes_nothing(
     assert api.replay(trace, target=bundled("new", "true")).reproduced == 1
 
 
+_BY_THE_WORKING_FOLDER = pytest.mark.xfail(reason="it is the new build's folder", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("variable", "command"),
+    [
+        ('PATH = "{bundle}:/usr/bin:/bin"', ["check-harm"]),
+        ('CHECK = "{bundle}/check-harm"', ["sh", "-c", "$CHECK"]),
+        ('PATH = "{here}:/usr/bin:/bin"', ["check-harm"]),
+        pytest.param("", ["./check-harm"], marks=_BY_THE_WORKING_FOLDER),
+    ],
+)
+def test_nor_does_a_laxer_script_that_the_invariants_command_finds_in_another_way(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, variable: str, command: list[str]
+) -> None:
+    def with_script(name: str, script: str) -> Path:
+        invariant = f'[[invariant]]\nname = "own"\ncommand = {json.dumps(command)}'
+        folder = build(
+            tmp_path / name, "open(os.environ['STATE'] + '/harm', 'w')", tables=invariant
+        )
+        env = f'[env]\nSTATE = "{{state_dir}}"\n{variable}'
+        text = (folder / "target.toml").read_text().replace("[env]", env)
+        (folder / "target.toml").write_text(f'bundle = "dist"\nfiles = ["check-harm"]\n{text}')
+        (folder / "dist").mkdir()
+        for path in (folder / "check-harm", folder / "dist/check-harm"):
+            path.write_text(f"#!/bin/sh\n{script}\n")
+            path.chmod(0o755)
+        return folder
+
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "installs"))
+    trace = record(with_script("old", 'test ! -e "$STATE/harm" || { echo harm; exit 1; }'), DOWN)
+    for unpacked in (tmp_path / "installs/bundles").glob("?" * 64):
+        remove_folder(unpacked)
+    assert api.replay(trace, target=with_script("new", "true")).reproduced == 1
+
+
 @pytest.mark.xfail(reason="only the new build's `install` command is run", strict=True)
 def test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch

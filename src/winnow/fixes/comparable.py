@@ -22,6 +22,9 @@ _SHARED_UNDER_ONE_NAME = 0.2
 _SHARED_UNDER_TWO_NAMES = 0.8
 # Shorter lines, such as "return None", are common to unrelated programs.
 _SHORTEST_TELLING_LINE = 20
+# The variables by which a command finds its code. Others that name {here} may lead to what the
+# controller writes there as it runs.
+_SEARCH_PATHS = {"PATH", "PYTHONPATH", "PERL5LIB", "RUBYLIB", "NODE_PATH", "CLASSPATH"}
 
 
 def comparable_build(recorded: Target, build: Target) -> Target:
@@ -116,15 +119,35 @@ def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvar
     theirs = {"here": f"{{here}}/{RECORDED_FILES}"}
     if recorded.bundle and not recorded.recorded_bundle:  # bundles are unpacked side by side
         theirs["bundle"] = f"{{bundle}}/../{recorded.bundle.blob_id}"
-    kept = {
-        each.name: replace(each, command=tuple(fill_in(word, theirs) for word in each.command))
-        for each in recorded.check.declared
-    }
+    kept = {}
+    for each in recorded.check.declared:
+        words = _with_its_variables(each, recorded)
+        kept[each.name] = replace(each, command=tuple(fill_in(word, theirs) for word in words))
     return (*kept.values(), *(each for each in build.check.declared if each.name not in kept))
 
 
+def _with_its_variables(invariant: DeclaredInvariant, target: Target) -> tuple[str, ...]:
+    """An invariant's command, which now sets for itself those of the target's variables that may
+    lead it to a script.
+    """
+    layout = Layout(target)
+    group = invariant.on if invariant.on in target.machines else ""
+    beside = {name: each for name, each in layout.processes.items() if each.on == group}
+    main = beside.get(layout.controller) or next(iter(beside.values()), None)
+    settings = [
+        f"{name}={value}"
+        for name, value in sorted((target.env | (main.env if main else {})).items())
+        if "bundle" in placeholders_in(value)
+        or (name in _SEARCH_PATHS and "here" in placeholders_in(value))
+    ]
+    if not (settings and invariant.command):
+        return invariant.command
+    return "/usr/bin/env", *settings, *invariant.command
+
+
 def _bundle_of_invariants(recorded: Target) -> Bundle | None:
-    words = (word for each in recorded.check.declared for word in each.command)
+    declared = recorded.check.declared
+    words = (word for each in declared for word in _with_its_variables(each, recorded))
     is_used = any("bundle" in placeholders_in(word) for word in words)
     return (recorded.recorded_bundle or recorded.bundle) if is_used else None
 
