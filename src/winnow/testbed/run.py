@@ -33,7 +33,7 @@ from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.trace import crashes
-from winnow.trace.events import Header, Input, Settle, Summary
+from winnow.trace.events import AT_THE_START, Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import is_due_to_moves, with_followed_first
@@ -44,9 +44,6 @@ from winnow.trace.seeds import Seed, with_the_rest_drawn
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
-
-# A run's `unjudged` begins with these words if it had no verdict even before its first input.
-AT_THE_START = "at the start"
 
 _WARNINGS_IN_AN_ERROR = 5
 _CRASHED_WHEN_PROBED = (

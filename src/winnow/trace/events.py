@@ -133,6 +133,10 @@ class Header(Struct, frozen=True):
     probes_before_faults: bool = False
 
 
+# A run's `unjudged` begins with these words if it had no verdict even before its first input.
+AT_THE_START = "at the start"
+
+
 class Summary(Struct, frozen=True):
     events: int  # messages, state changes and inputs
     inputs: int

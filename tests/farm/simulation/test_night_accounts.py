@@ -219,3 +219,58 @@ def test_the_key_of_a_night_is_refused_for_a_night_of_another_controller(world: 
                 await _start(world, replace(REQUEST, **change))
 
     world.run(story())
+
+
+@pytest.mark.parametrize(
+    ("deaf_machines", "deaf_runs", "state"),
+    [(1, 1000, "done"), (1, 1, "failed"), (1, 2, "failed"), (4, 1000, "failed")],
+)
+def test_a_run_that_keeps_no_switch_from_the_start_is_excused_only_on_a_sick_machine(
+    world: World, monkeypatch: pytest.MonkeyPatch, deaf_machines: int, deaf_runs: int, state: str
+) -> None:
+    """If it happens only now and then, or on every machine, the build is to blame."""
+    honest, machines, runs = StandinPerformer.perform, list[object](), list[str]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Fuzz):
+            if current_machine() not in machines:
+                machines.append(current_machine())
+            if current_machine() in machines[:deaf_machines] and len(runs) < deaf_runs:
+                runs.append(task.id)
+                await asyncio.sleep(1)
+                return Fuzzed(0, unjudged="at the start, it kept no switch", unjudged_runs=1)
+        return await honest(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        await asyncio.sleep(5)
+        night = await _start(world, replace(REQUEST, count=1))
+        report = await _ended(world, night)
+        assert [each.state for each in _jobs(world, "campaign")] == [state]
+        assert bool(report.unjudged_runs) == (state == "failed")
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_such_a_run_counts_if_its_machine_is_lost_before_it_can_be_retried(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    honest, machines = StandinPerformer.perform, list[object]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not machines:
+            machines.append(current_machine())
+            return Fuzzed(0, unjudged="at the start, it kept no switch", unjudged_runs=1)
+        for worker in world.workers:
+            worker.machine.is_dead |= worker.machine in machines
+        return await honest(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        await asyncio.sleep(5)
+        report = await _ended(world, await _start(world, replace(REQUEST, count=1)))
+        assert report.unjudged_runs == 1
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())

@@ -72,14 +72,14 @@ async def _fuzz(command: str, folder: Path, limit_s: float = 120, **shift: Any) 
         await performer.close()
 
 
-def test_a_campaign_that_keeps_no_switch_from_the_start_is_left_for_another_worker(
+def test_a_campaign_that_keeps_no_switch_from_the_start_has_no_verdict(
     tmp_path: Path,
 ) -> None:
-    """That may be its machine's doing, just as if the controller had not started at all."""
+    """A failed task would be made again until it passed, and hide a build that fails by chance."""
     listen = "import socket; s = socket.create_server(('', {openflow_port}))"
     hang_up = "[s.accept()[0].close() for _ in iter(int, 1)]"
     outcome = asyncio.run(_fuzz(f'{{python}} -c "{listen}; {hang_up}"', tmp_path))
-    assert isinstance(outcome, Failed) and "at the start" in outcome.reason, outcome
+    assert isinstance(outcome, Fuzzed) and outcome.unjudged.startswith("at the start"), outcome
 
 
 def test_a_replay_runs_with_its_study_and_also_if_that_is_lost_or_unreadable(

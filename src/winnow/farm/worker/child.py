@@ -36,7 +36,6 @@ from winnow.night.shift import Shift
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.testbed.options import Options
-from winnow.testbed.run import AT_THE_START
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_trace, skim_trace
@@ -138,8 +137,6 @@ class Child:
                 answer = ChildAnswer(events=summary.events, unjudged=summary.unjudged)
                 if summary.violation:
                     return replace(answer, file=self._file.read_bytes())
-                if summary.unjudged.startswith(AT_THE_START):  # this machine may be to blame
-                    return ChildAnswer(complaint=f"no verdict: {summary.unjudged}")
                 return replace(answer, clean_trace=self._file.read_bytes())
             case child_requests.WorkShift():
                 self._shift = self._work_shift(request)

@@ -10,25 +10,46 @@ get every fuzzing job.
 - A shift has many runs, whose traces are too many to keep. It counts as clean only if it lasted
   its time by the coordinator's clock, and is otherwise made again too. So a faulty worker can
   spoil no more than its own share of a night, while the others fuzz the same controller.
+
+A single run that has no verdict even before its first input may have met a sick machine. To make it
+again until it passes would hide a build that fails now and then. So its answer is *held*, as in
+replay_run.py, and the same machine is retried. The answer is dropped only if each retry ends in the
+same way, and a run on another machine then does not.
 """
 
 import logging
 import math
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 
 from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
+from winnow.farm.coordinator.job_runs.replay_run import RETRY_WITHIN_S
+from winnow.farm.coordinator.setbacks import IN_A_ROW
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Audit, Audited, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
 from winnow.farm.nights import shift_seconds
 from winnow.farm.records.catalog import Catalog
+from winnow.trace.events import AT_THE_START
 
 logger = logging.getLogger(__name__)
 
 _LEAST_SHARE_OF_A_SHIFT = 0.9
 _MOST_REJECTED_RUNS = 3
+
+
+@dataclass
+class _HeldRun:
+    answer: Fuzzed
+    machine: str
+    since_s: float  # when the latest run on that machine ended
+    retries: int = 0
+
+    @property
+    def is_machine_sick(self) -> bool:
+        return self.retries >= IN_A_ROW
 
 
 class CampaignRun(JobRun):
@@ -52,10 +73,15 @@ class CampaignRun(JobRun):
         self._rejected_runs = 0
         self._took_s = 0.0  # by the latest task
         self._outcome: Fuzzed | None = None
+        self._held: _HeldRun | None = None
 
     @property
     def is_over(self) -> bool:
         return self._outcome is not None or self.failure is not None
+
+    @property
+    def has_news(self) -> bool:
+        return self.is_over  # it may end while it has no task
 
     def _wants(self) -> tuple[int, int]:
         return int(not self.tasks and not self.is_over and self._may_try("plan")), 0
@@ -66,6 +92,8 @@ class CampaignRun(JobRun):
             return (audit, CHORE_LIMIT_S) if audit else None
         if place.is_among(self._audits.shunned):
             return None
+        if self._held and self._held.is_machine_sick == (place.machine == self._held.machine):
+            return None  # the machine is retried until it is found to be sick, and then avoided
         campaign, self._maker = self.job.campaign, place
         assert campaign is not None
         # The night is looked up only now, since it may have learned more while this job waited.
@@ -80,10 +108,17 @@ class CampaignRun(JobRun):
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         # A shift that we stopped ourselves has lasted as long as it could.
         self._took_s = math.inf if task.id == self.stopped_task else now_s - began_s
+        self._now_s = now_s
         super().finish(task, outcome, began_s, now_s)
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
+            case Fuzz(book=None) | Fuzz(is_one_run=True), Fuzzed(receipt=None) if (
+                outcome.unjudged.startswith(AT_THE_START)
+            ):
+                self._hold(outcome)
+            case Fuzz(), Fuzzed(is_clean=True) if self._held and not self._held.is_machine_sick:
+                self._outcome = self._held.answer
             case Fuzz(), Fuzzed(is_clean=False):
                 self._outcome = outcome
             case Fuzz(is_one_run=False, seconds=seconds), Fuzzed():
@@ -101,6 +136,26 @@ class CampaignRun(JobRun):
             case _:
                 return False
         return True
+
+    def _hold(self, answer: Fuzzed) -> None:
+        assert self._maker is not None
+        held, machine = self._held, self._maker.machine
+        if held is None and self._census.machines_but(machine):
+            self._held = _HeldRun(answer, machine, self._now_s)
+        elif held and held.machine == machine:
+            logger.warning("job %s: no verdict again on %s", self.job.job, machine)
+            held.retries, held.since_s = held.retries + 1, self._now_s
+        else:
+            self._outcome = answer
+
+    def tell_time(self, now_s: float) -> None:
+        """A held answer counts once the machine that could refute it has stayed away too long."""
+        super().tell_time(now_s)
+        held = self._held
+        if held is None or self.is_over or self.tasks or now_s - held.since_s <= RETRY_WITHIN_S:
+            return
+        if not (held.is_machine_sick and self._census.machines_but(held.machine)):
+            self._outcome = held.answer
 
     def _take_audit(self, checked: Unchecked, verdict: Audited) -> None:
         if verdict.objection:
