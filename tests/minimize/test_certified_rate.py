@@ -42,9 +42,12 @@ def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path)
         def react(switch):
             if switch == 1:
                 time.sleep(0.4)
-                now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
-                uptime_s = float(open("/proc/uptime").read().split()[0])  # it is never skipped
-                assert uptime_s > now_s - 0.25 and is_lucky()
+                now_s = time.time()
+                ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
+                ours.setsockopt(socket.SOL_SOCKET, 29, 1)  # SO_TIMESTAMP, which is never skipped
+                theirs.send(b"x")
+                sent_s, sent_us = struct.unpack("2q", ours.recvmsg(1, 99)[1][0][2])
+                assert sent_s + sent_us / 1e6 > now_s - 0.25 and is_lucky()
 
         def is_lucky():
             with open({str(tmp_path / "runs")!r}, "ab") as runs:

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import socket
 import struct
 import sys
 import time
@@ -31,10 +32,15 @@ def count_this_start() -> int:
         return mark.tell() - 1
 
 
-def is_ahead_of_uptime() -> bool:
-    """Its clock is only once idle time has been skipped, since /proc stays in real time."""
-    now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
-    return now_s - float(Path("/proc/uptime").read_text().split()[0]) > 0.05
+def is_ahead_of_packets() -> bool:
+    """The time that the kernel stamps on a packet is never skipped."""
+    now_s = time.time()
+    ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
+    with ours, theirs:
+        ours.setsockopt(socket.SOL_SOCKET, 29, 1)  # SO_TIMESTAMP
+        theirs.send(b"x")
+        sent_s, sent_us = struct.unpack("2q", ours.recvmsg(1, 99)[1][0][2])
+    return bool(now_s - sent_s - sent_us / 1e6 > 0.05)
 
 
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -52,7 +58,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             crash()
         if MODE == "second-link" and len(changes) > 2:
             crash()
-        if MODE == "uptime" and is_ahead_of_uptime():
+        if MODE == "packets" and is_ahead_of_packets():
             crash()
         if MODE == "late":
             while timers:
@@ -72,7 +78,7 @@ async def main() -> None:
 if __name__ == "__main__":
     topology = json.loads(Path(sys.argv[2]).read_text())
     floods = MODE == "flood" and count_this_start() > 1
-    if MODE == "uptime":
+    if MODE == "packets":
         time.sleep(0.5)
     if MODE == "small-only" and len(topology["switches"]) > 8:
         sys.exit("fatal: too many switches")

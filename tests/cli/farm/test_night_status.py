@@ -189,7 +189,7 @@ def test_a_command_whose_token_is_revoked_while_it_waits_exits_with_3(
 def test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night(
     tmp_path: Path,
 ) -> None:
-    target = toy_target(tmp_path / "toy", "uptime")
+    target = toy_target(tmp_path / "toy", "packets")
     for fail_on in ("any", "new"):
         said = _night(target, "--count", "1", "--fail-on", fail_on, status=3)
         assert [each["is_by_skipping"] for each in said["bugs"]] == [True]
