@@ -172,3 +172,15 @@ def test_a_crash_that_the_probe_before_a_fault_sets_off_is_minimized(
     _, found, _ = winnow("minimize", trace, "-o", minimal, "--jobs", 2)
     assert (found["certified"], found["inputs"]) == (True, 1), found["reason"]
     assert any("ECHO_REQUEST" in each for each in read_trace(trace).summary.warnings)
+
+
+@pytest.mark.xfail(reason="a replica that listens counts as started", strict=True)
+def test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading(
+    tmp_path: Path,
+) -> None:
+    claim = "connection.sendall(message(24, struct.pack('!I4xQ', 2, 1)))"
+    code = f"def on_connect(connection):\n    {claim}"
+    target = make_target(tmp_path / "toy", code, invariants='"one-master"')
+    put_before(target, "selector = sel", "time.sleep(12)")
+    status, errors = record(tmp_path, target, *RESTART)
+    assert status != 1, errors
