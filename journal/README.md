@@ -147,6 +147,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A build that crashed, hung or did no work was called fixed](bug-a-broken-build-was-called-fixed.md)
 - [A bundle of 33 kB took 2 GiB of a worker's memory](bug-a-bundle-took-a-workers-memory.md)
 - [A campaign that outgrew its trace had its honest workers taken for liars](bug-a-campaign-outgrew-its-trace.md)
+- [A check of an old release closed a bug of the latest night's build](bug-a-former-name-kept-its-build-current.md)
 - [A check stayed with the wrong bug after a split, and was lost when a merge was undone](bug-a-check-stayed-behind-when-its-failure-left.md)
 - [A clean check closed a bug in a build that had it, or that was older than it](bug-a-check-closed-a-bug-that-it-could-not-have-fixed.md)
 - [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
@@ -158,6 +159,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A coordinator that had lost only the blobs stopped its nights](bug-a-half-lost-coordinator-stops-its-nights.md)
 - [A copy that could not be opened counted as sound for ever, and its store said that it was whole](bug-a-copy-that-cannot-be-opened.md)
 - [A crash that the closing probe set off could never be minimized](bug-the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
+- [A crash that the probe before a fault set off could never be minimized](bug-the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md)
 - [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
 - [A failure was listed under another bug, with no word of doubt](bug-one-bug-hides-another.md)
 - [A finding holds its worker while the stores are nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
@@ -186,8 +188,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A night was called clean though its runs were not made, or could not have failed](bug-a-night-passes-without-its-work.md)
 - [A night's key was accepted for another night, and a revoked token waited for ever](bug-a-nights-key-and-token.md)
 - [A node lost the bus and lived on, or died of one connection or one message](bug-a-node-lived-on-deaf.md)
+- [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
 - [A replica that was deadlocked, or never came back from a restart, counted as finished](bug-a-deadlocked-replica-counted-as-finished.md)
 - [A restart wiped out a deadlock, and the run was called clean (partly open)](bug-a-restart-wiped-out-a-deadlock.md)
+- [A restarted replica that was still loading was taken for deadlocked (partly open)](bug-a-replica-that-was-still-loading-was-taken-for-deadlocked.md)
 - [A restore brought back deleted traces, and could lose one that it had put back](bug-a-restore-and-the-retention.md)
 - [A restore from a store's own file left out its last writes](bug-a-restore-left-out-a-stores-last-writes.md)
 - [A restore to a new farm brought back the tokens that a rotation had voided](bug-a-restore-revived-voided-tokens.md)
@@ -201,6 +205,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A sandboxed job outlived its kill](bug-a-job-outlived-its-kill.md)
 - [A search can slip to another bug without saying so](bug-a-search-slips-in-silence.md)
 - [A search ignored Ctrl-C or SIGTERM that came while it started a replay](bug-a-search-ignored-a-signal.md)
+- [A search that certifies nothing may hand over no trace, though it had a hit](bug-a-search-hands-over-no-trace-though-it-had-a-hit.md)
 - [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
 - [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
@@ -216,8 +221,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A test of reverts no longer noticed a reverted store that went on voting](bug-a-test-of-reverts-had-lost-its-laggards.md)
 - [A test of the fuzzer failed by chance](bug-a-test-of-the-fuzzer-failed-by-chance.md)
 - [A test that is expected to fail was printed as failed](bug-an-expected-failure-was-printed-as-failed.md)
+- [A tombstone that a fast clock had dated deleted a restored trace](bug-a-fast-clocks-tombstone-deleted-a-restored-trace.md)
 - [A tombstone that was copied without its date deleted a restored trace](bug-a-copied-tombstone-looked-new.md)
 - [A trace that was named by its id came without its bundle](bug-a-trace-by-its-id-came-without-its-bundle.md)
+- [A variable led a recorded invariant to the new build's script](bug-a-variable-led-an-invariant-to-the-new-build.md)
 - [A webhook's receiver killed every coordinator](bug-a-webhooks-receiver-killed-every-coordinator.md)
 - [A worker of another release was given tasks](bug-a-worker-of-another-release-was-given-tasks.md)
 - [A worker that had lost only the blobs kept taking tasks](bug-a-worker-without-the-blobs-kept-taking-tasks.md)
@@ -236,12 +243,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An invariant whose script lay in the bundle came from the new build](bug-an-invariant-in-a-bundle-came-from-the-new-build.md)
 - [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
 - [Another crash was certified, if harmless lines stood before or after its complaint](bug-a-complaint-was-hidden-by-the-lines-round-it.md)
-- [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
 - [Any trouble of the old build excused any trouble of the new one](bug-any-trouble-of-the-old-build-excused-the-new.md)
 - [Campaigns starved searches that were each due less than a worker](bug-campaigns-starved-searches-with-small-shares.md)
 - [Choosing the winner of an election made sound controllers fail](bug-a-chosen-winner-broke-a-lease.md)
-- [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bug-a-winner-made-up-for-time-from-before-the-lease.md)
 - [Commands deleted or overwrote their own input, a smaller result, or other files](bug-commands-destroyed-their-input.md)
+- [Deadlocked replicas were taken for standbys once their switches had connected anew](bug-deadlocked-replicas-were-taken-for-standbys.md)
 - [Different crashes were taken for one, and one crash for two](bug-different-crashes-were-taken-for-one.md)
 - [Each night that had ended took workers from all later ones](bug-ended-nights-take-workers.md)
 - [Files that vanished under a store were missed ever later, while it said that it was whole](bug-vanished-blobs-were-missed-late.md)
@@ -267,6 +273,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [One store whose disk had become read-only held up four sound ones](bug-a-read-only-disk-held-up-four-sound-stores.md)
 - [One store with a full or damaged disk held up four sound ones](bug-one-full-or-damaged-disk-held-up-four-sound-stores.md)
 - [One trace stopped every coordinator, for good](bug-one-trace-stopped-every-coordinator-for-good.md)
+- [Osprey's tests took its masters for granted](bug-ospreys-tests-took-its-masters-for-granted.md)
 - [Replays that could not run were taken for misses, and used a search up](bug-an-outage-ended-a-search.md)
 - [Stores called five sound disks empty or damaged, and asked for an operator](bug-sound-disks-were-called-damaged.md)
 - [Stores counted as whole though every copy of one of their blobs was damaged](bug-whole-with-a-lost-blob.md)
@@ -286,6 +293,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The playbook's machines did not work as the documents said](bug-the-playbook-and-its-documents.md)
 - [The pytest plugin passed a scenario whose command had failed](bug-pytest-passed-a-scenario-whose-command-failed.md)
 - [The pytest plugin passed over results that were links to nowhere](bug-pytest-passed-over-links-to-nowhere.md)
+- [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bug-a-winner-made-up-for-time-from-before-the-lease.md)
 - [The retention never freed a trace that a restore had brought back](bug-the-retention-never-freed-a-restored-trace.md)
 - [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bug-one-folder-storage-did-not-sync.md)
 - [The webhook was not told that a bug came back, if an earlier return had been split off](bug-the-webhook-missed-a-return-after-a-split.md)
@@ -297,6 +305,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Two exits with different plain complaints were taken for one crash](bug-two-plain-complaints-were-one-crash.md)
 - [Two small uploads kept every trace out of a coordinator](bug-two-small-uploads-kept-every-trace-out.md)
 - [Two stores lost a NATS route for good, and all five said that they were whole](bug-a-route-between-two-stores-was-lost-for-good.md)
+- [Two tests of deadlocks needed an idle machine](bug-two-tests-of-deadlocks-needed-an-idle-machine.md)
 - [What an earlier commit had written was misread, and nothing noticed](bug-records-of-earlier-commits-were-misread.md)
 - [Winnow's own check of the invariants stopped the heartbeats](bug-a-slow-check-stopped-the-heartbeats.md)
 - [With a retention, a bug that was split off could never be called fixed](bug-a-retention-kept-a-split-bug-from-being-fixed.md)
