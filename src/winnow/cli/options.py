@@ -62,7 +62,7 @@ def _keep_real_time(is_wanted: bool) -> bool:
 # also faster for a controller with very many ticking threads: 7 s against 15 to 20 in one trial. It
 # is off because searches took 1.0 to 2.5 times as long before idle time was skipped, and
 # certificates are in real time anyway. Turn it on, or set WINNOW_REAL_TIME=1, if the controller
-# goes by a clock that is not skipped, such as the times of files. See
+# goes by a clock that is not skipped, such as the times of packets. See
 # journal/skipping-idle-time.md.
 RealTimeFlag = Annotated[
     bool,
