@@ -149,6 +149,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A campaign that outgrew its trace had its honest workers taken for liars](bug-a-campaign-outgrew-its-trace.md)
 - [A check of an old release closed a bug of the latest night's build](bug-a-former-name-kept-its-build-current.md)
 - [A check stayed with the wrong bug after a split, and was lost when a merge was undone](bug-a-check-stayed-behind-when-its-failure-left.md)
+- [A chosen winner breaks a lease by the time that it lost while it was paused](bug-a-paused-winner-breaks-a-lease.md)
 - [A clean check closed a bug in a build that had it, or that was older than it](bug-a-check-closed-a-bug-that-it-could-not-have-fixed.md)
 - [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
 - [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
@@ -158,6 +159,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A controller that went by the times of files failed while idle time was skipped](bug-the-times-of-files-were-not-skipped.md)
 - [A coordinator that had lost only the blobs stopped its nights](bug-a-half-lost-coordinator-stops-its-nights.md)
 - [A copy that could not be opened counted as sound for ever, and its store said that it was whole](bug-a-copy-that-cannot-be-opened.md)
+- [A crash that needs the probe for a deadlock, and then an input, never comes back](bug-a-crash-that-needs-the-probe-and-then-an-input.md)
 - [A crash that the closing probe set off could never be minimized](bug-the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
 - [A crash that the probe before a fault set off could never be minimized](bug-the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md)
 - [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
@@ -170,6 +172,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A job stood still a minute after a loss](bug-a-job-stood-still-a-minute-after-a-loss.md)
 - [A job whose tasks could not be done kept trying at full speed, and did not say why](bug-an-outage-keeps-a-job-spinning.md)
 - [A job with costly replays can wait over 30 s for its turn while machines are lost](bug-a-costly-job-waits-over-30-s-for-its-turn.md)
+- [A laxer limit in a variable passes for a fix](bug-a-laxer-limit-in-a-variable-passes-for-a-fix.md)
 - [A line of slashes froze every coordinator](bug-a-line-of-slashes-froze-every-coordinator.md)
 - [A machine that had once filled its quota never got a failing trace of over 1 MiB in again](bug-a-quota-kept-a-trace-out-for-ever.md)
 - [A merge forgot that its bugs were fixed, so `regress` stopped replaying them](bug-a-merge-forgot-that-bugs-were-fixed.md)
@@ -203,12 +206,14 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A revoked token finished an upload, and got a job](bug-a-revoked-token-finished-its-upload.md)
 - [A run whose `members` command failed was called clean](bug-a-failed-members-command-passed-for-clean.md)
 - [A sandboxed job outlived its kill](bug-a-job-outlived-its-kill.md)
+- [A search can hang at its exit after two interrupts](bug-a-second-interrupt-hangs-a-search.md)
 - [A search can slip to another bug without saying so](bug-a-search-slips-in-silence.md)
 - [A search ignored Ctrl-C or SIGTERM that came while it started a replay](bug-a-search-ignored-a-signal.md)
 - [A search that certifies nothing may hand over no trace, though it had a hit](bug-a-search-hands-over-no-trace-though-it-had-a-hit.md)
 - [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
 - [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
+- [A standby excuses the only serving replica, though that is deadlocked](bug-a-standby-excuses-a-deadlocked-leader.md)
 - [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)
 - [A starving job could have the one worker that it may not use stopped again and again](bug-pre-emption-frees-the-wrong-worker.md)
 - [A stolen admin token outlived `--rotate-secrets`](bug-tokens-outlived-a-rotation.md)
@@ -235,6 +240,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [After a loss, jobs with large shares kept the others waiting for over 30 s](bug-large-shares-went-first-after-a-loss.md)
 - [After a restart, the retention deleted nothing until it had read its whole past again](bug-the-retention-stopped-after-a-restart.md)
 - [After a restore, a worker replayed the trace of a job that was gone](bug-a-worker-replayed-a-dropped-jobs-trace.md)
+- [After a second restore, an old tombstone can still delete a trace](bug-a-second-restore-is-in-reach-of-an-old-tombstone.md)
 - [After the retention was raised, the farm still deleted a trace by the old one](bug-a-longer-retention-still-deleted.md)
 - [An earlier version's result of another crash was kept in place of the true one](bug-an-earlier-versions-false-result-was-kept.md)
 - [An empty entry in PYTHONPATH showed controllers the folder of their worker](bug-pythonpath-showed-the-workers-folder.md)
@@ -302,6 +308,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Three tests counted on winning a race of 5 ms](bug-three-tests-counted-on-winning-a-race.md)
 - [To revoke a machine with many workers could hold up one coordinator after another](bug-a-revocation-held-up-a-long-search.md)
 - [Trouble with a file gave the wrong exit status, or threw a run away](bug-wrong-exit-statuses-and-runs-thrown-away.md)
+- [Two complaints that differ only in a path are one crash, after a caught exception](bug-another-path-in-a-complaint-is-taken-for-noise.md)
 - [Two exits with different plain complaints were taken for one crash](bug-two-plain-complaints-were-one-crash.md)
 - [Two small uploads kept every trace out of a coordinator](bug-two-small-uploads-kept-every-trace-out.md)
 - [Two stores lost a NATS route for good, and all five said that they were whole](bug-a-route-between-two-stores-was-lost-for-good.md)

@@ -16,3 +16,5 @@ To replay the other's bugs anyway would blame one controller for breaking anothe
 `test_a_start_script_does_not_show_that_two_bundles_are_different_controllers` and `test_a_night_under_a_new_name_replays_the_fixed_bugs` have the other two cases. `test_nor_once_the_farm_has_a_failure_under_the_new_name` is expected to fail.
 
 **Cost.** `regress` of a second compiled or packaged controller is inconclusive until the farm has a failure of it.
+
+An independent check found that the night's new rule made every clean night of a variant with more replicas exit with 3. So a night leaves out another name's bugs if its build cannot be compared with theirs: `test_a_night_of_a_variant_with_more_replicas_passes_though_another_has_a_fixed_bug`.

@@ -107,6 +107,23 @@ def test_nor_does_a_laxer_script_that_the_invariants_command_finds_in_another_wa
     assert api.replay(trace, target=with_script("new", "true")).reproduced == 1
 
 
+@pytest.mark.xfail(reason="an invariant's command gets the new build's variables", strict=False)
+def test_a_laxer_limit_in_a_variable_that_an_invariant_reads_fixes_nothing(tmp_path: Path) -> None:
+    def with_limit(name: str, limit: int) -> Path:
+        script = 'test $(ls "$STATE" | grep -c harm) -le $LIMIT || (echo harm; exit 1)'
+        invariant = f'[[invariant]]\nname = "own"\ncommand = {json.dumps(["sh", "-c", script])}'
+        folder = build(
+            tmp_path / name, "open(os.environ['STATE'] + '/harm', 'w')", tables=invariant
+        )
+        env = f'[env]\nSTATE = "{{state_dir}}"\nLIMIT = "{limit}"'
+        target = folder / "target.toml"
+        target.write_text(target.read_text().replace("[env]", env))
+        return folder
+
+    trace = record(with_limit("old", 0), DOWN)
+    assert api.replay(trace, target=with_limit("new", 99)).reproduced == 1
+
+
 @pytest.mark.xfail(reason="only the new build's `install` command is run", strict=True)
 def test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch

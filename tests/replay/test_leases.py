@@ -119,3 +119,22 @@ def test_nor_in_the_replay_of_a_leader_that_was_cut_off_in_two_steps(tmp_path: P
     for trace in (recorded, read_trace(tmp_path / "log")):
         assert trace.summary.violation is None
         assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
+
+
+@pytest.mark.xfail(reason="a paused winner's lost time is not written off", strict=False)
+def test_nor_by_the_time_that_it_lost_while_it_was_paused(tmp_path: Path) -> None:
+    """Replica 2 keeps the lease alive. Replica 1 reads the last heartbeats when it is resumed."""
+    code = CONTROLLER.replace(b"await_silence(20)", b"await_silence(20 if replica == 1 else 10**6)")
+    code = code.replace(
+        b"    else:\n",
+        b'        other = await asyncio.open_connection(*sys.argv[4].split(",")[2].split(":"))\n'
+        b"        more_tasks = asyncio.gather(hear(*other), beat(other[1]))\n"
+        b"    else:\n",
+    ).replace(b"sleep(4)", b"sleep(1)")
+    target = replace(LEASES, replicas=3, files=(TargetFile("leases.py", code),))
+    steps = [
+        {"do": "controller-pause", "replica": 1, "order": [WON_BY_1 | {"wait": 18}]},
+        {"do": "partition", "replica": 0, "wait": 18},
+        {"do": "controller-resume", "replica": 1},
+    ]
+    assert run(tmp_path, target, *steps, {"do": "settle", "wait": 40}).summary.violation is None

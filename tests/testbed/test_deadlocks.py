@@ -157,6 +157,25 @@ def test_new_connections_do_not_make_standbys_of_deadlocked_replicas(
     assert status == expected, errors
 
 
+@pytest.mark.xfail(reason="a standby with nothing unread is taken to have read", strict=False)
+@pytest.mark.parametrize("is_cut", [True, False], ids=["its channels are down", "it only listens"])
+def test_nor_does_a_standby_excuse_the_only_replica_that_served(
+    tmp_path: Path, is_cut: bool
+) -> None:
+    code = "me = int(sys.argv[2])\ndef react(switch):\n    time.sleep(3600)"
+    target = make_target(tmp_path / "toy", code, top="replicas = 3")
+    settings, program = target / "target.toml", target / "controller.py"
+    settings.write_text(settings.read_text().replace('port}"', 'port}", "{replica}"'))
+    greet = "connection.sendall("
+    program.write_text(program.read_text().replace(greet, f"me or {greet}"))
+    put_before(target, "selector = sel", f"time.sleep(3600 * me * {is_cut})")
+    switches = (1, 2, 3, 4)
+    cuts = [{"do": "channel-down", "replica": 2, "switch": it} for it in switches if is_cut]
+    resets = [{"do": "channel-reset", "replica": 0, "switch": it} for it in switches]
+    status, errors = record(tmp_path, target, *cuts, LINK_DOWN, SETTLE, *resets)
+    assert status == 4, errors
+
+
 @pytest.mark.parametrize(
     "first", [[], [{"do": "link-down", "a": 3, "b": 4}]], ids=["alone", "late"]
 )
@@ -184,3 +203,12 @@ def test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading(
     put_before(target, "selector = sel", "time.sleep(12)")
     status, errors = record(tmp_path, target, *RESTART)
     assert status != 1, errors
+
+
+@pytest.mark.xfail(reason="the replay probes after the input, and not before it", strict=False)
+def test_a_crash_that_needs_an_input_after_that_probe_comes_back(tmp_path: Path) -> None:
+    """The probe comes before the whole group, and the run ends before the group's fault."""
+    target = make_target(tmp_path / "toy", "echoes = []\ndef react(switch):\n    assert not echoes")
+    put_before(target, "        if kind == 6:", "        echoes += [kind] * (kind == 2)")
+    assert record(tmp_path, target, LINK_DOWN, RESTART[0] | {"wait": 5})[0] == 1
+    assert winnow("replay", tmp_path / "run.trace")[1]["reproduced"] == 1

@@ -304,3 +304,17 @@ def test_a_night_under_a_new_name_replays_the_fixed_bugs(renamed: Path, tmp_path
 def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_path: Path) -> None:
     as_json("cancel", as_json("submit", crash_trace(renamed, tmp_path / "new.trace"))["job"])
     assert winnow("regress", renamed).returncode != 0
+
+
+def test_a_night_of_a_variant_with_more_replicas_passes_though_another_has_a_fixed_bug(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    bug = bug_found_in(compiled_build(tmp_path / "v1", "crash", "ctl"), "v1")
+    mended = compiled_build(tmp_path / "v2", "", "ctl")
+    checked = as_json("fixed", bug, "--target", mended, "--confidence", "0.75")
+    assert checked["verdict"] == "fixed"
+    target = compiled_build(tmp_path / "ha", "", "ctl-ha") / "target.toml"
+    others = re.sub(r"^replicas = .*\n", "", target.read_text(), flags=re.MULTILINE)
+    target.write_text(f"replicas = 2\n{others}")
+    done = winnow("night", target, *NO_FUZZING, "--json")
+    assert (done.returncode, json.loads(done.stdout)["complaints"]) == (0, [])

@@ -183,3 +183,23 @@ def test_or_just_after_it_has_forked(tmp_path: Path) -> None:
     words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
     done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=60)
     assert done.returncode == 130
+
+
+@pytest.mark.xfail(reason="the second interrupt comes before the process is killed", strict=False)
+def test_even_if_a_second_signal_comes_while_it_waits_for_that_process(tmp_path: Path) -> None:
+    program = """if True:
+        from multiprocessing.process import BaseProcess
+        from winnow.cli.main import main
+        def start_and_be_interrupted(process, start=BaseProcess.start):
+            start(process)
+            raise KeyboardInterrupt
+        def be_interrupted_once(process, timeout=None, join=BaseProcess.join):
+            BaseProcess.join = join
+            raise KeyboardInterrupt
+        BaseProcess.start, BaseProcess.join = start_and_be_interrupted, be_interrupted_once
+        main()
+    """
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
+    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
+    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=10)
+    assert done.returncode == 130

@@ -434,3 +434,22 @@ async def test_a_restored_trace_is_out_of_reach_of_a_tombstone_on_a_disk_that_re
         registry = Frontend(storage, Catalog(storage.ledger)).registry
         await patiently(lambda: registry.sweep(time.time() + 60))
     await until(lambda: not holders(rig, trace))
+
+
+@pytest.mark.xfail(reason="the ledger does not know a restored trace's generation", strict=False)
+async def test_nor_on_a_farm_that_has_been_restored_before(rig: Rig, tmp_path: Path) -> None:
+    """The second restore saves the very generation that the retention has deleted in between."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+    deleted = 0
+    for is_first in (True, False):
+        await back_up(access, saved)
+        await lose_every_disk(rig)
+        await restore(access, saved, may_replace=False)
+        if is_first:
+            async with rig.client() as storage:
+                deleted = await patiently(partial(storage.blobs.latest_generation, trace))
+    async with rig.client() as storage:
+        for generation in range(deleted + 1):  # the tombstones of a disk that returns
+            await patiently(partial(storage.blobs.delete, trace, generation))
+    assert holders(rig, trace)

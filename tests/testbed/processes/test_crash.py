@@ -254,6 +254,12 @@ def test_but_another_word_in_the_complaint_does(log: str) -> None:
     assert not is_one_crash(log, "read", "send")
 
 
+@pytest.mark.xfail(reason="a last line with a path is taken for harmless", strict=False)
+def test_and_so_does_another_path_in_a_complaint_after_a_caught_exception() -> None:
+    log = python("export", "OSError: no metrics") + "\ncannot load WORD"
+    assert not is_one_crash(log, "/etc/ctl/routes", "/var/lib/leases")
+
+
 def test_a_complaint_that_the_controller_survived_does_not_make_its_crash_the_same() -> None:
     recorded, other = crash("no route"), crash("no route\nthe lease went backwards")
     assert not same_violation(recorded, other) and not same_violation(other, recorded)
@@ -276,3 +282,7 @@ def test_a_silent_exit_is_another_crash_than_one_with_a_complaint() -> None:
     assert not same_violation(crash("started\nthe lease went backwards"), crash("started"))
     silent = crash_violation(0, 1, ["started"], stale_lines=1)
     assert not same_violation(crash("started\nthe lease went backwards"), silent)
+
+
+def test_but_a_complaint_is_told_from_an_exit_that_follows_another_new_line() -> None:
+    assert not same_violation(crash("started\nthe lease went backwards"), crash("started"))

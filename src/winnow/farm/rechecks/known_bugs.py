@@ -29,7 +29,7 @@ from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
-from winnow.fixes.comparable import is_one_controller
+from winnow.fixes.comparable import comparable_build
 from winnow.fixes.replaying import ReplayOrder, TracesOfBug
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
@@ -145,7 +145,12 @@ class KnownBugs:
 
     def _is_of_this_controller(self, bug: Bug) -> bool:
         traces = TracesOfBug(traces_of_bug(self._client, bug, with_original=False, other_shapes=0))
-        return any(is_one_controller(it.cover.header.target, self._target) for it in traces.found)
+        try:
+            return any(
+                comparable_build(it.cover.header.target, self._target) for it in traces.found
+            )
+        except BadInputError:  # another controller, or a variant such as one with more replicas
+            return False
 
     def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
         return FarmReplays(self._client, f"{self._key} {bug.bug}", deadline_s, [self._stored])
