@@ -223,6 +223,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A story said that timing did not matter, and two exports did not keep their promise](bug-a-story-and-two-exports-were-false.md)
 - [A target with large files never got a result](bug-large-files-got-no-result.md)
 - [A test of dead ends failed on a busy machine](bug-a-test-of-dead-ends-failed-under-load.md)
+- [A test of ports counted on a machine with few farms](bug-a-test-of-ports-counted-on-an-empty-machine.md)
 - [A test of reverts no longer noticed a reverted store that went on voting](bug-a-test-of-reverts-had-lost-its-laggards.md)
 - [A test of the fuzzer failed by chance](bug-a-test-of-the-fuzzer-failed-by-chance.md)
 - [A test that is expected to fail was printed as failed](bug-an-expected-failure-was-printed-as-failed.md)

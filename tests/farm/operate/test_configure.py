@@ -56,9 +56,12 @@ def test_a_farm_needs_five_stores() -> None:
         configure.new_farm(STORES[:3])
 
 
-def test_a_farm_that_is_down_keeps_its_ports(tmp_path: Path) -> None:
+def test_a_farm_that_is_down_keeps_its_ports(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The machine's own claims are left out, since other farms may hold nearly every block.
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     claimed = [ports.claim_block(tmp_path) for _ in range(40)]
-    tmp_path.rmdir()
     assert len(set(claimed)) == len(claimed)
 
 
