@@ -9,7 +9,7 @@ A written ordering did the same in a recording, if the partition healed for a wh
 
 **Fix.** A clock's lost time is written off for as long as its machine can hear from the leader's, directly or through others. Nothing changes for a leader that is paused or cut off at one stroke.
 
-**What is left.** This goes by machines. A leader counts as unheard once any process of its machine is down, paused or cut from all its peers, even if its own heartbeats still pass.
+That went by machines, and left [other cases](bug-a-paused-winner-breaks-a-lease.md), which were mended later.
 
 **Test.** `test_nor_in_the_replay_of_a_leader_that_was_cut_off_in_two_steps` and `test_nor_by_the_time_that_it_lost_while_a_partition_had_healed` in `tests/replay/test_leases.py`.
 

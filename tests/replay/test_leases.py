@@ -9,6 +9,7 @@ from tests.testbed.toys import all_of, run
 from winnow.replay.driver import Replayer
 from winnow.trace.events import StateChange
 from winnow.trace.file import read_trace
+from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Check, Peers, StatePattern, Target, TargetFile
 
 # Replica 0 leads, and gives up once it has had no answer for 17 s. Replica 1 takes over once it has
@@ -121,9 +122,8 @@ def test_nor_in_the_replay_of_a_leader_that_was_cut_off_in_two_steps(tmp_path: P
         assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
 
 
-@pytest.mark.xfail(reason="a paused winner's lost time is not written off", strict=False)
-def test_nor_by_the_time_that_it_lost_while_it_was_paused(tmp_path: Path) -> None:
-    """Replica 2 keeps the lease alive. Replica 1 reads the last heartbeats when it is resumed."""
+def with_an_onlooker() -> Target:
+    """Replica 2 keeps the lease alive too, and never takes over. Heartbeats come every second."""
     code = CONTROLLER.replace(b"await_silence(20)", b"await_silence(20 if replica == 1 else 10**6)")
     code = code.replace(
         b"    else:\n",
@@ -131,10 +131,39 @@ def test_nor_by_the_time_that_it_lost_while_it_was_paused(tmp_path: Path) -> Non
         b"        more_tasks = asyncio.gather(hear(*other), beat(other[1]))\n"
         b"    else:\n",
     ).replace(b"sleep(4)", b"sleep(1)")
-    target = replace(LEASES, replicas=3, files=(TargetFile("leases.py", code),))
+    return replace(LEASES, replicas=3, files=(TargetFile("leases.py", code),))
+
+
+@pytest.mark.parametrize(
+    ("fault", "recovery"),
+    [("controller-pause", "controller-resume"), ("controller-crash", "controller-start")],
+    ids=["paused", "down"],
+)
+def test_nor_by_the_time_that_it_lost_while_it_was_paused(
+    tmp_path: Path, fault: str, recovery: str
+) -> None:
+    """Replica 1 reads the last heartbeats when it is resumed, or starts its timer anew."""
     steps = [
-        {"do": "controller-pause", "replica": 1, "order": [WON_BY_1 | {"wait": 18}]},
+        {"do": fault, "replica": 1, "order": [WON_BY_1 | {"wait": 18}]},
         {"do": "partition", "replica": 0, "wait": 18},
-        {"do": "controller-resume", "replica": 1},
+        {"do": recovery, "replica": 1},
     ]
-    assert run(tmp_path, target, *steps, {"do": "settle", "wait": 40}).summary.violation is None
+    trace = run(tmp_path, with_an_onlooker(), *steps, {"do": "settle", "wait": 40})
+    assert trace.summary.violation is None
+    assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
+
+
+def test_nor_by_the_time_that_it_lost_while_the_leaders_heartbeats_still_passed(
+    tmp_path: Path,
+) -> None:
+    """Another process of the leader's machine is down, which the lease does not depend on."""
+    bystander = ProcessSpec("bystander", ("sleep", "3600"))
+    target = replace(with_an_onlooker(), processes=(bystander,))
+    crash = {"do": "controller-crash", "replica": 0, "process": "bystander"}
+    steps = [
+        crash | {"order": [WON_BY_1 | {"wait": 18}]},
+        {"do": "partition", "replica": 0, "wait": 18},
+    ]
+    trace = run(tmp_path, target, *steps, {"do": "settle", "wait": 40})
+    assert trace.summary.violation is None
+    assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]

@@ -101,6 +101,19 @@ def test_standbys_need_not_read_if_some_replica_does(
     assert (summary.violation, not summary.unjudged) == (None, is_judged), summary.unjudged
 
 
+def test_standbys_are_not_blamed_while_the_leaders_channels_are_down(tmp_path: Path) -> None:
+    target = Target(
+        name="standbys",
+        command=("{python}", "{here}/standbys.py", "{replica}", "{openflow_port}", "1"),
+        replicas=3,
+        check=Check(("crash",), 0.3),
+        files=(TargetFile("standbys.py", STANDBYS),),
+    )
+    resets = [{"do": "channel-reset", "replica": 0, "switch": it} for it in (1, 2, 3, 4)]
+    cuts = [{"do": "channel-down", "replica": 1, "switch": it} for it in (1, 2, 3, 4)]
+    assert not run(tmp_path, target, *cuts, SETTLE, *resets, options=WATCHED).summary.unjudged
+
+
 def record(folder: Path, target: Path, *lines: object) -> tuple[int, str]:
     scenario, trace = folder / "scenario.jsonl", folder / "run.trace"
     scenario.write_text("\n".join(map(json.dumps, lines)))
@@ -157,7 +170,6 @@ def test_new_connections_do_not_make_standbys_of_deadlocked_replicas(
     assert status == expected, errors
 
 
-@pytest.mark.xfail(reason="a standby with nothing unread is taken to have read", strict=False)
 @pytest.mark.parametrize("is_cut", [True, False], ids=["its channels are down", "it only listens"])
 def test_nor_does_a_standby_excuse_the_only_replica_that_served(
     tmp_path: Path, is_cut: bool

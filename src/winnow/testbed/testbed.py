@@ -122,14 +122,20 @@ class Testbed(Deployment):
         self.clock.set_speeds(speeds_for(orders, everyone, self._leads, *state))
 
     def _write_off_lost_time(self, everyone: list[ProcessId]) -> None:
-        """A lease runs from the leader's last heartbeat. So a clock may never make up for the time
-        that it has lost while its process could still hear from the leader.
+        """A lease runs from the leader's last heartbeat that anyone heard. So a clock may never
+        make up for the time that it has lost until then, even if its own process was out: that may
+        yet read an old heartbeat, or start its timer anew.
         """
-        reachable = {it.machine for it in everyone if self.is_reachable(it.machine)}
-        for leader in filter(self._leads, everyone):
-            for machine in self.exchange.conditions.reached_from(leader.machine, reachable):
-                process = ProcessId(machine, leader.name)
+        heard = {it.name for it in everyone if self._leads(it) and self._may_be_heard(it)}
+        for process in everyone:
+            if process.name in heard:
                 self._gained_s[process] = max(self._gained_s[process], 0.0)
+
+    def _may_be_heard(self, process: ProcessId) -> bool:
+        silences = self.exchange.conditions.silences
+        others = (it.number for it in self.machines if it.number != process.machine)
+        is_running = self.machines[process.machine].members[process.name].is_running
+        return is_running and not all(silences(*process, other) for other in others)
 
     def _wait(self, longest_s: float) -> list[tuple[int, int]]:
         """Returns the sockets that are ready.
@@ -324,15 +330,15 @@ class Testbed(Deployment):
 
     def why_unread(self, probed: list[ControlPort]) -> str:
         """Names a replica that has yet to read its probe, or returns "". A standby need not read,
-        unless no replica does.
+        but the last replica to serve the switches is no standby until another has taken over.
         """
-        silent = [port for port in probed if not port.has_read_probe()]
-        for port in silent:
-            if not port.is_standing_by:
+        for port in probed:
+            if not port.has_read_probe() and (not port.is_standing_by or self._served_last(port)):
                 return f"replica {port.replica} had stopped reading from its switches"
-        if len(silent) == len(self.control_ports):
-            return "every replica had stopped reading from its switches"
         return ""
+
+    def _served_last(self, port: ControlPort) -> bool:
+        return port is max(self.control_ports, key=lambda each: each.served_until_s)
 
     def run_command(
         self, number: int, command: tuple[str, ...], is_overdue: Callable[[], bool] | None = None

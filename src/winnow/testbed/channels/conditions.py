@@ -95,15 +95,18 @@ class Conditions:
     def is_cut_at_all(self, replica: int) -> bool:
         return any(replica in (line.replica, line.peer) for line in self._cuts.values())
 
-    def reached_from(self, machine: int, machines: set[int]) -> set[int]:
-        """Those of the `machines` that can hear from this one, directly or through each other."""
-        cut = {frozenset((line.replica, line.peer)) for line in self._cuts.values()}
-        reached: set[int] = set()
-        fresh = machines & {machine}
-        while fresh:
-            reached |= fresh
-            fresh = {it for it in machines - reached if any({it, by} not in cut for by in fresh)}
-        return reached
+    def silences(self, machine: int, process: str, listener: int) -> bool:
+        """Whether a partition keeps all that this process sends from reaching another machine."""
+        for line in self._cuts.values():
+            if line.replica == machine and line.peer in (None, listener):
+                is_this_way = line.way != "in" and line.process in (None, process)
+            elif line.replica == listener and line.peer in (None, machine):
+                is_this_way = line.way != "out" and line.process in (None, process)
+            else:
+                continue
+            if is_this_way and line.channel is None:
+                return True
+        return False
 
     def most_connected(self, replicas: frozenset[int]) -> int:
         """The size of the largest group of these replicas in which no partition separates

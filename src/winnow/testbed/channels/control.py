@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import islice
+from math import inf
 from socket import socket
 
 from winnow.fabric.openflow.wire import VERSION
@@ -45,6 +46,7 @@ class ControlPort:
         self._unread_since_s: dict[_Connection, float] = {}
         self._longest_unread_s = 0.0  # at the latest look
         self._next_look_s = 0.0
+        self._last_served_s = -inf  # when a connection that it had in use last closed
         self.is_overdue = False  # it has had all of `startup` to listen, and gets no more
         self.last_opened_s = 0.0
         self.may_stand_by = False  # whether it may rightly leave its switches to another replica
@@ -92,14 +94,20 @@ class ControlPort:
         spoken_on = (each for each in self._connections.values() if each.has_spoken)
         return any(each.was_never_read for each in islice(spoken_on, 1))
 
+    def _is_in_use(self, connection: "_Connection") -> bool:
+        return connection.has_spoken and not (self.may_greet_only and connection.was_never_read)
+
     def _in_use(self) -> Iterator["_Connection"]:
-        for each in self._connections.values():
-            if each.has_spoken and not (self.may_greet_only and each.was_never_read):
-                yield each
+        return filter(self._is_in_use, self._connections.values())
 
     @property
     def is_serving(self) -> bool:
         return any(self._in_use())
+
+    @property
+    def served_until_s(self) -> float:
+        """When the replica last had a switch's connection in use. It is infinite while it has."""
+        return inf if self.is_serving else self._last_served_s
 
     def probe(self, most: int | None, may_be_waiting: bool) -> None:
         """Sends an ECHO_REQUEST on each connection that the replica has taken into use.
@@ -179,6 +187,8 @@ class ControlPort:
 
     def _close(self, switch: int, reset: bool) -> None:
         if connection := self._connections.pop(switch, None):
+            if self._is_in_use(connection):
+                self._last_served_s = self.poller.now_s
             connection.close(reset)
             self._record(switch, is_open=False)
             self.exchange.network.disconnect(switch, self.replica)

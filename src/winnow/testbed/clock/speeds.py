@@ -15,7 +15,7 @@ These rules keep that from making a sound controller fail. Only the monotonic cl
 which no two machines can compare, and never the time of day. The clock of a leader that is in
 service is left alone, and the winner is then not hurried at all, or it would take its live peers
 for dead. While a leader that is cut off still lives, the winner's clock only makes up for the time
-that it has lost since it could last hear from that leader, and its rivals are slowed instead. So by
+that it has lost since anyone could hear from that leader, and its rivals are slowed instead. So by
 whichever clock the leader times its lease, it gives that up before the winner takes it for expired.
 No clock runs fast while any process has work to do, so no request times out while its answer is
 being worked out. And `grace` is lengthened by all the time that one clock has gained on another.
@@ -53,7 +53,7 @@ def speeds_for(
 
     `leads` says whether a process is a leader. If two of the `orders` apply to one process, the
     later one counts. `gained_s` is how far each clock has got ahead since they came into force,
-    without the time that it lost while it could hear from its leader.
+    without the time that it lost while its leader could be heard.
     """
     everyone = list(processes)
     leaders = list(filter(leads, everyone))
