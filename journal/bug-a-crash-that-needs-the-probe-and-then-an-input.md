@@ -1,6 +1,4 @@
-# A crash that needs the probe for a deadlock, and then an input, never comes back
-
-**This bug is open.**
+# A crash that needs the probe for a deadlock, and then an input, never came back
 
 **How it showed.** A controller crashed on a link's failure only if it had had an ECHO_REQUEST. Every replay missed, and `minimize` exited with 4.
 
@@ -8,6 +6,9 @@
 
 **Cause.** The recording probed before a group of inputs whose fault never went in. Its replays probe at their end.
 
-**Fix.** None has been tried yet. The probe should be an event of the trace.
+**Fix.** The trace's summary names the first input that followed such a probe, and every replay probes before the group of that input, or of what is left of it.
+An exported scenario gets a pause of replica 0 that is due only after the crash, so that `record` sends the probe too.
 
-**Test.** `test_a_crash_that_needs_an_input_after_that_probe_comes_back`, which is expected to fail.
+**Test.** `tests/testbed/test_deadlocks.py::test_a_crash_that_needs_an_input_after_that_probe_comes_back`.
+
+**Cost.** A trace's summary has the new field `probed_before`. Such a trace's scenario has two more lines than the trace has inputs.

@@ -12,5 +12,16 @@
 
 **Cost.** A controller that deadlocks, or never finishes its work, soon after a restart is waited for by up to `startup` longer, once in a run.
 
-**One case is still open.** The invariants are checked `grace` after a restarted replica listens. So with an invariant such as `one-master`, the same toy is reported for a violation. No fix has been tried.
-`test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading` shows it, and is expected to fail.
+## The invariants were held against it too
+
+**How it showed.** With an invariant such as `one-master`, the same toy was reported for a violation, `grace` after it listened.
+
+**Fix.** `grace` does not run while a restarted replica listens but has not spoken to a switch, for `startup` at most. An invariant's command is not run meanwhile.
+A standby is not waited for unless it was the last to serve the switches, since it may never speak, and would buy the leader time.
+
+**Test.** `test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading`, `test_nor_is_one_that_a_command_checks` and `test_a_restarted_standby_buys_a_slow_leader_no_time`.
+
+**Cost.** A replica that hangs before it speaks has its violation reported `startup` later. A violation that the others mend late, but while it is still loading, is not reported. That was already so for a replica that listens last.
+
+**One case is still open.** A replica that greets its switches and loads afterwards looks just like one that has loaded and is wrong. To wait `startup` after every restart would pass every bug that is mended late.
+A standby that is loading looks like any other standby. Only a `ready` condition can tell. `test_nor_against_one_that_greets_its_switches_before_it_has_loaded` shows it, and is expected to fail.

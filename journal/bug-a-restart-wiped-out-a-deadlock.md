@@ -18,5 +18,5 @@ Nor is it seen if all the switches connect anew that soon, and another machine i
 
 **Test.** `tests/testbed/test_deadlocks.py`, and `test_a_restart_does_not_wipe_out_a_deadlock` in `tests/testbed/test_bad_controllers.py`. There, `test_nor_so_short_a_one_while_another_replica_is_paused` shows the open case, and is expected to fail.
 
-**Cost.** Up to 16 unrecorded messages to each replica before such a fault, and a new field in the header. To kill a replica in a sleep in which it reads nothing, a scenario must have no settle between the input and the crash, and the fuzzer now does so only within a group of inputs.
+**Cost.** One unrecorded message on [each connection](bug-the-probe-before-a-fault-covered-sixteen-switches.md) before such a fault, and a new field in the header. To kill a replica in a sleep in which it reads nothing, a scenario must have no settle between the input and the crash, and the fuzzer now does so only within a group of inputs.
 And one question to the kernel for each connection, at most twice in each `grace`, which a search's replays do without.

@@ -1,5 +1,6 @@
 """A replica that reads nothing may be deadlocked, or only slow, or a standby."""
 
+import itertools
 import json
 from pathlib import Path
 
@@ -9,10 +10,14 @@ from msgspec.structs import replace
 from tests.minimize.toy import make_target, winnow
 from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.replay.driver import Replayer
+from winnow.report.scenario import scenario_of
+from winnow.testbed import recorder
 from winnow.testbed.options import Options
+from winnow.testbed.settling import settle
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target import Check, Target, TargetFile
+from winnow.trace.targets.target_file import load_target
 
 WATCHED = Options(watches_out_grace=True)
 RESTART = [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
@@ -205,22 +210,106 @@ def test_a_crash_that_the_probe_before_a_fault_sets_off_is_minimized(
     assert any("ECHO_REQUEST" in each for each in read_trace(trace).summary.warnings)
 
 
-@pytest.mark.xfail(reason="a replica that listens counts as started", strict=True)
+CLAIM = "connection.sendall(message(24, struct.pack('!I4xQ', 2, 1)))"
+# After these lines, `is_restarted` says whether the toy is in its second life.
+LIVES = "is_restarted = os.path.exists('lived')\nopen('lived', 'w').close()\n"
+
+
+@pytest.mark.parametrize(
+    ("load_s", "claims", "expected"),
+    [(12, True, 0), (0.45, True, 0), (12, False, 1), (3600, True, 1)],
+    ids=["long", "nearly all of grace", "and then claims nothing", "for ever"],
+)
 def test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading(
-    tmp_path: Path,
+    tmp_path: Path, load_s: float, claims: bool, expected: int
 ) -> None:
-    claim = "connection.sendall(message(24, struct.pack('!I4xQ', 2, 1)))"
-    code = f"def on_connect(connection):\n    {claim}"
+    """Once it has loaded, it takes half of `grace` to claim the switches."""
+    code = f"def on_connect(connection):\n    time.sleep(0.06)\n    if claims: {CLAIM}"
     target = make_target(tmp_path / "toy", code, invariants='"one-master"')
+    load = f"time.sleep({load_s} * is_restarted)\nclaims = {claims} or not is_restarted"
+    put_before(target, "selector = sel", LIVES + load)
+    status, errors = record(tmp_path, target, *RESTART)
+    assert status == expected, errors
+
+
+@pytest.mark.parametrize("retry", ["true", "false"])
+def test_nor_is_one_that_a_command_checks(tmp_path: Path, retry: str) -> None:
+    target = make_target(tmp_path / "toy", "if os.path.exists('loaded'): os.remove('loaded')")
+    with (target / "target.toml").open("a") as settings:
+        settings.write(f'[[invariant]]\nname = "up"\ncommand = ["ls", "loaded"]\nretry = {retry}\n')
+    put_before(target, "selector = sel", "time.sleep(12)\nopen('loaded', 'w').close()")
+    status, errors = record(tmp_path, target, *RESTART)
+    assert status == 0, errors
+
+
+def test_one_that_loads_for_long_is_not_taken_to_write_without_end(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "")
     put_before(target, "selector = sel", "time.sleep(12)")
+    status, errors = record(tmp_path, target)
+    assert (status, "never stops" in errors) == (0, False), errors
+
+
+def test_a_restarted_standby_buys_a_slow_leader_no_time(tmp_path: Path) -> None:
+    """The leader gives its switches up for four times `grace`, while the standby is silent."""
+    code = f"""
+    def on_connect(connection):
+        {CLAIM}
+    def react(switch):
+        [connection] = (each for each in names if names[each] == switch)
+        {CLAIM.replace("2, 1", "3, 1")}
+        time.sleep(2)
+        {CLAIM}
+    """
+    target = make_target(tmp_path / "toy", code, '"one-master"', top="replicas = 3")
+    settings = target / "target.toml"
+    settings.write_text(settings.read_text().replace('port}"', 'port}", "{replica}"'))
+    put_before(target, "selector = sel", "time.sleep(3600 * int(sys.argv[2]))")
+    status, errors = record(tmp_path, target, *(it | {"replica": 1} for it in RESTART), LINK_DOWN)
+    assert (status, "after input 2" in errors) == (1, True), errors
+
+
+@pytest.mark.xfail(reason="it looks like a replica that has loaded, and is wrong", strict=True)
+def test_nor_against_one_that_greets_its_switches_before_it_has_loaded(tmp_path: Path) -> None:
+    code = f"def on_connect(connection):\n    time.sleep(3 * is_restarted)\n    {CLAIM}"
+    target = make_target(tmp_path / "toy", LIVES + code, invariants='"one-master"')
     status, errors = record(tmp_path, target, *RESTART)
     assert status != 1, errors
 
 
-@pytest.mark.xfail(reason="the replay probes after the input, and not before it", strict=False)
 def test_a_crash_that_needs_an_input_after_that_probe_comes_back(tmp_path: Path) -> None:
     """The probe comes before the whole group, and the run ends before the group's fault."""
     target = make_target(tmp_path / "toy", "echoes = []\ndef react(switch):\n    assert not echoes")
     put_before(target, "        if kind == 6:", "        echoes += [kind] * (kind == 2)")
-    assert record(tmp_path, target, LINK_DOWN, RESTART[0] | {"wait": 5})[0] == 1
-    assert winnow("replay", tmp_path / "run.trace")[1]["reproduced"] == 1
+    harmless = {"do": "host-send", "host": "h1", "to": "h2"}
+    lines = [harmless, SETTLE, harmless, LINK_DOWN, RESTART[0] | {"wait": 5}]
+    assert record(tmp_path, target, *lines)[0] == 1
+    trace, minimal = tmp_path / "run.trace", tmp_path / "minimal.trace"
+    _, found, _ = winnow("minimize", trace, "-o", minimal, "--jobs", 2)
+    assert (found["certified"], found["inputs"]) == (True, 1), found["reason"]
+    for each in map(read_trace, (trace, minimal)):
+        assert Replayer(each).attempt().violation
+        header = each.header
+        assert recorder.record(header.target, header.topology, scenario_of(each), None).violation
+
+
+def test_a_restart_does_not_hide_the_deadlock_of_one_switchs_thread(tmp_path: Path) -> None:
+    """Its last two switches are no longer read, on a network of more than are probed at once."""
+    code = "def react(switch):\n    selector.unregister(key.fileobj)"
+    target, scenario = make_target(tmp_path / "toy", code), tmp_path / "scenario.jsonl"
+    lines = [{"do": "link-down", "a": 39, "b": 40}, SETTLE, *RESTART]
+    scenario.write_text("\n".join(map(json.dumps, lines)))
+    status, _, errors = winnow("record", target, "-t", "ring:40", "-s", scenario)
+    assert (status, "had stopped reading" in errors) == (4, True), errors
+
+
+def test_a_probe_that_ran_out_of_cpu_is_not_the_controllers_doing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """While the replica sleeps, the kernel is made to say that it is waiting for a core."""
+    target = make_target(tmp_path / "toy", "def react(switch):\n    time.sleep(3600)")
+    waits_s = itertools.count()
+    monkeypatch.setattr(settle, "cpu_waits_s", lambda _pids: {"thread": next(waits_s)})
+    summary = run(
+        tmp_path, load_target(target), LINK_DOWN, SETTLE, *RESTART, options=WATCHED
+    ).summary
+    assert ("starved" in summary.unjudged, summary.is_controllers_doing) == (True, False)

@@ -109,6 +109,7 @@ class Replayer:
                 on_one_core() if has_rival else nullcontext(),
                 open_run(header, gate, log, options, plan.habits.quiet_s) as run,
             ):
+                run.probes_from = self._trace.summary.probed_before
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = True
                 player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())

@@ -49,6 +49,8 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         lines.pop()
     if plan:
         lines = _as_brief_as_replayed(lines, plan.habits.quiet_s)
+    if _has_inputs_after_a_probe(trace):
+        lines = _with_a_probe(lines, trace.header.target.check.grace_s)
     # On the whole network, the controller might choose a path that the bug does not lie on.
     certificate = read_certificate(trace.attachments)
     opening = certificate.subsequence.opening if certificate else SETTLE
@@ -57,6 +59,24 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     elif written := trace.header.opening:
         opening = replace(opening, only=written.only, starts=written.starts, seeds=written.seeds)
     return [opening, *lines] if opening.is_opening else lines
+
+
+def _has_inputs_after_a_probe(trace: Trace) -> bool:
+    first = trace.summary.probed_before
+    inputs = (each for each in trace.records if isinstance(each, Input))
+    return first is not None and any(each.number >= first for each in inputs)
+
+
+def _with_a_probe(lines: list[Line], grace_s: float) -> list[Line]:
+    """Adds a fault to the last group of inputs, which is due only after the crash.
+
+    The recording had one too. It never went in, but made Winnow send its probe for a deadlock
+    before that group, and the crash may need the probe.
+    """
+    end = 1 + max(at for at, line in enumerate(lines) if line.do != "settle")
+    wait_s = round(grace_s + sum(line.wait_s for line in lines[end:]), 3)
+    pause = Line("controller-pause", replica=0, wait_s=wait_s)
+    return [*lines[:end], pause, Line("controller-resume", replica=0), *lines[end:]]
 
 
 def _as_they_went_in(cues: Sequence[Cue], log: Trace) -> tuple[Cue, ...]:

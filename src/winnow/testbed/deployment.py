@@ -143,7 +143,9 @@ class Deployment:
 
     def _cut_connections(self, member: Member) -> None:
         if member.id.name == self.layout.controller:
-            self.control_ports[member.id.machine].cut_all()
+            port = self.control_ports[member.id.machine]
+            port.cut_all()
+            port.loading_left_s = self.target.check.startup_s
         self.proxy.process_ended(member.id)
         holders = self._office_holders.items()
         self._office_holders = {role: each for role, each in holders if each != member.id}

@@ -6,7 +6,7 @@ import gc
 import secrets
 import time
 import traceback
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
@@ -25,9 +25,9 @@ from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
     Settled,
     is_judged,
+    look_for_deadlock,
     settle,
     start_up,
-    why_deadlocked,
 )
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
@@ -74,6 +74,8 @@ class Run:
         self._makers: dict[tuple[str, str], int] = {}  # see `fault_made_by`
         self.startup_s = 0.0
         self.sought: Violation | None = None  # the violation that a replay is trying to reproduce
+        self.probes_from: int | None = None  # in a replay, the recording's `probed_before`
+        self._probed_before: int | None = None
         self._violation: Violation | None = None
         self._earlier: Violation | None = None
         self.violation_seen_s: float | None = None
@@ -132,15 +134,23 @@ class Run:
         self.testbed.note_started()
         self.testbed.spin_watch.note_started()
 
-    def begin_burst(self, lines: Iterable[Line]) -> None:
-        """Looks for a deadlock now, if one of the coming inputs would clear it or hide it."""
+    def begin_burst(self, inputs: Mapping[int, Line]) -> None:
+        """Looks for a deadlock now, if one of the coming inputs would clear it or hide it, or if
+        the recording did so for an input that then never went in.
+        """
         if not self.header.probes_before_faults or self._has_seemed_deadlocked or self.is_over:
             return
-        if any(KINDS[line.do].cuts_off for line in lines) and (why := why_deadlocked(self.testbed)):
-            self._has_seemed_deadlocked = True
-            # A search's replays wait just as long, but ask only whether the violation comes back.
-            if self.testbed.options.watches_out_grace:
-                self._note_unjudged(why)
+        is_repeated = self.probes_from is not None and any(it >= self.probes_from for it in inputs)
+        if not (is_repeated or any(KINDS[line.do].cuts_off for line in inputs.values())):
+            return
+        probed = look_for_deadlock(self.testbed)
+        if self.testbed.has_probed and self._probed_before is None:
+            self._probed_before = min(inputs)
+        self._was_starved |= probed.was_starved
+        self._has_seemed_deadlocked = bool(probed.unjudged)
+        # A search's replays wait just as long, but ask only whether the violation comes back.
+        if probed.unjudged and self.testbed.options.watches_out_grace:
+            self._note_unjudged(probed.unjudged)
 
     def _note_unjudged(self, why: str) -> None:
         when = f"after input {self._last_burst[-1][0]}" if self._last_burst else AT_THE_START
@@ -167,7 +177,8 @@ class Run:
         testbed.stir()
         testbed.inputs += 1
         if KINDS[line.do].cuts_off:
-            testbed.has_probed = False  # a replay of this input will probe before it too
+            # A replay of this input will probe before it too.
+            testbed.has_probed, self._probed_before = False, None
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         if changed and (fault := fault_made_by(line)):
@@ -281,6 +292,7 @@ class Run:
             idle_invariants=testbed.idle_invariants,
             crash_rules=crashes.RULES,
             follows_probe=follows_probe,
+            probed_before=self._probed_before if follows_probe else None,
             frozen_s=(self._strain.stalls if self._strain else testbed.upsetting_stalls).frozen_s,
         )
 

@@ -57,6 +57,8 @@ class Testbed(Deployment):
         self.failed_commands = 0  # counts the inputs whose commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
         self.slowed_s = 0.0  # the most that orderings can have put one clock behind another
+        self.is_loading = False  # whether a restarted replica listens, but is not at work yet
+        self.loading_s = 0.0  # for how long that has been so, in the whole run
         self._gained_s: dict[Hashable, float] = defaultdict(float)  # by each process's clock
         self.spin_watch = SpinWatch(self.target.check.grace_s, self.recording.warn)
         # The stalls from before any switch had a master or an entry, which only delayed the start.
@@ -98,6 +100,7 @@ class Testbed(Deployment):
             self.slowed_s += (poller.now_s - began_s) * max(1, *self.clock.speeds.values())
             for process, speed in self.clock.speeds.items():
                 self._gained_s[process] += (poller.now_s - began_s) * (speed - 1)
+        self._note_loading(poller.now_s - began_s)
         if was_still:
             most_s = poller.skipped_s - skipped_s + _LOOK_EVERY_S
             self.quiet.idle_clock_s += min(poller.now_s - began_s, most_s)
@@ -109,6 +112,21 @@ class Testbed(Deployment):
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
             self._set_speeds()
+
+    def _note_loading(self, passed_s: float) -> None:
+        """A replica may listen at once, and load afterwards. Until it speaks, for `startup` at
+        most, it has not started. A standby is not waited for, since it may never speak.
+        """
+        self.is_loading = False
+        for port in self.control_ports:
+            if not (port.may_be_loading and self.is_reachable(port.replica)):
+                continue
+            if port.may_stand_by and not self._served_last(port):
+                port.loading_left_s = 0.0
+            elif self.is_majority(self.is_reachable):  # or else it may be waiting for the others
+                port.loading_left_s -= passed_s
+                self.is_loading = True
+        self.loading_s += passed_s if self.is_loading else 0.0
 
     def _set_speeds(self) -> None:
         orders, everyone = self.policy.orders.timers, [it.id for it in self.supervisor.members]
@@ -320,11 +338,11 @@ class Testbed(Deployment):
         for port in ports:
             port.may_stand_by = has_standbys
 
-    def probe_replicas(self, most: int | None = None) -> list[ControlPort]:
+    def probe_replicas(self, at_once: int | None = None) -> list[ControlPort]:
         """Gives each replica that no fault hinders something to read. Returns their ports."""
         ports = [port for port in self.control_ports if self._may_read(port.replica)]
         for port in ports:
-            port.probe(most, may_be_waiting=not self.are_all_in_service)
+            port.probe(at_once, may_be_waiting=not self.are_all_in_service)
             self.has_probed = True
         return ports
 
@@ -332,8 +350,8 @@ class Testbed(Deployment):
         """Names a replica that has yet to read its probe, or returns "". A standby need not read,
         but the last replica to serve the switches is no standby until another has taken over.
         """
-        for port in probed:
-            if not port.has_read_probe() and (not port.is_standing_by or self._served_last(port)):
+        for port in [each for each in probed if not each.has_read_probe()]:
+            if not port.is_standing_by or self._served_last(port):
                 return f"replica {port.replica} had stopped reading from its switches"
         return ""
 

@@ -161,6 +161,8 @@ class Summary(Struct, frozen=True):
     # The violation came after the ECHO_REQUEST that looks for a deadlock, either at the end of the
     # run or before a fault that then never went in.
     follows_probe: bool = False
+    # In the second case, the number of the first input of that fault's group, which followed it.
+    probed_before: int | None = None
 
     @property
     def clock(self) -> Clock:

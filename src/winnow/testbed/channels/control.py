@@ -43,11 +43,15 @@ class ControlPort:
         self._wanted: set[int] = set()
         self._has_answered = False
         self._probed: list[_Connection] = []  # those on which the probe may still be unread
+        self._unprobed: list[_Connection] = []  # those on which it is yet to be sent
+        self._at_once = 0
         self._unread_since_s: dict[_Connection, float] = {}
         self._longest_unread_s = 0.0  # at the latest look
         self._next_look_s = 0.0
         self._last_served_s = -inf  # when a connection that it had in use last closed
         self.is_overdue = False  # it has had all of `startup` to listen, and gets no more
+        # How long it may yet take to load after a restart. That ends when it first speaks.
+        self.loading_left_s = 0.0
         self.last_opened_s = 0.0
         self.may_stand_by = False  # whether it may rightly leave its switches to another replica
         self.is_standing_by = False  # whether it did so at the latest probe
@@ -57,6 +61,11 @@ class ControlPort:
     @property
     def has_any(self) -> bool:
         return bool(self._connections) or not self._wanted
+
+    @property
+    def may_be_loading(self) -> bool:
+        """Whether the replica listens again after a restart, but has not spoken to a switch yet."""
+        return self.loading_left_s > 0 and bool(self._connections)
 
     @property
     def is_flapping(self) -> bool:
@@ -109,8 +118,9 @@ class ControlPort:
         """When the replica last had a switch's connection in use. It is infinite while it has."""
         return inf if self.is_serving else self._last_served_s
 
-    def probe(self, most: int | None, may_be_waiting: bool) -> None:
-        """Sends an ECHO_REQUEST on each connection that the replica has taken into use.
+    def probe(self, at_once: int | None, may_be_waiting: bool) -> None:
+        """Sends an ECHO_REQUEST on each connection that the replica has taken into use. Up to
+        `at_once` go now, and the next ones when those have been read.
 
         A replica that is deadlocked looks just like one that has finished its work, since both are
         asleep. Only the one that has finished reads the request. It need not answer.
@@ -119,17 +129,25 @@ class ControlPort:
         `may_be_waiting` for another machine. A standby is sent nothing, since the switches'
         greetings wait there already.
         """
-        self._probed = list(islice(self._in_use(), most))
-        self.is_standing_by = self.may_stand_by and not self._probed
-        if not (self._probed or may_be_waiting):
-            self._probed = list(islice(self._connections.values(), most))
-        if not self.is_standing_by:
-            for connection in self._probed:
+        self._unprobed = list(self._in_use())
+        self.is_standing_by = self.may_stand_by and not self._unprobed
+        if not (self._unprobed or may_be_waiting):
+            self._unprobed = list(self._connections.values())
+        self._at_once = at_once or len(self._unprobed)
+        self._probe_the_next()
+
+    def _probe_the_next(self) -> None:
+        self._probed = self._unprobed[: self._at_once]
+        del self._unprobed[: self._at_once]
+        for connection in self._probed:
+            if connection.is_open and not self.is_standing_by:
                 connection.write_probe()
 
     def has_read_probe(self) -> bool:
         while self._probed and not self._probed[-1].is_unread:
             self._probed.pop()
+            if not self._probed:
+                self._probe_the_next()
         return not self._probed
 
     def has_lost_unread(self, grace_s: float, may_read: bool) -> bool:
@@ -226,7 +244,7 @@ class _Connection:
 
     def _read(self, data: bytes) -> None:
         port = self._port
-        self.has_spoken = True
+        self.has_spoken, port.loading_left_s = True, 0.0
         messages, rest = split_openflow(self._unframed + data)
         for message in messages:
             port.has_spoken |= message[0] == VERSION

@@ -80,7 +80,7 @@ class Player:
         that the fuzzer can choose them from what it has seen.
         """
         for burst in _bursts_of(cues):
-            self._run.begin_burst(cue.line for cue in burst)
+            self._run.begin_burst({it.number: it.line for it in burst if it.number is not None})
             self._gate.load((cue.line for cue in burst), self._testbed.poller.tick())
             for cue in burst:
                 self._cast.look_around(cue)

@@ -30,7 +30,7 @@ LONGEST_IN_GRACES = 4
 # A controller that is idle for more of its time than this has no backlog of work.
 _KEEPS_UP_IDLE_SHARE = 0.2
 _LONGEST_LAG = 8  # times the longest that a settle may take otherwise
-_MOST_PROBED_IN_MID_RUN = 16  # switches. Hundreds would hold a replica's heartbeats up
+_PROBED_AT_ONCE_IN_MID_RUN = 16  # switches. Hundreds would hold a replica's heartbeats up
 _STARVED = "the controller was starved of CPU"
 
 
@@ -115,6 +115,7 @@ def settle(
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
     newcomers = _Newcomers(testbed)
+    has_commands = any(each.command for each in testbed.target.check.declared)
     looked_at, has_seemed_sound = None, False
     violated_since_s = sound_since_s = seen_s = next_check_s = 0.0
     while not testbed.crash:
@@ -122,7 +123,7 @@ def settle(
             return Settled(violation, was_starved=True, unjudged=_STARVED)
         testbed.run_once()
         elapsed_s = clock.elapsed_s()
-        work.look()
+        work.look(elapsed_s)
         is_still = testbed.is_still and not testbed.exchange.holds_any
         is_quiet = is_still and testbed.quiet.pause_s >= quiet_s
         if not (is_quiet or elapsed_s >= min(grace_s, testbed.target.check.grace_s) / 2):
@@ -147,6 +148,8 @@ def settle(
             is_finished = is_quiet and not (awaits_takeover and _lacks_master(testbed))
             if elapsed_s < least_s:
                 has_seemed_sound |= is_finished
+            elif has_commands and testbed.is_loading:
+                continue  # a command might fail, and may have only one try
             elif is_finished or is_overdue or elapsed_s >= grace_s:
                 unjudged = _why_unconnected(testbed)
                 if unjudged and has_waited_in_vain:
@@ -166,25 +169,25 @@ def settle(
     return Settled(testbed.crash)
 
 
-def why_deadlocked(testbed: Testbed) -> str:
-    """Probes the replicas in the middle of a run, and names one that reads nothing, or returns "".
+def look_for_deadlock(testbed: Testbed) -> Settled:
+    """Probes the replicas in the middle of a run. If one reads nothing, the run is unjudged.
 
     It does nothing while a fault is in force for whose end a sound replica might be waiting.
     """
     is_slowed = testbed.exchange.conditions.is_slow or testbed.exchange.holds_any
     if is_slowed or not testbed.are_all_in_service:
-        return ""
+        return Settled(None)
     patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
     patience_s += testbed.startup_left_s
     clock = _GraceClock(testbed, 2 * patience_s)
-    probed = testbed.probe_replicas(most=_MOST_PROBED_IN_MID_RUN)
+    probed = testbed.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
     while (why := testbed.why_unread(probed)) and not testbed.crash:
         if clock.elapsed_s() >= patience_s:
-            return why
+            return Settled(None, unjudged=why)
         if clock.is_exhausted():
-            return _STARVED
+            return Settled(None, was_starved=True, unjudged=_STARVED)
         testbed.run_once()
-    return ""
+    return Settled(None)
 
 
 def _judge_by_commands(testbed: Testbed, clock: "_GraceClock", grace_s: float) -> Settled:
@@ -229,10 +232,12 @@ def _why_unconnected(testbed: Testbed) -> str:
         return "the switches could not stay connected to a majority of the replicas"
     if 2 * sum(port.is_flapping for port in testbed.control_ports) > len(testbed.control_ports):
         return "the switches could not stay connected to a majority of the replicas"
+    return "the controller has said nothing in OpenFlow 1.3" if _is_mute(testbed) else ""
+
+
+def _is_mute(testbed: Testbed) -> bool:
     has_spoken = any(port.has_spoken for port in testbed.control_ports)
-    if not (has_spoken or testbed.target.openflow.own_switches):
-        return "the controller has said nothing in OpenFlow 1.3"
-    return ""
+    return not (has_spoken or testbed.target.openflow.own_switches)
 
 
 def _why_dead(testbed: Testbed) -> str:
@@ -296,10 +301,13 @@ class _WorkWatch:
         self._quiet_s = quiet_s
         self._window_s = testbed.target.check.grace_s / 2
         self._mark = (testbed.now_s, testbed.quiet.idle_clock_s)
+        self._began_s = 0.0  # its work cannot begin before it has first spoken
         self._idle_share = 1.0  # how much of the latest window the controller was idle
         self._probed: list[ControlPort] | None = None
 
-    def look(self) -> None:
+    def look(self, elapsed_s: float) -> None:
+        if _is_mute(self._testbed):
+            self._began_s = elapsed_s
         now_s, idle_s = self._testbed.now_s, self._testbed.quiet.idle_clock_s
         marked_s, idle_then_s = self._mark
         if now_s - marked_s >= self._window_s:
@@ -314,7 +322,7 @@ class _WorkWatch:
         if self._idle_share > _KEEPS_UP_IDLE_SHARE:
             # It writes on a timer. If that goes on for long and breaks nothing, we stop waiting for
             # it.
-            if elapsed_s >= (LONGEST_IN_GRACES - 1) * target.check.grace_s:
+            if elapsed_s - self._began_s >= (LONGEST_IN_GRACES - 1) * target.check.grace_s:
                 testbed.quiet.is_restless = True
                 testbed.recording.warn("the controller never stops changing the switches' tables")
             if testbed.quiet.is_restless:
@@ -333,8 +341,8 @@ class _GraceClock:
     """Measures how much the controller has used of its `grace`, the time that it gets to mend a
     broken invariant.
 
-    It leaves out the time in which Winnow was stalled or checking, a thread waited for a core, or a
-    replica's clock was slowed to decide an election.
+    It leaves out the time in which Winnow was stalled or checking, a thread waited for a core, a
+    restarted replica was loading, or a replica's clock was slowed to decide an election.
     """
 
     def __init__(self, testbed: Testbed, longest_s: float) -> None:
@@ -346,7 +354,7 @@ class _GraceClock:
         self._look_every_s = testbed.target.check.grace_s / 8
         self._next_look_s = self._began_s + self._look_every_s
         self._starved_s = 0.0
-        self._slowed_before_s = testbed.slowed_s
+        self._excused_before_s = testbed.slowed_s + testbed.loading_s
 
     def elapsed_s(self) -> float:
         testbed = self._testbed
@@ -364,8 +372,9 @@ class _GraceClock:
         return self._testbed.poller.stalls.since(self._stalls_before)
 
     def _unfrozen_s(self) -> float:
-        stalls, slowed_s = self._stalls(), self._testbed.slowed_s - self._slowed_before_s
-        return self._testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - slowed_s
+        testbed, stalls = self._testbed, self._stalls()
+        excused_s = testbed.slowed_s + testbed.loading_s - self._excused_before_s
+        return testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - excused_s
 
     def _add_starvation(self) -> None:
         pids = [os.getpid(), *self._testbed.clock.pids]
@@ -373,4 +382,5 @@ class _GraceClock:
             pids += machine.pids()
         before, self._waits = self._waits, cpu_waits_s(pids)
         waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
-        self._starved_s += min(max(waits_s, default=0.0), self._look_every_s)
+        if not self._testbed.is_loading:  # that time is left out already
+            self._starved_s += min(max(waits_s, default=0.0), self._look_every_s)
