@@ -14,4 +14,4 @@ A run that loses its verdict later still fails its campaign at once. To make it 
 **Test.** `test_a_run_that_keeps_no_switch_from_the_start_is_excused_only_on_a_sick_machine`, `test_such_a_run_counts_if_its_machine_is_lost_before_it_can_be_retried`, and `test_a_campaign_that_keeps_no_switch_from_the_start_has_no_verdict`.
 
 **Cost.** A controller that keeps its switches nowhere takes five runs to fail its campaign, and not one. A build that fails by chance four times in a row, and then not, is taken for a sick machine in that one campaign.
-A timed night still counts a sick machine's runs as having no verdict.
+Later fixes cover [two sick machines](bug-two-sick-machines-failed-a-job.md), [a change of coordinator and a busy machine](bug-a-held-answer-was-forgotten.md), and [timed nights](bug-a-sick-machine-spoilt-a-timed-night.md).

@@ -13,4 +13,4 @@ It drops the answer only once the worker is a suspect. The answer counts if a re
 **Test.** `test_a_build_is_not_blamed_for_one_machine_on_which_it_never_starts`, and the three tests after it.
 
 **Cost.** Each job that meets the sick machine waits for two more replays there. A build that fails by chance three times in a row on one machine has those replays forgiven, which happens to one in a hundred
-of its failures if it fails once in ten times. Two sick machines in one job, or one among only three, are still held against the build, and the verdict is then `inconclusive`.
+of its failures if it fails once in ten times. One sick machine among only three is still held against the build, since the other two may not make all the replays. The verdict is then `inconclusive`. [A later fix](bug-two-sick-machines-failed-a-job.md) covers two sick machines.

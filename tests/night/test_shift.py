@@ -69,3 +69,4 @@ def test_one_start_that_fails_among_many_is_counted_against_the_controller(tmp_p
     shift = Shift(target, generate("ring:4"), 100, 3600, Knowledge())
     assert list(islice(shift.work(1, tmp_path / "run"), 4)) == [None] * 4
     assert shift.counts.unfinished == 1 and "a race at the start" in shift.counts.why_unfinished
+    assert shift.counts.unfinished_at_start == 1

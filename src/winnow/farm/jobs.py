@@ -73,6 +73,17 @@ class Campaign(Struct, frozen=True):
     count: int = 0  # how many runs its request asked for; 0 in a night, and in earlier records
 
 
+class HeldRun(Struct, frozen=True):
+    """A campaign's run that had no verdict from its start, perhaps because its machine is sick."""
+
+    machine: str
+    why: str
+    events: int = 0
+    lesson: str | None = None  # as in Job
+    unjudged_runs: int = 0
+    retries: int = 0  # on that machine, none of which came to a verdict
+
+
 class Night(Struct, frozen=True, kw_only=True):
     """The settings and the progress of an overnight job, which keeps the workers fuzzing
     for hours.
@@ -164,6 +175,8 @@ class Job(Struct, frozen=True, kw_only=True):
     # It is not certified: it came back while idle time was skipped, and never in real time.
     is_by_skipping: bool = False
     guessed_by: str = ""  # the machine that made `first_guess`, until another has confirmed that
+    fuzzed_on: str = ""  # the machine whose report ended a campaign
+    held_runs: tuple[HeldRun, ...] = ()  # of a campaign, at most one for each machine
 
     @property
     def is_open(self) -> bool:

@@ -6,7 +6,8 @@ It is only if the work that was asked for was done, and could have failed. `winn
 Every run ends in one of four ways. It is clean; it fails; the controller keeps it from coming to a
 verdict, as by hanging or flooding; or the machine does, as by being overloaded. One run of the
 third kind is enough for a complaint, since it may be the only sign of a bug. The fourth kind says
-nothing about the controller, and matters only if too few runs are left.
+nothing about the controller, and matters only if too few runs are left. A machine that is so sick
+that the controller cannot start on it is told apart by the counts of all (night/sickness.py).
 """
 
 from collections.abc import Collection, Iterator
@@ -76,7 +77,7 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
 def _about_a_topology(share: TopologyShare, night: Night) -> Iterator[str]:
     if not share.runs:
         yield f"No run on {share.topology} came to a verdict."
-    elif share.unjudged >= share.runs:
+    elif share.unjudged - share.excused >= share.runs:
         yield f"Half of the runs on {share.topology}, or more, came to no verdict."
     elif night.events and share.without_input >= share.runs:
         yield (

@@ -360,7 +360,7 @@ class Nights:
             lesson = ShiftCounts.of_unjudged(job.unjudged_runs, why)
             lesson.runs = job.clean_runs + bool(job.found_job)
         if lesson:
-            draft.book.take_shift(job.campaign.topology, lesson)
+            draft.book.take_shift(job.campaign.topology, lesson, job.fuzzed_on)
 
     async def _counts_of(self, job: Job, is_overdue: bool) -> ShiftCounts | None:
         """What a shift has reported, or None if that is lost.

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.shift import ShiftCounts
+from winnow.night.sickness import Starts
 from winnow.trace.errors import BadInputError
 
 # How a failure's job ended. A "repeat" was minimized in full, and proved to be a known bug.
@@ -51,6 +52,7 @@ class Book(Struct):
     curve: list[tuple[float, int]] = []  # seconds of fuzzing, and the situations reached by then
     failures: dict[Settlement, int] = {}
     settling_s: dict[Settlement, float] = {}  # of workers
+    starts: dict[str, dict[str, Starts]] = {}  # by topology and machine, on a farm
 
     @classmethod
     def opened(cls, topologies: Sequence[str], name: str = "") -> "Book":
@@ -80,11 +82,15 @@ class Book(Struct):
         turns = usable + usable[1:] if len(usable) > 2 else usable
         return turns[shift_number % len(turns)]
 
-    def take_shift(self, topology: str, counts: ShiftCounts) -> None:
+    def take_shift(self, topology: str, counts: ShiftCounts, machine: str = "") -> None:
         """Adds to the totals what one worker has reported of its fuzzing on this topology."""
         self.total.add(counts)
         without_knowledge = replace(counts, knowledge=Knowledge())
         self.topologies.setdefault(topology, ShiftCounts()).add(without_knowledge)
+        if machine:
+            starts = self.starts.setdefault(topology, {}).setdefault(machine, Starts())
+            starts.judged += counts.runs
+            starts.failed += min(counts.unfinished_at_start, counts.unfinished, counts.unjudged)
         if counts.runs == counts.failed_at_start:
             self.futile[topology] = self.futile.get(topology, 0) + 1
         if len(self.curve) > 1 and self.curve[-1][0] < _CURVE_STEP * self.curve[-2][0]:

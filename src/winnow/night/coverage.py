@@ -11,6 +11,7 @@ from winnow.fuzz.knowledge import ALL_INPUTS
 from winnow.fuzz.signs import is_message
 from winnow.fuzz.situations import JOINT
 from winnow.night.book import Book, Settlement
+from winnow.night.sickness import sick_machines
 
 # New situations are "still coming" if the last quarter of the fuzzing brought this part of them.
 _STILL_COMING_SHARE = 0.02
@@ -32,6 +33,7 @@ class TopologyShare(Struct, frozen=True):
     seconds: float
     unjudged: int = 0
     without_input: int = 0  # of its `runs`
+    excused: int = 0  # of its `unjudged`: those that are put down to a sick machine
 
 
 class Coverage(Struct, frozen=True, kw_only=True):
@@ -58,10 +60,11 @@ class Coverage(Struct, frozen=True, kw_only=True):
     fuzzing_s: float  # the workers' time, summed
     settling_s: dict[Settlement, float]  # their time on failures, by how each ended
     failures: dict[Settlement, int]
-    unfinished: int = 0  # of the unjudged runs: those that were not just spoilt by a busy machine
+    unfinished: int = 0  # of the unjudged runs: those that were not just spoilt by their machine
     why_unfinished: str = ""
     idle_invariants: tuple[str, ...] = ()  # the target's own that had nothing to judge in any run
     is_full: bool = False  # it reached more situations than can be counted
+    sick_machines: tuple[str, ...] = ()  # on which alone the controller kept failing to start
 
     @property
     def duplicates_share(self) -> float:
@@ -82,6 +85,12 @@ class Coverage(Struct, frozen=True, kw_only=True):
         """Sums up what the fuzzing covered, in a few lines for the end of a command's output."""
         unjudged = f"{self.unjudged:,} had no verdict, such as this one: {self.why_unjudged}."
         doubts = [unjudged] if self.unjudged else []
+        if self.sick_machines:
+            doubts.append(
+                f"{sum(each.excused for each in self.topologies):,} of those were spoilt from "
+                f"their start on {' and '.join(self.sick_machines)}, and none on another machine. "
+                "They are not held against the controller."
+            )
         if not self.runs:
             return ["No run came to a verdict, so nothing is known of the controller.", *doubts]
         places = ", ".join(f"{each.runs:,} on {each.topology}" for each in self.topologies)
@@ -122,6 +131,10 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
     reached_early = max((n for at_s, n in book.curve if at_s <= 0.75 * total.seconds), default=0)
     is_full = total.knowledge.is_full
     late = len(situations) - reached_early
+    sick = sick_machines(book.starts)
+    excused = Counter(
+        {name: sum(it.failed for it in each.values()) for name, each in book.starts.items() if sick}
+    )
     return Coverage(
         runs=total.runs,
         unjudged=total.unjudged,
@@ -130,7 +143,9 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
         faults=dict(faults.most_common()),
         steered_round=total.steered_round,
         topologies=[
-            TopologyShare(name, it.runs, round(it.seconds, 1), it.unjudged, it.without_input)
+            TopologyShare(
+                name, it.runs, round(it.seconds, 1), it.unjudged, it.without_input, excused[name]
+            )
             for name, it in book.topologies.items()
         ],
         situations=len(situations),
@@ -146,10 +161,11 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
         fuzzing_s=round(total.seconds, 1),
         settling_s={name: round(seconds, 1) for name, seconds in book.settling_s.items()},
         failures=book.failures,
-        unfinished=total.unfinished,
+        unfinished=total.unfinished - excused.total(),
         why_unfinished=total.why_unfinished,
         idle_invariants=total.idle_invariants,
         is_full=is_full,
+        sick_machines=tuple(sick),
     )
 
 

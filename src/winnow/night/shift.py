@@ -21,10 +21,10 @@ from winnow.diagnosis.record import first_guess_in
 from winnow.fuzz.campaign import fuzz
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Amount, Count, Knowledge, Name
-from winnow.testbed.errors import ControllerError
+from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Summary
+from winnow.trace.events import AT_THE_START, Summary
 from winnow.trace.file import parse_cover
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -50,6 +50,7 @@ class ShiftCounts(Struct):
     why_unjudged: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
     unfinished: Count = 0  # of those: the ones that were not just spoilt by a busy machine
     why_unfinished: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
+    unfinished_at_start: Count = 0  # of those: the ones that were so before their first input
     without_input: Count = 0  # runs that came to a verdict before their first input
     idle_invariants: tuple[Name, ...] = ()  # the target's own that judged nothing in any of `runs`
 
@@ -67,7 +68,12 @@ class ShiftCounts(Struct):
     def add(self, other: "ShiftCounts") -> None:
         self.knowledge.absorb(other.knowledge)
         self.why_unjudged = other.why_unjudged or self.why_unjudged
-        self.why_unfinished = other.why_unfinished or self.why_unfinished
+        # A run that got past its start is the better example, since no sick machine explains it.
+        if (
+            other.unfinished > other.unfinished_at_start
+            or self.unfinished <= self.unfinished_at_start
+        ):
+            self.why_unfinished = other.why_unfinished or self.why_unfinished
         if other.runs:
             still_idle = self.idle_invariants if self.runs else other.idle_invariants
             self.idle_invariants = tuple(it for it in other.idle_invariants if it in still_idle)
@@ -102,18 +108,19 @@ class Shift:
             fuzzer = Fuzzer(run_seed, self.topology, self.target, self.knowledge)
             try:
                 summary = self._run(fuzzer, run_seed, trace, began_s + self.seconds)
+                is_at_start = summary.unjudged.startswith(AT_THE_START)
             except BadInputError as error:
                 is_machines = isinstance(error, ControllerError) and not error.is_controllers_doing
                 if not (counts.runs or counts.unjudged) and (is_machines or not self._has_begun):
                     raise
-                why = str(error) or "it was stopped"
+                why, is_at_start = str(error) or "it was stopped", isinstance(error, StartError)
                 summary = Summary(0, 0, 0, 0, 0, unjudged=why, is_controllers_doing=not is_machines)
             failure = trace.read_bytes() if summary.violation else None
             if failure:
                 fuzzer.learn_of_failure(first_guess_in(parse_cover(failure).attachments))
                 # Other workers report only when their shifts end, so suppose that each has as many.
                 self.knowledge.failures += max(self.workers - 1, 0)
-            counts.add(_counts_of(summary, fuzzer))
+            counts.add(_counts_of(summary, fuzzer, is_at_start))
             counts.seconds = time.monotonic() - began_s
             is_late = counts.seconds >= self.seconds
             self.is_over = is_late or self.is_one_run or counts.failed_at_start > 0
@@ -137,10 +144,11 @@ class Shift:
         return fuzz(self.target, self.topology, seed, self.events, trace, options, goes_on, fuzzer)
 
 
-def _counts_of(summary: Summary, fuzzer: Fuzzer) -> ShiftCounts:
+def _counts_of(summary: Summary, fuzzer: Fuzzer, is_at_start: bool) -> ShiftCounts:
     if summary.unjudged and not summary.violation:
         is_unfinished = summary.is_controllers_doing
         outcome = ShiftCounts.of_unjudged(1, summary.unjudged, is_unfinished=is_unfinished)
+        outcome.unfinished_at_start = int(is_unfinished and is_at_start)
     else:
         outcome = ShiftCounts(
             runs=1,

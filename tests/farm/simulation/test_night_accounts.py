@@ -274,3 +274,34 @@ def test_such_a_run_counts_if_its_machine_is_lost_before_it_can_be_retried(
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
+
+
+@pytest.mark.parametrize(
+    ("deaf", "is_excused"),
+    [([10, 0, 0, 0], True), ([10, 10, 0, 0], True), ([10, 0, 1, 1], False), ([1] * 4, False)],
+)
+def test_a_timed_night_does_not_hold_the_runs_of_a_sick_machine_against_the_controller(
+    world: World, monkeypatch: pytest.MonkeyPatch, deaf: list[int], is_excused: bool
+) -> None:
+    """`deaf` says for each machine how many of a shift's ten runs keep no switch from the start."""
+
+    async def perform(self: StandinPerformer, task: Task, _permit: Permit) -> Outcome:
+        assert isinstance(task.work, Fuzz)
+        runs = deaf[[each.machine is current_machine() for each in world.workers].index(True)]
+        counts = ShiftCounts.of_unjudged(runs, "at the start, it kept no switch")
+        counts = replace(counts, name=task.job, runs=10 - runs, unfinished_at_start=runs)
+        await asyncio.sleep(task.work.seconds)
+        lesson, why = (
+            await self._blobs.put(pack(counts)),
+            "" if counts.runs else counts.why_unjudged,
+        )
+        return Fuzzed(0, lesson=lesson, clean_runs=counts.runs, unjudged=why, unjudged_runs=runs)
+
+    async def story() -> NightReport:
+        await world.start(coordinators=2, workers=4)
+        return await _ended(world, await _start(world, replace(REQUEST, seconds=100)))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    report = world.run(story())
+    assert bool(complaints_about(report)) != is_excused
+    assert any(world.workers[0].machine.name in it for it in remarks_on(report)) == is_excused

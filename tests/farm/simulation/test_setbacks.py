@@ -258,6 +258,45 @@ def test_nor_in_any_of_the_many_short_jobs_of_one_check(
     assert not any(attempt.is_controllers_doing for attempt in attempts)
 
 
+@pytest.mark.parametrize("starts", [False, True], ids=["it never starts", "it drops its switches"])
+def test_nor_for_two_such_machines(monkeypatch: pytest.MonkeyPatch, starts: bool) -> None:
+    times = [1, 2, 5, 7] * 3
+    attempts = _checked_on(monkeypatch, "abcde", "ab".__contains__, starts=starts, times=times)
+    assert not any(attempt.is_controllers_doing for attempt in attempts)
+
+
+@pytest.mark.parametrize("is_sick", [False, True])
+def test_a_held_answer_outlasts_its_coordinator(
+    monkeypatch: pytest.MonkeyPatch, is_sick: bool
+) -> None:
+    """The build drops its switches in the first replay, and the coordinator dies in the retry."""
+    world, honest, machines = World(seed=1), StandinPerformer.perform, list[object]()
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Replay):
+            machines.append(current_machine())
+            if len(machines) == 2:
+                world.coordinators[0].machine.is_dead = True
+            elif len(machines) == 1 or (is_sick and machines[-1] is machines[0]):
+                return Replayed(Attempt("inconclusive", "", is_controllers_doing=True))
+        return await honest(self, task, permit)
+
+    async def story() -> list[Attempt]:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        receipt = await world.ask(lambda each: each.frontend.submit(TRACE, "", False, "test"))
+        request = ReplayRequest(receipt.trace, times=1)
+        job = await world.ask(lambda each: each.frontend.start_replays(request, "key", "test"))
+        await world.until(lambda: len(machines) > 1, within_s=60)
+        world.coordinators = [world.new_coordinator()]
+        await world.until(lambda: world.job(job.job).state == "done", within_s=100)
+        return await world.ask(lambda each: each.frontend.attempts(job))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    assert [each.is_controllers_doing for each in world.run(story())] == [not is_sick]
+
+
 @pytest.mark.parametrize("starts", [False, True])
 @pytest.mark.parametrize("spoilt", [[True], [True, True], [True, False, True]])
 def test_but_it_is_blamed_for_a_failure_that_the_same_machine_does_not_keep_repeating(
@@ -270,7 +309,7 @@ def test_but_it_is_blamed_for_a_failure_that_the_same_machine_does_not_keep_repe
     assert attempt.is_controllers_doing
 
 
-@pytest.mark.parametrize("machines", ["abc", "abcd"])
+@pytest.mark.parametrize("machines", ["abc", "abcd", "abcdef"])
 def test_and_for_failing_on_every_machine(monkeypatch: pytest.MonkeyPatch, machines: str) -> None:
     attempts = _checked_on(monkeypatch, machines, lambda _: True, starts=True, times=[1, 2, 5, 7])
     assert all(attempt.is_controllers_doing for attempt in attempts)

@@ -10,7 +10,7 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 
-from winnow.farm.messages import Place
+from winnow.farm.messages import Place, machine_of
 
 # Workers vanish for a moment when they restart or change coordinators, and the rules must not
 # lapse for that. After a real loss, a task may wait this long for a worker that will not come.
@@ -37,6 +37,8 @@ class Census:
         self._seen_s: dict[Place, float] = {}
         self._passed_s: dict[Place, float] = {}
         self._now_s = 0.0
+        self._callers: Sequence[Sequence[str]] = ()
+        self._calling: set[str] | None = None  # their machines, once somebody has asked
 
     def is_trusted(self, place: Place) -> bool:
         return self._now_s - self._passed_s.get(place, -math.inf) < TRUSTED_FOR_S
@@ -55,6 +57,15 @@ class Census:
         self._seen_s = {
             place: at_s for place, at_s in self._seen_s.items() if now_s - at_s < REMEMBERED_S
         }
+
+    def note_callers(self, callers: Sequence[Sequence[str]]) -> None:
+        """Notes the names of all the workers that call each coordinator, sound or not."""
+        self._callers, self._calling = callers, None
+
+    def is_calling(self, machine: str) -> bool:
+        if self._calling is None:
+            self._calling = {machine_of(name) for names in self._callers for name in names}
+        return machine in self._calling
 
     def full(
         self, used: Sequence[Place], most_each: int, needed: int, shunned: Collection[str]

@@ -383,22 +383,24 @@ class Dispatcher:
 
         Returns False if that job has no task which this worker is allowed to do.
         """
-        claim = pick.claim
+        claim, place = pick.claim, worker.call.where
         waiting = (
-            each for each in self._held_jobs.values() if each.claim is claim and each.counted[0]
+            each
+            for each in self._held_jobs.values()
+            if each.claim is claim and each.counted[0] and not each.run.is_for_others(place)
         )
         own = self._held_jobs.get(claim.key)
         for held_job in [own] if own else islice(waiting, MOST_UNCHECKED_RUNS):
             task = None
             with held_job.run.taking_the_blame():
-                task = held_job.run.next_task(pick.speculative, worker.call.where)
+                task = held_job.run.next_task(pick.speculative, place)
             self._count_wants(held_job)
             if task is not None:
                 break
         else:
             # The job had no task that this worker may do, although `barred` did not say so: each
             # task may bar it for another reason. Note that, or the job would be picked again.
-            claim.barred |= {worker.call.where.worker}
+            claim.barred |= {place.worker}
             return False
         is_hurried = claim.precedence > 0
         worker.assignment = Assignment(

@@ -230,6 +230,7 @@ class Scheduler:
         self.resting = sum(heads.resting for heads in counts)
         self.passed_over = sum(heads.passed_over for heads in counts)
         self.census.note((place for heads in counts for place in heads.places), now_s)
+        self.census.note_callers([heads.names for heads in counts])
         self._gather()
         self._divide()
 

@@ -20,6 +20,8 @@ from typing import Literal
 from winnow.farm.messages import Place
 
 IN_A_ROW = 3
+# The farm must bear the faults of any two machines, so it takes a third to show a job's own fault.
+MOST_SICK_MACHINES = 2
 # A job may need just this machine for its certificate, and must resume within 30 s of a fault.
 BENCHED_FOR_S = 15.0
 

@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from winnow.farm.messages import Place, Timing
+from winnow.farm.messages import Place, Replayed, Timing
 from winnow.minimize import entries as search
 from winnow.minimize.certificate import decode_any_version
 from winnow.minimize.entries import Verdict
@@ -71,9 +71,13 @@ class Discredited(FarmEntry, frozen=True):
 
 
 class Probed(FarmEntry, frozen=True):
-    """A kind of entry that only the job logs of earlier versions of Winnow have. It is ignored."""
+    """A log entry: this replay's answer is held back while its machine is retried (replay_run.py).
+
+    The logs of earlier versions have such entries with no `answer`. Those are ignored.
+    """
 
     number: int
+    answer: Replayed | None = None
 
 
 class Logged(FarmEntry, frozen=True):

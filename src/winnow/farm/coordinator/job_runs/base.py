@@ -27,8 +27,8 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.farm import messages
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, Unchecked
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.setbacks import BENCHED_FOR_S, Kind, Setbacks
-from winnow.farm.jobs import HELD_UP, OPEN_STATES, Job, State
+from winnow.farm.coordinator.setbacks import BENCHED_FOR_S, MOST_SICK_MACHINES, Kind, Setbacks
+from winnow.farm.jobs import HELD_UP, OPEN_STATES, HeldRun, Job, State
 from winnow.farm.messages import (
     Audit,
     Failed,
@@ -46,6 +46,7 @@ from winnow.minimize.ledger import LedgerError
 logger = logging.getLogger(__name__)
 
 # A strike is a task that failed while its worker stayed alive, so the job is probably to blame.
+# So many in a row fail the job, unless they all came from so few machines that those may be sick.
 STRIKES_TO_FAIL = 6
 # A worker that vanishes proves nothing: a trace may bring a machine down, but so may anything else.
 # So lost workers never fail a job. After this many in a row, the job pauses between tries.
@@ -153,6 +154,8 @@ class JobProgress(Struct, frozen=True):
     first_guess: Diagnosis | None = None
     guessed_by: str | None = None
     may_be_duplicate: bool | None = None
+    fuzzed_on: str | None = None
+    held_runs: tuple[HeldRun, ...] | None = None
 
 
 class JobRun(ABC):
@@ -181,6 +184,7 @@ class JobRun(ABC):
         self._stalls: list[Place] = []  # in a row
         self._last_stall = (-math.inf, "")  # its time and its reason
         self._strikes = 0
+        self._struck_on: set[str] = set()  # the machines of those strikes
         self._losses = 0  # of workers, in a row
         self._has_lost_all = False  # whether most of its workers were silent at the latest loss
         self._struck_s = float("-inf")  # the time of the latest strike or loss
@@ -278,6 +282,13 @@ class JobRun(ABC):
         """
         return frozenset(), frozenset()
 
+    def is_for_others(self, place: Place) -> bool:
+        """Whether a campaign's next run must be made on another machine than that of `place`.
+
+        Campaigns share one claim on the workers, so `barred` cannot say that for each of them.
+        """
+        return False
+
     def note_blocked(self, is_blocked: bool) -> bool:
         """Notes whether the job stands still because no worker that is there may do its tasks.
 
@@ -330,6 +341,7 @@ class JobRun(ABC):
             del self._places[task.id]
             self.tasks -= 1
             self._strikes = self._losses = 0
+            self._struck_on.clear()
             self.absences.pop(_needs_of(task.work), None)
             return
         reason = outcome.reason
@@ -338,8 +350,14 @@ class JobRun(ABC):
             self._back_off(_needs_of(task.work), reason, began_s, now_s)
         elif outcome.blame == "task" and self._is_new_setback(began_s, now_s):
             self._strikes += 1
-            if self._strikes >= STRIKES_TO_FAIL:
+            self._struck_on.add(place.machine)
+            if self._strikes >= STRIKES_TO_FAIL and not self._may_be_sick(self._struck_on):
                 self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
+
+    def _may_be_sick(self, machines: set[str]) -> bool:
+        """Whether the job's failures on these machines may be their doing, and not its own."""
+        has_others = self._census.has_others_than(machines | self._audits.shunned)
+        return has_others and len(machines) <= MOST_SICK_MACHINES
 
     def note_hang(self, task: Task, began_s: float, now_s: float) -> None:
         """Notes that a task has outlasted its deadline, and that its worker was told to stop.

@@ -14,22 +14,36 @@ get every fuzzing job.
 A single run that has no verdict even before its first input may have met a sick machine. To make it
 again until it passes would hide a build that fails now and then. So its answer is *held*, as in
 replay_run.py, and the same machine is retried. The answer is dropped only if each retry ends in the
-same way, and a run on another machine then does not.
+same way, and a run on another machine then does not. Two machines may be excused so. Held answers
+are in the job's record, so that the next coordinator knows of them.
 """
 
 import logging
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
+
+from msgspec.structs import replace
 
 from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.coordinator.job_runs.replay_run import RETRY_WITHIN_S
-from winnow.farm.coordinator.setbacks import IN_A_ROW
-from winnow.farm.jobs import Job
-from winnow.farm.messages import Audit, Audited, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
+from winnow.farm.coordinator.setbacks import IN_A_ROW, MOST_SICK_MACHINES
+from winnow.farm.jobs import HeldRun, Job
+from winnow.farm.messages import (
+    Audit,
+    Audited,
+    CleanRun,
+    Failed,
+    Fuzz,
+    Fuzzed,
+    Outcome,
+    Place,
+    Task,
+    Work,
+    shortened,
+)
 from winnow.farm.nights import shift_seconds
 from winnow.farm.records.catalog import Catalog
 from winnow.trace.events import AT_THE_START
@@ -38,18 +52,8 @@ logger = logging.getLogger(__name__)
 
 _LEAST_SHARE_OF_A_SHIFT = 0.9
 _MOST_REJECTED_RUNS = 3
-
-
-@dataclass
-class _HeldRun:
-    answer: Fuzzed
-    machine: str
-    since_s: float  # when the latest run on that machine ended
-    retries: int = 0
-
-    @property
-    def is_machine_sick(self) -> bool:
-        return self.retries >= IN_A_ROW
+# A campaign pre-empts nobody, so it waits this long for a machine that is there but has other work.
+_BUSY_FOR_S = 3600.0
 
 
 class CampaignRun(JobRun):
@@ -73,7 +77,9 @@ class CampaignRun(JobRun):
         self._rejected_runs = 0
         self._took_s = 0.0  # by the latest task
         self._outcome: Fuzzed | None = None
-        self._held: _HeldRun | None = None
+        self._held = {run.machine: run for run in job.held_runs}
+        # When the job last had a task, and when the machine that it waits for was last there.
+        self._worked_s = self._seen_s = math.inf
 
     @property
     def is_over(self) -> bool:
@@ -83,6 +89,18 @@ class CampaignRun(JobRun):
     def has_news(self) -> bool:
         return self.is_over  # it may end while it has no task
 
+    @property
+    def _retrial(self) -> HeldRun | None:
+        """The held run whose machine is being retried. The others' machines are sick."""
+        return next((each for each in self._held.values() if each.retries < IN_A_ROW), None)
+
+    def is_for_others(self, place: Place) -> bool:
+        """A machine is retried until it is found to be sick, and is then avoided."""
+        if self._audits.waiting:
+            return False
+        retrial = self._retrial
+        return place.machine != retrial.machine if retrial else place.machine in self._held
+
     def _wants(self) -> tuple[int, int]:
         return int(not self.tasks and not self.is_over and self._may_try("plan")), 0
 
@@ -90,10 +108,8 @@ class CampaignRun(JobRun):
         if self._audits.waiting:
             audit = self._audits.hand_out(place)
             return (audit, CHORE_LIMIT_S) if audit else None
-        if place.is_among(self._audits.shunned):
+        if place.is_among(self._audits.shunned) or self.is_for_others(place):
             return None
-        if self._held and self._held.is_machine_sick == (place.machine == self._held.machine):
-            return None  # the machine is retried until it is found to be sick, and then avoided
         campaign, self._maker = self.job.campaign, place
         assert campaign is not None
         # The night is looked up only now, since it may have learned more while this job waited.
@@ -108,7 +124,9 @@ class CampaignRun(JobRun):
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         # A shift that we stopped ourselves has lasted as long as it could.
         self._took_s = math.inf if task.id == self.stopped_task else now_s - began_s
-        self._now_s = now_s
+        self._now_s = self._worked_s = self._seen_s = now_s
+        if self._retrial and isinstance(outcome, Failed) and outcome.blame != "blob":
+            self._count_retry(self._retrial)
         super().finish(task, outcome, began_s, now_s)
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
@@ -117,8 +135,8 @@ class CampaignRun(JobRun):
                 outcome.unjudged.startswith(AT_THE_START)
             ):
                 self._hold(outcome)
-            case Fuzz(), Fuzzed(is_clean=True) if self._held and not self._held.is_machine_sick:
-                self._outcome = self._held.answer
+            case Fuzz(), Fuzzed(is_clean=True) if self._retrial:
+                self._count(self._retrial)
             case Fuzz(), Fuzzed(is_clean=False):
                 self._outcome = outcome
             case Fuzz(is_one_run=False, seconds=seconds), Fuzzed():
@@ -139,23 +157,40 @@ class CampaignRun(JobRun):
 
     def _hold(self, answer: Fuzzed) -> None:
         assert self._maker is not None
-        held, machine = self._held, self._maker.machine
-        if held is None and self._census.machines_but(machine):
-            self._held = _HeldRun(answer, machine, self._now_s)
-        elif held and held.machine == machine:
+        machine = self._maker.machine
+        has_others = self._census.has_others_than({machine, *self._held})
+        if machine in self._held:
             logger.warning("job %s: no verdict again on %s", self.job.job, machine)
-            held.retries, held.since_s = held.retries + 1, self._now_s
+            self._count_retry(self._held[machine])
+        elif has_others and len(self._held) < MOST_SICK_MACHINES:
+            why = shortened(answer.unjudged)
+            self._held[machine] = HeldRun(
+                machine, why, answer.events, answer.lesson, answer.unjudged_runs
+            )
         else:
             self._outcome = answer
 
+    def _count_retry(self, held: HeldRun) -> None:
+        self._held[held.machine] = replace(held, retries=held.retries + 1)
+
+    def _count(self, held: HeldRun) -> None:
+        answer = Fuzzed(held.events, lesson=held.lesson, unjudged=held.why)
+        self._outcome = replace(answer, unjudged_runs=held.unjudged_runs)
+
     def tell_time(self, now_s: float) -> None:
-        """A held answer counts once the machine that could refute it has stayed away too long."""
+        """A held answer counts once the machines that could refute it have stayed away too long."""
         super().tell_time(now_s)
-        held = self._held
-        if held is None or self.is_over or self.tasks or now_s - held.since_s <= RETRY_WITHIN_S:
+        if not self._held or self.is_over:
             return
-        if not (held.is_machine_sick and self._census.machines_but(held.machine)):
-            self._outcome = held.answer
+        self._worked_s = now_s if self.tasks else min(self._worked_s, now_s)
+        if retrial := self._retrial:
+            is_patient = now_s - self._worked_s < _BUSY_FOR_S
+            is_there = is_patient and self._census.is_calling(retrial.machine)
+        else:
+            is_there = self._census.has_others_than(self._held)
+        self._seen_s = now_s if is_there or self.tasks else min(self._seen_s, now_s)
+        if now_s - self._seen_s > RETRY_WITHIN_S:
+            self._count(retrial or next(iter(self._held.values())))
 
     def _take_audit(self, checked: Unchecked, verdict: Audited) -> None:
         if verdict.objection:
@@ -182,13 +217,14 @@ class CampaignRun(JobRun):
     def _progress(self) -> JobProgress:
         outcome = self._outcome
         if outcome is None:
-            return JobProgress(self._open_state())
+            return JobProgress(self._open_state(), held_runs=tuple(self._held.values()))
         ended = partial(
             JobProgress,
             lesson=outcome.lesson,
             clean_runs=outcome.clean_runs,
             unjudged_runs=outcome.unjudged_runs,
             lost_reports=self._lost_reports,
+            fuzzed_on=self._maker.machine if self._maker and not self._held else None,
         )
         # An earlier worker may have handed a failure in, and died before it could answer.
         earlier = self._catalog.jobs(submitted_by=f"campaign {self.job.job}")

@@ -9,9 +9,13 @@ But its machine may be sick. To make it again elsewhere would let a build pass t
 ten times. So the answer is *held*, and that same worker is *retried*, in replays that never count:
 
     each retry comes to nothing too, until the worker is a suspect (setbacks.py)   it is dropped
-    a retry is judged, another machine fails too, or the worker stays away         it counts
+    a retry is judged, a third machine fails too, or the worker stays away         it counts
+
+Once one such answer has counted, all do. Held answers are in the job's log, so that a change of
+coordinator cannot make them vanish.
 """
 
+import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -19,10 +23,10 @@ from msgspec.structs import replace
 from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY, Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
-from winnow.farm.coordinator.setbacks import IN_A_ROW
+from winnow.farm.coordinator.setbacks import IN_A_ROW, MOST_SICK_MACHINES
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replayed, Work
-from winnow.farm.records.history import Entry
+from winnow.farm.records.history import Entry, Probed
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.replay.attempt import Attempt, Subsequence
 
@@ -38,11 +42,11 @@ _WHOLE = Subsequence(())
 
 @dataclass
 class _Held:
-    """The answers that only one machine has against the build, while that machine is retried."""
+    """The answers that one machine has against the build, while that machine is retried."""
 
     place: Place
-    since_s: float  # when the latest replay of its worker ended
-    answers: list[tuple[Replay, Replayed]] = field(default_factory=list)
+    since_s: float = math.inf  # when the latest replay of its worker ended
+    answers: dict[int, Replayed] = field(default_factory=dict)  # by their numbers
     retries: int = 0
 
 
@@ -59,9 +63,10 @@ class ReplayRun(LoggedRun):
         self._next_number = 0
         self._running: set[int] = set()
         self._ended: list[Attempt] = []
-        self._held: _Held | None = None
-        self._retry: int | None = None  # the number of the one that is running
-        self._has_held = False  # a build that fails on a second machine is itself to blame
+        self._held: dict[str, _Held] = {}  # by machine
+        self._retries: dict[int, Place] = {}  # those that are running, by their numbers
+        self._doubted: set[str] = set()  # the machines that have ever had an answer held
+        self._is_build_blamed = False  # whether an answer against it has counted
         self._judging: set[Place] = set()  # the workers whose replays have come to a verdict
 
     @property
@@ -70,36 +75,36 @@ class ReplayRun(LoggedRun):
 
     @property
     def orphans(self) -> list[int]:
-        return sorted(self._running)
+        return sorted(self._running.difference(*(it.answers for it in self._held.values())))
 
     @property
     def _missing(self) -> int:
         """How many more replays may start. While the trace cannot be read, one at a time tries."""
-        missing = self._wanted.times - len(self._ended) - len(self._running - {self._retry})
+        missing = self._wanted.times - len(self._ended) - len(self._running - self._retries.keys())
         missing = max(missing, 0)  # an earlier coordinator's retry looks like any other replay
         if "trace" in self.absences:
             return min(missing, int(self._may_try("trace") and not self.tasks))
         return missing
 
     def _wants(self) -> tuple[int, int]:
-        others = len(self._audits.waiting) + (self._to_retry is not None)
+        others = len(self._audits.waiting) + len(self._to_retry)
         return self._missing + others * self._may_try("trace"), 0
 
     @property
-    def _to_retry(self) -> Place | None:
-        return self._held.place if self._held and self._retry is None else None
+    def _to_retry(self) -> list[Place]:
+        return [it.place for it in self._held.values() if it.place not in self._retries.values()]
 
     def _bars_of_other_tasks(self) -> list[frozenset[str]]:
         bars = [self._barred_from_replaying()] if self._missing else []
-        return [*bars, self._census.all_but(self._to_retry)] if self._to_retry else bars
+        return [*bars, *map(self._census.all_but, self._to_retry)]
 
     def _barred_from_replaying(self) -> frozenset[str]:
         return self._audits.barred_from_batch(self._makers.values(), self._wanted.times)
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         number = self._next_number
-        if place == self._to_retry:
-            self._retry = number
+        if place in self._to_retry:
+            self._retries[number] = place
         elif audit := self._audits.hand_out(place):
             return audit, CHORE_LIMIT_S
         elif not self._missing or place.is_among(self._barred_from_replaying()):
@@ -111,7 +116,7 @@ class ReplayRun(LoggedRun):
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
-            case Replay(number=self._retry), Replayed(attempt):
+            case Replay(), Replayed(attempt) if work.number in self._retries:
                 self._end_retry(work, is_judged=attempt.outcome != "inconclusive")
             case Replay(), Replayed(attempt) if attempt.outcome == "inconclusive":
                 self._take_unjudged(work, replace(outcome, log=None))  # nobody has checked the log
@@ -145,7 +150,7 @@ class ReplayRun(LoggedRun):
         attempt = Attempt(
             "inconclusive", "", reason=reason, has_run=False, is_controllers_doing=True
         )
-        if work.number == self._retry:
+        if work.number in self._retries:
             self._end_retry(work, is_judged=False)
         elif was_tried:
             self._take_unjudged(work, Replayed(attempt))
@@ -153,52 +158,44 @@ class ReplayRun(LoggedRun):
             self._record(Lost(work.number, reason))
 
     def _take_unjudged(self, replay: Replay, replayed: Replayed) -> None:
-        place, is_against_the_build = (
-            self._makers[replay.number],
-            replayed.attempt.is_controllers_doing,
-        )
-        # The other machines must be enough to make all the replays.
-        others = self._census.machines_but(place.machine)
-        may_be_spared = len(others) >= min(self._wanted.times, MACHINES_TO_CERTIFY)
-        if is_against_the_build and may_be_spared and not self._has_held:
-            self._held, self._has_held = _Held(place, self._now_s), True
-        if is_against_the_build and self._held:
-            self._held.answers.append((replay, replayed))
-            if place.machine != self._held.place.machine:
-                self._count_held()
+        machine = self._makers[replay.number].machine
+        if replayed.attempt.is_controllers_doing and self._may_spare(machine):
+            self._record(Probed(replay.number, replayed))
         else:
             self._end(replay, replayed)
 
+    def _may_spare(self, machine: str) -> bool:
+        """Whether that machine may be sick. The others must be enough to make all the replays."""
+        others = self._census.machines_but(machine) - self._doubted
+        has_enough = len(others) >= min(self._wanted.times, MACHINES_TO_CERTIFY)
+        is_among_few = len(self._doubted | {machine}) <= MOST_SICK_MACHINES
+        return machine in self._held or (has_enough and is_among_few and not self._is_build_blamed)
+
     def _end_retry(self, replay: Replay, is_judged: bool) -> None:
+        place = self._retries.pop(replay.number)
         if is_judged:
-            self._judging.add(self._makers[replay.number])
-        if self._held:
-            self._held.retries += 1
-            self._held.since_s = self._now_s
+            self._judging.add(place)
+        if held := self._held.get(place.machine):
+            held.retries, held.since_s = held.retries + 1, self._now_s
         self._record(Lost(replay.number, "it only tested whether its machine is sick"))
-        self._retry = None
 
     def tell_time(self, now_s: float) -> None:
         super().tell_time(now_s)
-        held = self._held
-        if held is None:
-            return
-        is_away = self._retry is None and now_s - held.since_s > RETRY_WITHIN_S
-        if held.place in self._judging:
-            self._count_held()
-        elif self._setbacks.is_suspect("replay", held.place):
-            self._held = None
-            for replay, replayed in held.answers:
-                why = f"{held.place.machine} keeps failing: {replayed.attempt.reason}"
-                self._record(Lost(replay.number, why))
-        elif is_away or held.retries > IN_A_ROW:
-            self._count_held()
+        for held in list(self._held.values()):
+            held.since_s = min(held.since_s, now_s)
+            is_away = held.place in self._to_retry and now_s - held.since_s > RETRY_WITHIN_S
+            if self._is_build_blamed or held.place in self._judging:
+                self._count(held)
+            elif self._setbacks.is_suspect("replay", held.place):
+                for number, replayed in list(held.answers.items()):
+                    why = f"{held.place.machine} keeps failing: {replayed.attempt.reason}"
+                    self._record(Lost(number, why))
+            elif is_away or held.retries > IN_A_ROW:
+                self._count(held)
 
-    def _count_held(self) -> None:
-        assert self._held is not None
-        answers, self._held = self._held.answers, None
-        for replay, replayed in answers:
-            self._end(replay, replayed)
+    def _count(self, held: _Held) -> None:
+        for number, replayed in list(held.answers.items()):
+            self._end(Replay(self._trace, number, _WHOLE, keep_log=True), replayed)
 
     def _apply(self, entry: Entry) -> None:
         super()._apply(entry)
@@ -206,12 +203,26 @@ class ReplayRun(LoggedRun):
             case Started(number):
                 self._next_number = number + 1
                 self._running.add(number)
+            case Probed(number, Replayed() as answer):
+                place = self._makers[number]
+                self._held.setdefault(place.machine, _Held(place)).answers[number] = answer
+                self._doubted.add(place.machine)
             case Ended(number, attempt):
-                self._running.discard(number)
+                self._close(number)
                 self._ended.append(attempt)
+                is_unjudged = attempt.outcome == "inconclusive"
+                self._is_build_blamed |= is_unjudged and attempt.is_controllers_doing
+                if not is_unjudged and number in self._makers:
+                    self._judging.add(self._makers[number])
             case Lost(number):  # it no longer counts against its machine's two in five
-                self._running.discard(number)
+                self._close(number)
                 self._makers.pop(number, None)
+
+    def _close(self, number: int) -> None:
+        self._running.discard(number)
+        for held in self._held.values():
+            held.answers.pop(number, None)
+        self._held = {machine: held for machine, held in self._held.items() if held.answers}
 
     def _progress(self) -> JobProgress:
         replays = len(self._ended)
