@@ -11,10 +11,14 @@ It took only a harmless "link fault" or a caught exception before the complaint,
 Two crashes are different if each has such a line that the other never said. Noise in only one of them changes nothing. Nor do lines marked INFO or DEBUG, or harmless ones that differ in one word, unless they are the last. Both rules were [mended later](bug-a-random-name-made-one-crash-many.md).
 The word "fault" is common in a network's logs, so it now counts as "error" does: only in the last line.
 
-**What it cannot tell.** Two crashes are still one if either says nothing new, or if their complaints stand above one and the same stack. So are two whose complaints differ in one word, speak of no error and are followed by a farewell.
+A silent exit then still passed for one with a complaint. Now, if no fresh report names the recorded crash and its very last line is new and not marked INFO or DEBUG, a replay must have said that line somewhere near its end.
+
+**What it cannot tell.** This part **is still open.** Two crashes are one if the *recording* says nothing new, since a short replay says most of its lines for the first time. So they are if only one of them complains and both say farewell, or if their complaints stand above one and the same stack.
+So are two whose complaints differ in one word, speak of no error and are followed by a farewell, and two whose paths differ [as those of temporary files do](bug-another-path-in-a-complaint-is-taken-for-noise.md).
 A trace from before these rules has no such lines, so only its reports and its status count.
 
-**Test.** `test_another_complaint_is_another_crash_whatever_stands_round_it` and `test_harmless_lines_round_a_complaint_make_no_other_crash` in `tests/testbed/processes/test_crash.py`. `test_a_silent_exit_is_another_crash_than_one_with_a_complaint` is expected to fail.
+**Test.** `test_another_complaint_is_another_crash_whatever_stands_round_it` and `test_harmless_lines_round_a_complaint_make_no_other_crash` in `tests/testbed/processes/test_crash.py`. `test_a_silent_exit_is_another_crash_than_one_with_a_complaint` is there too. `test_a_complaint_that_looks_like_noise_still_makes_another_crash` is expected to fail.
 
 **Cost.** `last_words` have the new fields `new_lines` and `said`. One crash is taken for two if both logs end with a harmless line of their own, which each says only once, and a result may then keep a needless input.
 So it may if a caught exception with a stack comes just before the complaint, since that may as well be the cause.
+And a silent exit that was recorded just after a new, unmarked line now comes back only in replays that say that line.

@@ -7,7 +7,7 @@ Another toy was recorded as it ended with "no route to the gateway". The certifi
 
 **Cause.** Both came with [the rule for the lines round a complaint](bug-a-complaint-was-hidden-by-the-lines-round-it.md). It wanted the last new line, and any line with "error", to come back word for word, whatever its level. And it was content if one log held all the new lines of the other, in whatever place.
 
-**Fix.** A line's level now counts for more than its words. A warning that is not the last new line may differ in one word. So may a last line marked INFO or DEBUG, unless nothing else names the crash, and a last line that gives a path after a report.
+**Fix.** A line's level now counts for more than its words. A warning that is not the last new line may differ in one word. So may a last line marked INFO or DEBUG, unless nothing else names the crash, and a last line that gives a path after a report (that rule was [narrowed later](bug-another-path-in-a-complaint-is-taken-for-noise.md)).
 Where no fresh report names them, two crashes are again different if their very last lines are new and differ, unless one of those is such a harmless line.
 
 **What is left.** Noise that bears no mark cannot be told from a complaint. "no route", then "heard from a peer", has the very shape of the second case. We take it for another crash, since a missed replay does less harm than a false certificate.

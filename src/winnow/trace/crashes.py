@@ -15,7 +15,7 @@ the source are left out too, since they move from one build to the next.
 
 A process that ends by its own choice may give its reason in a plain line, as Go's `log.Fatal` and
 Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. It
-cannot be told from a line that is there by chance, so no such line has to come back. But two
+cannot be told from a line that is there by chance, so not every such line has to come back. But two
 crashes are different if *each* ends with something new that the other never said:
 
     link fault at switch 7       link fault at switch 7       heard from a peer
@@ -24,7 +24,7 @@ crashes are different if *each* ends with something new that the other never sai
 
 The first and the third are one crash, and the second is another. Where no report names them, two
 crashes also differ if their very last lines are new and differ, since a process may survive what
-another has died of.
+another has died of. And if such a line ends the recording, a replay must at least have said it.
 """
 
 import re
@@ -54,7 +54,9 @@ _FATAL = re.compile(
 _ERROR = re.compile(r"error|(?<!de)fault", re.IGNORECASE)
 _LOW_LEVEL = re.compile(r"""\b(?:INFO|DEBUG|TRACE)\b|\blevel"?[=:] ?"?(?:info|debug)|^I\d{4} """)
 _WARNING = re.compile(r"""\bWARN(?:ING)?\b|\blevel"?[=:] ?"?warn|^W\d{4} """)
-_PATH = re.compile(r"[ =]/\w+/")
+_PATH = re.compile(r"/\w+/[\w:./-]*")
+# What `mkstemp` and its like put after the stem of a name, as in "dump-qhzkwa" or "tmpqhzkwa".
+_RANDOM_PART = re.compile(r"(?:(?<=tmp)|(?<=\w[-._]))[A-Za-z_]{6,}")
 _ABORTED = "signal 6"
 # Python's exception groups draw a box round their tracebacks.
 _BOX = re.compile(r"^ +(?:\| ?|\+[-+ \d]*$|\+ (?=Exception Group))")
@@ -151,9 +153,10 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
         # A line that calls itself unimportant counts only if nothing new came after it.
         if times_said[name] == 1 and not (new_lines and _LOW_LEVEL.search(entry.line)):
             new_lines[name] = entry.line
+    # It is never empty, so that silence can be told from an older trace, which did not note it.
+    said = " ".join(map(_digest, list(times_said)[:_MOST_LINES_REMEMBERED] or [""]))
     if not new_lines:
-        return words
-    said = " ".join(map(_digest, list(times_said)[:_MOST_LINES_REMEMBERED]))
+        return replace(words, said=said)
     loose = tuple(_loose_among(new_lines, _has_fresh_report(words)))
     return replace(words, new_lines=tuple(new_lines), loose_lines=loose, said=said)
 
@@ -164,8 +167,6 @@ def _loose_among(new_lines: Mapping[str, str], has_report: bool) -> Iterator[str
     # The last line is most likely the complaint, and surely so if there is nothing else.
     if _LOW_LEVEL.search(last_line) and (has_report or earlier):
         yield last_name
-    elif has_report and _PATH.search(last_line) and not _sounds_grave(last_name):
-        yield last_name  # it says where the process has left its state
     yield from (name for name, line in earlier if _WARNING.search(line) or not _sounds_grave(name))
 
 
@@ -248,10 +249,12 @@ def _last_reports(entries: Sequence[_LogEntry]) -> list[_LogEntry]:
     return reports
 
 
-def is_same_crash(one: Witness, other: Witness) -> bool:
-    if not (one.last_words and other.last_words) and one.place == other.place:
+def is_same_crash(recorded: Witness, seen: Witness) -> bool:
+    if not (recorded.last_words and seen.last_words) and recorded.place == seen.place:
         return True  # all that is known of a crash that an older Winnow named
-    less, more = sorted(map(_words_of, (one, other)), key=lambda each: len(_bare(each)))
+    if _lacks_the_complaint(_words_of(recorded), _words_of(seen)):
+        return False
+    less, more = sorted(map(_words_of, (recorded, seen)), key=lambda each: len(_bare(each)))
     if less.process != more.process:
         return False
     if _has_news_for(less, more) and _has_news_for(more, less):
@@ -263,16 +266,49 @@ def is_same_crash(one: Witness, other: Witness) -> bool:
     return more.is_stale and not _bare(less)
 
 
-def _has_news_for(one: LastWords, other: LastWords) -> bool:
-    """Whether one crash ends with a line that the other never said. A line that looks harmless may
-    differ in one word.
+def _lacks_the_complaint(recorded: LastWords, seen: LastWords) -> bool:
+    """Whether a replay never said the plain line with which the recording ended.
+
+    The converse proves nothing, since a short replay says most of its lines for the first time.
     """
-    for line in one.new_lines:
-        is_loose = line in one.loose_lines
-        is_reworded = is_loose and any(_differ_in_a_word(line, it) for it in other.new_lines)
-        if _digest(line) not in other.said and not is_reworded:
-            return True
-    return False
+    complaint = _plain_complaint(recorded)
+    if not (complaint and seen.said) or _LOW_LEVEL.search(recorded.new_lines[0]):
+        return False
+    return complaint not in seen.said
+
+
+def _has_news_for(one: LastWords, other: LastWords) -> bool:
+    """Whether one crash ends with a line that the other never said."""
+    return any(
+        _digest(line) not in other.said and not _has_another_random_name(line, one, other)
+        for line in one.new_lines
+    )
+
+
+def _has_another_random_name(line: str, one: LastWords, other: LastWords) -> bool:
+    """Whether the other crash has this line too, but for a name that may have been made up.
+
+    In a line that looks harmless in both, that may be any one word. After a report, a line may also
+    say in which temporary file the process has left its state.
+    """
+    if line in one.loose_lines and any(_differ_in_a_word(line, it) for it in other.loose_lines):
+        return True
+    may_name_a_dump = _has_fresh_report(one) and not _sounds_grave(line)
+    return may_name_a_dump and any(_differ_in_a_temporary_file(line, it) for it in other.new_lines)
+
+
+def _differ_in_a_temporary_file(one: str, other: str) -> bool:
+    def blanked(path: re.Match[str]) -> str:
+        return _RANDOM_PART.sub(lambda part: "?" * len(part[0]), path[0])
+
+    def masked(path: re.Match[str]) -> str:  # as it is anyway, if it happens to have a digit
+        return "#" if _RANDOM_PART.search(path[0]) else path[0]
+
+    return (
+        _PATH.sub(blanked, one) == _PATH.sub(blanked, other)
+        or _PATH.sub(masked, one) == other
+        or _PATH.sub(masked, other) == one
+    )
 
 
 def _plain_complaint(words: LastWords) -> str:

@@ -19,7 +19,7 @@ class LastWords(Struct, frozen=True, omit_defaults=True):
     is_cut: bool = False  # an older trace has kept so little of the log that there may be more
     # If it chose to end: the last lines that it had never said before, masked, the latest first.
     new_lines: tuple[str, ...] = ()
-    said: str = ""  # with those, a short hash of each different line near its log's end, likewise
+    said: str = ""  # if so, a short hash of each different line near its log's end, likewise
     loose_lines: tuple[str, ...] = ()  # the new lines that look harmless, and may differ in a word
 
 

@@ -232,6 +232,7 @@ def is_one_crash(log: str, word: str, other_word: str) -> bool:
         python("react", "KeyError: 3") + "\nINFO:root:state dumped as WORD",
         python("react", "KeyError: 3") + '\n{"level":"info","msg":"state dumped as WORD"}',
         python("react", "KeyError: 3") + "\nstate dumped to /var/tmp/dump-WORD",
+        python("react", "KeyError: 3") + "\nstate dumped to dir=/tmp/tmpWORD/state.json, bye",
         "no route\nINFO:root:state dumped as WORD",
         "WARNING:root:metrics error, request WORD will be retried\nno route",
     ],
@@ -248,16 +249,43 @@ def test_a_random_name_in_a_harmless_line_makes_no_other_crash(log: str) -> None
         "link fault\ncannot WORD /etc/routes",
         "ERROR cannot WORD\nINFO shutting down",
         python("export", "OSError: no metrics") + "\ncannot WORD",
+        python("export", "OSError: no metrics") + "\ncannot WORD /var/tmp/dump-qhzkwa",
     ],
 )
 def test_but_another_word_in_the_complaint_does(log: str) -> None:
     assert not is_one_crash(log, "read", "send")
 
 
-@pytest.mark.xfail(reason="a last line with a path is taken for harmless", strict=False)
-def test_and_so_does_another_path_in_a_complaint_after_a_caught_exception() -> None:
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ("/etc/ctl/routes", "/var/lib/leases"),
+        ("/etc/ctl/routes", "/etc/ctl/leases"),
+        ("/etc/ctl/routes.2", "/var/lib/leases"),
+        ("/etc/ctl/old-routes", "/etc/ctl/new-routes"),
+        ("/etc/ctl/known-routes", "/etc/ctl/known-switches"),
+    ],
+)
+def test_and_so_does_another_path_in_a_complaint_after_a_caught_exception(
+    one: str, other: str
+) -> None:
     log = python("export", "OSError: no metrics") + "\ncannot load WORD"
-    assert not is_one_crash(log, "/etc/ctl/routes", "/var/lib/leases")
+    assert not is_one_crash(log, one, other) and not is_one_crash(log, other, one)
+
+
+def test_even_if_an_earlier_version_took_the_recorded_complaint_for_harmless() -> None:
+    log = python("export", "OSError: no metrics") + "\ncannot load "
+    (witness,) = crash(log + "/etc/ctl/routes").witnesses
+    assert witness.last_words
+    words = replace(witness.last_words, loose_lines=witness.last_words.new_lines)
+    recorded = Violation("crash", (replace(witness, last_words=words),))
+    assert same_violation(recorded, crash(log + "/etc/ctl/routes"))
+    assert not same_violation(recorded, crash(log + "/var/lib/leases"))
+
+
+def test_a_temporary_files_name_may_have_a_digit_in_one_run_and_none_in_the_next() -> None:
+    log = python("react", "KeyError: 3") + "\nstate dumped to /tmp/tmpWORD"
+    assert is_one_crash(log, "qh3kwa_x", "mbx_rtex") and is_one_crash(log, "mbx_rtex", "qh3kwa_x")
 
 
 def test_a_complaint_that_the_controller_survived_does_not_make_its_crash_the_same() -> None:
@@ -277,11 +305,31 @@ def test_noise_that_looks_like_a_complaint_makes_no_other_crash(one: str, other:
     assert same_violation(crash(one), crash(other))
 
 
-@pytest.mark.xfail(reason="the one complaint looks like harmless noise", strict=True)
 def test_a_silent_exit_is_another_crash_than_one_with_a_complaint() -> None:
     assert not same_violation(crash("started\nthe lease went backwards"), crash("started"))
     silent = crash_violation(0, 1, ["started"], stale_lines=1)
     assert not same_violation(crash("started\nthe lease went backwards"), silent)
+    assert not same_violation(crash("the lease went backwards"), crash(""))
+
+
+def test_but_the_complaint_need_not_be_new_in_a_replay_nor_a_remark_come_back() -> None:
+    assert same_violation(crash("no route"), crash("no route\nno route"))
+    assert same_violation(crash("no route"), crash_violation(0, 1, ["no route"], stale_lines=1))
+    assert same_violation(crash("INFO heard from a peer"), crash(""))
+
+
+@pytest.mark.xfail(reason="the one complaint looks like harmless noise", strict=True)
+@pytest.mark.parametrize(
+    ("recorded", "seen"),
+    [
+        ("", "the lease went backwards"),
+        ("the lease went backwards\ngoodbye", "goodbye"),
+        [python("f", "OSError") + f"\ncannot load /etc/old-{it}" for it in ("routes", "leases")],
+    ],
+    ids=["the recording is the silent one", "a farewell follows", "like two temporary files"],
+)
+def test_a_complaint_that_looks_like_noise_still_makes_another_crash(recorded: str, seen: str) -> None:
+    assert not same_violation(crash(recorded), crash(seen))
 
 
 def test_but_a_complaint_is_told_from_an_exit_that_follows_another_new_line() -> None:
