@@ -11,7 +11,8 @@ as its error and the innermost function that is the program's own:
 
 That is "Exception in thread # java.util.NoSuchElementException: port # in Routes.withdraw". What
 can differ between two runs of one bug is masked: numbers, dates, quoted values and lists. Lines of
-the source are left out too, since they move from one build to the next.
+the source are left out too, since they move from one build to the next. A line of JSON or of
+key=value pairs is *unfolded*: it is known by the stack that it quotes, or else by its message.
 
 A process that ends by its own choice may give its reason in a plain line, as Go's `log.Fatal` and
 Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. It
@@ -33,10 +34,10 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from winnow.trace.events import Summary
-from winnow.trace.violation import LastWords, Violation, Witness
+from winnow.trace.violation import LastWords, Violation, Witness, Words
 
 TAIL_LINES = 40  # how much of each process's log a trace's summary has
 RULES = 1  # the version of these rules, which a summary states
@@ -78,6 +79,15 @@ _WHO = re.compile(r"(?:process (?P<process>\S+) of )?replica (?P<replica>\d{1,6}
 
 # In a log of JSON or of key=value pairs, the quoted message is all that there is to go by.
 _MESSAGE = re.compile(r'\b(?:msg|message|err|error)(?:": ?|=)"((?:[^"\\]|\\.)*)"')
+_STRUCTURED = re.compile(r"""\{|(?:[\w.]+=(?:"(?:[^"\\]|\\.)*"|'[^']*'|[^\s"']*)(?: |$))+$""")
+_FIELD = re.compile(
+    r"""(?<![\w@.])([\w@.]+)(?:": ?|=)(?:"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)')"""
+)
+_MESSAGE_KEY = re.compile(r"(?i:msg|\S*message|err|error|event|exception|exc_type|exc_value)")
+# Such as "   412 CRITICAL ..." or "  INFO ...", whose first column has a fixed width.
+_PADDED = re.compile(
+    r" +(?:[\d.:,-]+\w{0,2} +){0,2}\[?(?:DEBUG|INFO|WARN(?:ING)?|ERROR|CRITICAL|FATAL)\b"
+)
 _VALUE = re.compile(
     r"""'[^']*'|"[^"]*"|(?<![\w:./-])[\w:./-]*\d[\w:./-]*|\b(?:[AP]M|"""
     r"(?:Mon|Tues?|Wed(?:nes)?|Thu(?:rs)?|Fri|Sat(?:ur)?|Sun)(?:day)?|Jan(?:uary)?|Feb(?:ruary)?|"
@@ -94,6 +104,7 @@ class _LogEntry:
     function: str = ""  # the innermost one of its stack, if it has a stack
     is_own: bool = False  # that function is the program's, and no library's
     is_wrapper: bool = False  # its exception was raised because of the one before it
+    message: str = ""  # what its line says, if that is structured
 
     @property
     def is_report(self) -> bool:
@@ -101,7 +112,7 @@ class _LogEntry:
 
     @property
     def name(self) -> str:
-        error = ": ".join(_MESSAGE.findall(self.line)) or self.line
+        error = self.message or ": ".join(_MESSAGE.findall(self.line)) or self.line
         error, count = _VALUE.sub("#", error), 1
         while count:  # from the innermost list outwards
             error, count = _LIST.subn("#", error)
@@ -119,10 +130,21 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
     """Finds what a process died of. `kind` is its ending, such as "signal 11". The first
     `stale_lines` of the log were printed before the latest group of inputs.
     """
+    reading = _read(_entries_of(log), len(log), kind, stale_lines)
+    folded = _read(_entries_of(log, unfolds=False), len(log), kind, stale_lines).last_words
+    return Reading(_with_folded(reading.last_words, folded), reading.error, reading.at)
+
+
+def _with_folded(words: LastWords, folded: LastWords) -> LastWords:
+    other = Words(*astuple(folded)[: len(Words.__struct_fields__)])
+    return replace(words, is_unfolded=True, folded=None if folded == words else other)
+
+
+def _read(entries: Sequence[_LogEntry], lines: int, kind: str, stale_lines: int) -> Reading:
     # A signal handler's "terminating with signal 11" is ignored. It adds nothing, and the process
     # sometimes dies before printing it, which would make one crash look like two.
     repeats_it = re.compile(rf"\b{re.escape(kind)}\b" if kind.startswith("signal") else "(?!)")
-    entries = [each for each in _entries_of(log) if not repeats_it.search(each.line)]
+    entries = [each for each in entries if not repeats_it.search(each.line)]
     reports = _last_reports(entries)
     fresh = [each for each in reports if each.at >= stale_lines]
     if not (reports or kind.startswith("signal")):
@@ -134,7 +156,7 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
     if kind == _ABORTED or not kind.startswith("signal"):
         last_words = _with_new_lines(last_words, entries, stale_lines)
     if not reports:
-        return Reading(last_words, "", len(log))
+        return Reading(last_words, "", lines)
     shown = next((each for each in reversed(reports) if each.function), reports[-1])
     return Reading(last_words, shown.line.strip(), shown.at)
 
@@ -174,7 +196,7 @@ def _sounds_grave(line: str) -> bool:
     return bool(_ERROR.search(line) or _FATAL.search(line))
 
 
-def _has_fresh_report(words: LastWords) -> bool:
+def _has_fresh_report(words: Words) -> bool:
     return bool(words.names) and not words.is_stale
 
 
@@ -182,12 +204,13 @@ def _digest(name: str) -> str:
     return f"{zlib.crc32(_unmasked(name).encode(errors='replace')):08x}"
 
 
-def _entries_of(log: Sequence[str]) -> list[_LogEntry]:
+def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
     entries: list[_LogEntry] = []
     above = _LogEntry(0, "")  # Python prints its stack above the error, and the others below
     lines = [_BOX.sub("", line[:_LONGEST_LINE]) for line in log]
     for at, line in enumerate(lines):
         last = entries[-1] if entries else _LogEntry(0, "")
+        is_padded = unfolds and _PADDED.match(line) and not above.function
         if frame := _PYTHON_FRAME.match(line):
             is_own = not _PYTHON_LIBRARY.match(frame["file"])
             if is_own or not above.is_own:
@@ -207,8 +230,10 @@ def _entries_of(log: Sequence[str]) -> list[_LogEntry]:
             above.is_wrapper |= "exception" in line
         elif (rust := _RUST_PANIC.match(last.line)) and rust["goes_on"] and at == last.at + 1:
             last.line, last.at = line, at  # Rust's message is on a line of its own
-        elif line.strip() and not line[0].isspace():
+        elif is_padded or (line.strip() and not line[0].isspace()):
             above.at, above.line = at, line
+            if unfolds and not above.function and _STRUCTURED.match(line):
+                _unfold(above, log[at])
             above.is_wrapper |= line.startswith("Caused by: ")
             if rust := _RUST_PANIC.match(line):
                 above.function, above.is_own = rust["file"], True
@@ -218,6 +243,19 @@ def _entries_of(log: Sequence[str]) -> list[_LogEntry]:
                 entries.append(above)
             above = _LogEntry(0, "")
     return entries
+
+
+def _unfold(entry: _LogEntry, line: str) -> None:
+    fields = [(key, double or single) for key, double, single in _FIELD.findall(line)]
+    for _, value in fields:
+        quoted = value.replace('\\"', '"').replace("\\t", "\t").split("\\n")
+        reports = _last_reports(_entries_of(quoted, unfolds=False)) if len(quoted) > 1 else []
+        if cause := next((each for each in reports if each.function), None):
+            entry.message, entry.function = cause.line, cause.function
+            return
+    messages = [value for key, value in fields if _MESSAGE_KEY.fullmatch(key)]
+    sentences = [value for _, value in fields if " " in value]
+    entry.message = ": ".join(messages or sentences)[:_LONGEST_LINE]
 
 
 def _note_frame_below(entry: _LogEntry, function: str) -> None:
@@ -252,9 +290,11 @@ def _last_reports(entries: Sequence[_LogEntry]) -> list[_LogEntry]:
 def is_same_crash(recorded: Witness, seen: Witness) -> bool:
     if not (recorded.last_words and seen.last_words) and recorded.place == seen.place:
         return True  # all that is known of a crash that an older Winnow named
-    if _lacks_the_complaint(_words_of(recorded), _words_of(seen)):
+    both = _words_of(recorded), _words_of(seen)
+    then, now = both if all(each.is_unfolded for each in both) else map(_folded, both)
+    if _lacks_the_complaint(then, now):
         return False
-    less, more = sorted(map(_words_of, (recorded, seen)), key=lambda each: len(_bare(each)))
+    less, more = sorted((then, now), key=lambda each: len(_bare(each)))
     if less.process != more.process:
         return False
     if _has_news_for(less, more) and _has_news_for(more, less):
@@ -266,7 +306,11 @@ def is_same_crash(recorded: Witness, seen: Witness) -> bool:
     return more.is_stale and not _bare(less)
 
 
-def _lacks_the_complaint(recorded: LastWords, seen: LastWords) -> bool:
+def _folded(words: LastWords) -> Words:
+    return replace(words.folded, process=words.process) if words.folded else words
+
+
+def _lacks_the_complaint(recorded: Words, seen: Words) -> bool:
     """Whether a replay never said the plain line with which the recording ended.
 
     The converse proves nothing, since a short replay says most of its lines for the first time.
@@ -277,7 +321,7 @@ def _lacks_the_complaint(recorded: LastWords, seen: LastWords) -> bool:
     return complaint not in seen.said
 
 
-def _has_news_for(one: LastWords, other: LastWords) -> bool:
+def _has_news_for(one: Words, other: Words) -> bool:
     """Whether one crash ends with a line that the other never said."""
     return any(
         _digest(line) not in other.said and not _has_another_random_name(line, one, other)
@@ -285,7 +329,7 @@ def _has_news_for(one: LastWords, other: LastWords) -> bool:
     )
 
 
-def _has_another_random_name(line: str, one: LastWords, other: LastWords) -> bool:
+def _has_another_random_name(line: str, one: Words, other: Words) -> bool:
     """Whether the other crash has this line too, but for a name that may have been made up.
 
     In a line that looks harmless in both, that may be any one word. After a report, a line may also
@@ -311,7 +355,7 @@ def _differ_in_a_temporary_file(one: str, other: str) -> bool:
     )
 
 
-def _plain_complaint(words: LastWords) -> str:
+def _plain_complaint(words: Words) -> str:
     """The hash of the log's very last line, if that is new and is the best guess at the cause."""
     if _has_fresh_report(words) or not words.new_lines or words.new_lines[0] in words.loose_lines:
         return ""
@@ -331,7 +375,7 @@ def _words_of(witness: Witness) -> LastWords:
     return witness.last_words or LastWords(names, process)
 
 
-def _bare(words: LastWords) -> str:
+def _bare(words: Words) -> str:
     return _unmasked(words.names)
 
 
@@ -347,31 +391,42 @@ def with_crash_read_anew(summary: Summary, rewords: bool = False) -> Summary:
     With `rewords`, its text names the error that a replay's would, so that the two can be compared.
     """
     violation = summary.violation
-    if summary.crash_rules >= RULES or violation is None or violation.invariant != "crash":
+    if violation is None or violation.invariant != "crash":
         return summary
     witness = violation.witnesses[0]
     who = _WHO.match(witness.text)
     if not who or int(who["replica"]) >= len(summary.log_tails):
         return summary
     process, tail = who["process"] or "", summary.log_tails[int(who["replica"])]
+    is_its_log = bool(tail) and witness.text.partition(f"{witness.kind}: ")[2] in tail
+    if not is_its_log or _words_of(witness).is_unfolded:
+        return summary
     own = tail.rpartition(f"--- {process} ---\n")[2].partition("\n--- ")[0] if process else tail
     log = own.rsplit("\n", TAIL_LINES)[-TAIL_LINES:]
-    reading = read_crash(log, witness.kind)
+    folded = _read_tail(log, witness.kind, process, unfolds=False)
+    if summary.crash_rules < RULES and folded.last_words != _words_of(witness):
+        witness = replace(witness, last_words=folded.last_words)
+    if summary.crash_rules < RULES and rewords and folded.error:
+        witness = replace(witness, text=f"{who[0]} with {witness.kind}: {folded.error}")
+    before, words = _words_of(witness), _read_tail(log, witness.kind, process).last_words
+    if words.names not in ("", folded.last_words.names) and not before.new_lines:
+        words = _with_folded(replace(words, is_stale=before.is_stale), before)
+        witness = replace(witness, last_words=words)
+    witnesses = (witness, *violation.witnesses[1:])
+    return replace(summary, violation=replace(violation, witnesses=witnesses))
+
+
+def _read_tail(log: Sequence[str], kind: str, process: str, unfolds: bool = True) -> Reading:
+    """Reads only the reports, since a summary does not say which of its lines were new."""
+    entries = _entries_of(log, unfolds)
+    reading = _read(entries, len(log), kind, 0)
     # If hardly anything stands above its last words, their beginning may be missing.
-    above = sum(each.at < reading.at for each in _entries_of(log))
+    above = sum(each.at < reading.at for each in entries)
     is_cut = len(log) == TAIL_LINES and above < _MOST_REPORTS
     words = LastWords(reading.last_words.names, process, reading.last_words.is_stale, is_cut)
     if any(map(_GOROUTINE.match, log)) and not _GO_PANIC.match(reading.error):
         words = LastWords("", process, is_cut=True)  # only the end of Go's stacks was kept
-    is_its_log = bool(tail) and witness.text.partition(f"{witness.kind}: ")[2] in tail
-    if not is_its_log:
-        return summary
-    if words != _words_of(witness):
-        witness = replace(witness, last_words=words)
-    if rewords and reading.error:
-        witness = replace(witness, text=f"{who[0]} with {witness.kind}: {reading.error}")
-    witnesses = (witness, *violation.witnesses[1:])
-    return replace(summary, violation=replace(violation, witnesses=witnesses))
+    return Reading(words, reading.error, reading.at)
 
 
 def without_last_words(violation: Violation) -> Violation:

@@ -10,7 +10,7 @@ class Hop(Struct, frozen=True, array_like=True):
     in_port: int
 
 
-class LastWords(Struct, frozen=True, omit_defaults=True):
+class Words(Struct, frozen=True, omit_defaults=True):
     """What a process died of, in the form in which crashes are compared (see crashes.py)."""
 
     names: str  # its last errors, masked, each with the function that raised it
@@ -21,6 +21,13 @@ class LastWords(Struct, frozen=True, omit_defaults=True):
     new_lines: tuple[str, ...] = ()
     said: str = ""  # if so, a short hash of each different line near its log's end, likewise
     loose_lines: tuple[str, ...] = ()  # the new lines that look harmless, and may differ in a word
+
+
+class LastWords(Words, frozen=True, omit_defaults=True):
+    """Adds what it takes to compare a crash with one that an earlier version has recorded."""
+
+    is_unfolded: bool = False  # padded and structured lines were read, which such a version did not
+    folded: Words | None = None  # what it would have read, if that differs
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

@@ -1,14 +1,15 @@
+import json
 import subprocess
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.crashes import TAIL_LINES, with_crash_read_anew
 from winnow.trace.events import Summary
 from winnow.trace.sameness import same_violation
-from winnow.trace.violation import Violation, Witness
+from winnow.trace.violation import LastWords, Violation, Witness
 
 
 def place(*log: str) -> str:
@@ -325,12 +326,58 @@ def test_but_the_complaint_need_not_be_new_in_a_replay_nor_a_remark_come_back() 
         ("", "the lease went backwards"),
         ("the lease went backwards\ngoodbye", "goodbye"),
         [python("f", "OSError") + f"\ncannot load /etc/old-{it}" for it in ("routes", "leases")],
+        ("   412 no route", "   412 the lease went backwards"),
     ],
-    ids=["the recording is the silent one", "a farewell follows", "like two temporary files"],
+    ids=["a silent recording", "a farewell follows", "like temporary files", "padded, no level"],
 )
-def test_a_complaint_that_looks_like_noise_still_makes_another_crash(recorded: str, seen: str) -> None:
+def test_a_complaint_that_looks_like_noise_still_makes_another_crash(
+    recorded: str, seen: str
+) -> None:
     assert not same_violation(crash(recorded), crash(seen))
 
 
 def test_but_a_complaint_is_told_from_an_exit_that_follows_another_new_line() -> None:
     assert not same_violation(crash("started\nthe lease went backwards"), crash("started"))
+
+
+def as_json(**fields: object) -> str:
+    return json.dumps({"time": "2027-01-05 12:00:01"} | fields)
+
+
+STRUCTURED_OR_PADDED = [
+    as_json(level="CRITICAL", message="unhandled", exc_info=python("WORD", "KeyError: 3")),
+    as_json(level="ERROR", message="unhandled", stack_trace=java("WORD", depth=30)),
+    as_json(msg="died", err={"stack": "TypeError: no port\n    at WORD (/src/a.js:1:2)"}),
+    as_json(event="cannot WORD", level="critical"),
+    as_json(event="WORD_failed", error="timeout", level="critical"),
+    as_json(what="cannot WORD switch 7", level="fatal"),
+    "level='critical' event='cannot WORD' switch=7",
+    "   400 INFO listening\n   412 CRITICAL cannot WORD",
+    " INFO listening\nFATAL cannot WORD",
+    " INFO listening\n WARN cannot WORD",
+]
+
+
+@pytest.mark.parametrize("log", STRUCTURED_OR_PADDED)
+def test_crashes_are_told_apart_in_a_log_of_json_or_with_padded_lines(log: str) -> None:
+    assert not is_one_crash(log, "reroute", "rebalance")
+    assert is_one_crash(log, "reroute", "reroute")
+
+
+def test_but_not_by_their_other_fields_or_by_their_padding() -> None:
+    assert is_one_crash(as_json(event="no route", level="fatal", id="WORD"), "qhzkwa", "mbxrte")
+    assert is_one_crash("WORD CRITICAL no route", "   412", "123456")
+    assert is_one_crash("no route\nWORD", as_json(level="info", event="a host has moved"), "")
+    in_python = python("f", "KeyError: 3").replace("f()", "WORD")
+    assert is_one_crash(in_python, "ERRORS[3]", "errors[3]")
+
+
+@pytest.mark.parametrize("log", [STRUCTURED_OR_PADDED[at] for at in (0, 3, 7)])
+def test_so_are_those_that_a_version_recorded_which_could_not_read_such_lines(log: str) -> None:
+    same, other = (crash(log.replace("WORD", word)) for word in ("reroute", "rebalance"))
+    old = as_once_recorded(log.replace("WORD", "reroute"), "", "")
+    assert same_violation(old, same) and not same_violation(old, other)
+    (witness,) = same.witnesses
+    assert witness.last_words and witness.last_words.folded
+    folded = LastWords(*astuple(witness.last_words.folded))
+    assert same_violation(Violation("crash", (replace(witness, last_words=folded),)), same)
