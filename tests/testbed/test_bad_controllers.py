@@ -1,16 +1,22 @@
+import socket
+from collections.abc import Iterator
+from contextlib import ExitStack
 from math import inf
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
+from tests.testbed.toys import LINK_DOWN, RING, SETTLE, all_of, flow_mods, run, toy
 from winnow.replay.driver import Replayer
-from winnow.testbed.errors import FloodError, StartError
+from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.options import Options
 from winnow.testbed.processes.workspace import Workspace
+from winnow.testbed.recorder import record
 from winnow.testbed.settling.strain import Strain, Usage
+from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.target import Check
@@ -202,3 +208,19 @@ def test_a_replica_that_is_paused_as_it_starts_still_gets_its_time(tmp_path: Pat
     lines = [{"do": f"controller-{do}", "replica": 1} for do in ("crash", "start", "pause")]
     resume = {"do": "controller-resume", "replica": 1, "wait": 31}
     assert not run(tmp_path, toy(3), *lines, SETTLE, resume).summary.unjudged
+
+
+def test_a_port_that_another_program_takes_is_not_held_against_the_controller() -> None:
+    with ExitStack() as strangers:
+
+        def lines(testbed: Testbed) -> Iterator[Line]:
+            yield from (Line("controller-crash", replica=0), Line("settle"))
+            main = testbed.replicas[0].main
+            main.await_end()
+            address = ("127.0.0.1", int(main.placeholders["peer_port"]))
+            strangers.enter_context(socket.create_server(address))
+            yield Line("controller-start", replica=0)
+
+        with pytest.raises(ControllerError, match="another program") as raised:
+            record(toy(), RING, lines, None)
+    assert not raised.value.is_controllers_doing

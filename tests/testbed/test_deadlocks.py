@@ -13,7 +13,7 @@ from winnow.replay.driver import Replayer
 from winnow.report.scenario import scenario_of
 from winnow.testbed import recorder
 from winnow.testbed.options import Options
-from winnow.testbed.settling import settle
+from winnow.testbed.settling import grace
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target import Check, Target, TargetFile
@@ -308,7 +308,7 @@ def test_a_probe_that_ran_out_of_cpu_is_not_the_controllers_doing(
     """While the replica sleeps, the kernel is made to say that it is waiting for a core."""
     target = make_target(tmp_path / "toy", "def react(switch):\n    time.sleep(3600)")
     waits_s = itertools.count()
-    monkeypatch.setattr(settle, "cpu_waits_s", lambda _pids: {"thread": next(waits_s)})
+    monkeypatch.setattr(grace, "cpu_waits_s", lambda _pids: {"thread": next(waits_s)})
     summary = run(
         tmp_path, load_target(target), LINK_DOWN, SETTLE, *RESTART, options=WATCHED
     ).summary

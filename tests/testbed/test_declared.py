@@ -1,7 +1,10 @@
 """Inputs and invariants that a target declares for itself."""
 
+import os
+from contextlib import ExitStack
 from itertools import permutations
 from pathlib import Path
+from subprocess import Popen
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +13,7 @@ from tests.cli.test_commands import as_json, winnow
 from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
+from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.output import output_of
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
@@ -135,6 +139,42 @@ def test_a_command_that_hangs_is_a_violation(tmp_path: Path) -> None:
     hangs = in_shell("! test -e {state_dir}/red || sleep 1000")
     violation = verdict(tmp_path, declaring(MARKING, hangs), MARK)
     assert violation and violation.witnesses[0].place == "no answer"
+
+
+@pytest.mark.parametrize(
+    ("script", "on"),
+    [
+        ("sleep 6", "cluster"),
+        ("sleep 6", "every-replica"),
+        ("! rm {state_dir}/red; status=$?; sleep 6; exit $status", "cluster"),
+    ],
+    ids=["at the last settle", "on each replica", "at its second try"],
+)
+def test_each_run_of_a_command_may_take_all_of_grace(tmp_path: Path, script: str, on: str) -> None:
+    target = declaring(MARKING, replace(in_shell(script), on=on), replicas=3)
+    target = replace(target, check=replace(target.check, grace_s=10))
+    options = Options(watches_out_grace=True)
+    summary = run(tmp_path, target, MARK, options=options).summary
+    assert (summary.violation, summary.unjudged) == (None, "")
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "{python} -S -c 'import time\nwhile time.process_time() < 0.2: pass'",
+        "sh -c 'for each in $(seq 100); do /bin/true; done'",
+    ],
+    ids=["one process", "many short ones"],
+)
+def test_a_command_that_is_short_of_cpu_is_not_taken_to_hang(tmp_path: Path, work: str) -> None:
+    """It shares one core with busy loops, while Winnow and the controller may use the others."""
+    core = max(os.sched_getaffinity(0))
+    slow = in_shell(f"! test -e {{state_dir}}/red || taskset -c {core} {work}")
+    loop = ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
+    with ExitStack() as rivals:
+        for _ in range(4):
+            rivals.callback(rivals.enter_context(Popen(loop, start_new_session=True)).kill)
+        assert run(tmp_path, declaring(MARKING, slow), MARK).summary.violation is None
 
 
 def test_a_command_that_does_not_exist_is_the_users_mistake(tmp_path: Path) -> None:

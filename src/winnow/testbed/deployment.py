@@ -13,12 +13,14 @@ from winnow.fabric.checking.invariants import Checker
 from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.channels.owners import sockets_of
 from winnow.testbed.channels.poller import Poller
-from winnow.testbed.channels.ports import Ports
+from winnow.testbed.channels.ports import Ports, sockets_on
 from winnow.testbed.channels.proxy import Proxy, wire_opener
 from winnow.testbed.channels.stand_in import StandIn
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.declared.states import Groups, StateInvariant
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
@@ -84,6 +86,7 @@ class Deployment:
     def _build_machines(self, workspace: Workspace) -> None:
         target, options, resources = self.target, self.options, self.resources
         addresses = Addresses(self.layout, target.lists, resources.enter_context(Ports()))
+        self._ports_of = addresses.ports_of
         ports = (each.front_port for each in addresses.endpoints)
         self.clock.start(ports, options.real_time, options.orders_timers)
         around = Surroundings(
@@ -95,7 +98,11 @@ class Deployment:
         ]
         self.replicas = self.machines[: target.replicas]
         self.supervisor = Supervisor(
-            self.machines, self._connect, self._disconnect, self._note_exit
+            self.machines,
+            self._require_free_ports,
+            self._connect,
+            self._disconnect,
+            self._note_exit,
         )
         self.proxy = Proxy(addresses, self.machines, self.exchange)
         self.control_ports: list[ControlPort] = []
@@ -120,6 +127,21 @@ class Deployment:
             self.recording.warn(line.removeprefix("winnow: "))
         text = f"{process.name}: {line}" if self.target.processes else line
         self.recording.add_output(self.exchange.now_us, process.machine, text)
+
+    def _require_free_ports(self, member: Member) -> None:
+        """While a process is down, a program that knows nothing of Winnow can take its port. The
+        controller must not be blamed for what would follow.
+        """
+        for port in self._ports_of(member.id):
+            if inodes := sockets_on(port):
+                pids = (pid for machine in self.machines for pid in machine.pids())
+                if inodes.isdisjoint(each for pid in pids for each in sockets_of(pid)):
+                    error = ControllerError(
+                        f"{member} cannot be started, because another program has taken its port "
+                        f"{port}; run it again"
+                    )
+                    error.is_controllers_doing = False
+                    raise error
 
     def _connect(self, member: Member) -> None:
         self.proxy.process_started(member.id)

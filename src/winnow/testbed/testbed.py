@@ -54,6 +54,7 @@ class Testbed(Deployment):
         self._started_s = inf  # when the start-up ended
         self.has_probed = False  # with a probe that no recorded input would bring about again
         self.inputs = 0
+        self.command: Process | None = None  # the one that the loop is waiting for
         self.failed_commands = 0  # counts the inputs whose commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
         self.slowed_s = 0.0  # the most that orderings can have put one clock behind another
@@ -379,9 +380,11 @@ class Testbed(Deployment):
         def is_over() -> bool:
             return process.exit_status is not None or (is_overdue is not None and is_overdue())
 
+        self.command = process
         try:
             self.run_until(is_over, inf if is_overdue else self.target.check.startup_s)
         finally:
+            self.command = None
             process.end()
         return process
 

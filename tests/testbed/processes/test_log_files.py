@@ -1,5 +1,7 @@
+from contextlib import closing
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, all_of, run, toy
@@ -23,6 +25,26 @@ def test_a_log_is_followed_through_half_lines_rotation_and_truncation(tmp_path: 
     log.read()
     log.close()
     assert lines == ["first", "second", "after the rotation", "anew"]
+
+
+@pytest.mark.parametrize("anew", [["banner"], ["banner", "more"], ["a longer banner"]])
+def test_a_log_that_is_emptied_and_filled_between_two_looks_is_read_anew(
+    tmp_path: Path, anew: list[str]
+) -> None:
+    path, lines = tmp_path / "log", list[str]()
+    path.touch()
+    with closing(LogFile(path, lines.append)) as log:
+        log.read()
+        for life in (["banner"], anew, [], anew, anew):
+            path.write_text("".join(f"{line}\n" for line in life))
+            log.read()
+            log.read()
+            assert lines == life
+            lines.clear()
+        with path.open("a") as stream:
+            stream.write("appended\n")
+        log.read()
+    assert lines == ["appended"]
 
 
 def logging_to_a_file(target: Target) -> Target:

@@ -72,6 +72,13 @@ class Addresses:
                 values[f"{endpoint.channel}_address"] = self._address_of(endpoint)
         return values
 
+    def ports_of(self, process: ProcessId) -> list[int]:
+        """The ports on which this process is to listen."""
+        ports = [each.real_port for each in self.endpoints if each.owner == process]
+        if process.name == self.layout.controller:
+            ports += [self.openflow_ports[process.machine], self._api_ports[process.machine]]
+        return ports
+
     def _address_of(self, endpoint: Endpoint) -> str:
         return f"{LOOPBACK}:{endpoint.real_port if self._is_diverted else endpoint.front_port}"
 

@@ -19,6 +19,7 @@ LOOPBACK = "127.0.0.1"
 _PORTS = range(20000, 65536)  # a farm on this machine listens on lower ports
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
+_INODE_COLUMN = 9  # of /proc/net/tcp
 
 
 def ephemeral_ports() -> range:
@@ -51,3 +52,17 @@ class Ports(ExitStack):
                 self.push(claim.pop_all())
                 return port
         raise StartError(f"no port is free from {_PORTS[0]} to {_PORTS[-1]}")
+
+
+def sockets_on(port: int) -> set[str]:
+    """The inodes of the open sockets that would keep a server from listening on this port."""
+    with suppress(OSError), socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        probe.bind((LOOPBACK, port))
+        return set()
+    rows: list[list[str]] = []
+    for table in ("tcp", "tcp6"):
+        with suppress(OSError):
+            rows += map(str.split, Path("/proc/net", table).read_text().splitlines())
+    # A socket that has been closed, as in TIME_WAIT, has the inode 0.
+    return {row[_INODE_COLUMN] for row in rows if row[1].endswith(f":{port:04X}")} - {"0"}

@@ -8,6 +8,7 @@ as `grace` lasts, which is the time that the controller gets to mend a violation
 import re
 import shlex
 from collections.abc import Callable
+from functools import partial
 
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
@@ -16,6 +17,7 @@ from winnow.trace.targets.declarations import ONCE, DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
 
 _TRIES_PER_GRACE = 8
+_NO_ANSWER = "no answer"
 _CANNOT_BE_RUN = (126, 127)  # the exit statuses with which a shell says so
 # Words with a digit are left out when two failures are compared, since the same fault may show
 # other ids, ports or folders in another run.
@@ -57,23 +59,28 @@ def check_commands(
         deadline_s = max(grace_s, elapsed_s() + own_grace_s / 2)
         while not testbed.crash and testbed.may_judge(invariant):
             began_s = elapsed_s()
-            limit_s = max(deadline_s, began_s + own_grace_s / 2)
             testbed.commands_tried.add(invariant.name)
-            witness = _try_everywhere(testbed, invariant, elapsed_s, limit_s)
+            witness = _try_everywhere(testbed, invariant, elapsed_s, deadline_s)
             if witness is None:
                 break
-            if not invariant.retry or began_s >= deadline_s or elapsed_s() >= limit_s:
+            if not invariant.retry or began_s >= deadline_s or witness.place == _NO_ANSWER:
                 return testbed.crash or Violation(invariant.name, (witness,))
             testbed.run_until(lambda: False, own_grace_s / _TRIES_PER_GRACE)
     return testbed.crash
 
 
 def _try_everywhere(
-    testbed: Testbed, invariant: DeclaredInvariant, elapsed_s: Callable[[], float], limit_s: float
+    testbed: Testbed,
+    invariant: DeclaredInvariant,
+    elapsed_s: Callable[[], float],
+    deadline_s: float,
 ) -> Witness | None:
     machines = list(filter(testbed.is_in_service, machines_for(invariant.on, testbed.target)))
     for machine in machines[:1] if invariant.on == ONCE else machines:
-        process = testbed.run_command(machine, invariant.command, lambda: elapsed_s() >= limit_s)
+        # However late it begins, a command that takes less than `grace` is not taken to hang.
+        limit_s = max(deadline_s, elapsed_s() + testbed.target.check.grace_s)
+        is_overdue = partial(_has_reached, elapsed_s, limit_s)
+        process = testbed.run_command(machine, invariant.command, is_overdue)
         if process.exit_status == 0:
             continue
         said = next((line for line in reversed(process.tail) if line.strip()), "")
@@ -85,6 +92,10 @@ def _try_everywhere(
             testbed.recording.add_output(testbed.exchange.now_us, machine, output)
         where = "" if invariant.on == ONCE else f" at replica {machine}"
         text = f"Its command {process.ending}{where}: {said or 'no output'}"
-        place = "no answer" if process.exit_status is None else _NUMBERED.sub("#", said)
+        place = _NO_ANSWER if process.exit_status is None else _NUMBERED.sub("#", said)
         return Witness("command", place, text)
     return None
+
+
+def _has_reached(elapsed_s: Callable[[], float], limit_s: float) -> bool:
+    return elapsed_s() >= limit_s

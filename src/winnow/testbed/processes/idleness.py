@@ -21,6 +21,7 @@ from pathlib import Path
 _BUSY_STATES = b"RD"
 _STAT_BYTES = 512
 _THREAD_COUNT_FIELD = 17  # of /proc/PID/stat, counted from the state
+_CPU_FIELDS = slice(11, 15)
 
 _CROWD_THREADS = 96
 _RESTLESS_THREADS = 16
@@ -181,6 +182,25 @@ def cpu_waits_s(pids: list[int]) -> dict[str, float]:
             for thread in Path(f"/proc/{pid}/task").iterdir():
                 waits[thread.name] = int((thread / "schedstat").read_bytes().split()[1]) / 1e9
     return waits
+
+
+def is_any_awake(pids: list[int]) -> bool:
+    """Whether a thread of these processes is at work, or waits for a core or the timekeeper."""
+    paths = (f"/proc/{pid}/task/{thread}/stat" for pid in pids for thread in _threads_of(pid))
+    return any(_fields_of(path)[:1] in ([b"R"], [b"D"], [b"t"]) for path in paths)
+
+
+def used_cpu_s(pids: list[int]) -> float:
+    """The CPU time of these processes, and of all their children that have ended."""
+    ticks = (each for pid in pids for each in _fields_of(f"/proc/{pid}/stat")[_CPU_FIELDS])
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def _fields_of(stat: str) -> list[bytes]:
+    try:
+        return Path(stat).read_bytes().rpartition(b") ")[2].split()
+    except OSError:
+        return []
 
 
 def own_cpu_wait_s() -> float:

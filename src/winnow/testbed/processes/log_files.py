@@ -1,8 +1,9 @@
 """Reads a controller's output line by line, from a pipe or from a log file."""
 
+import mmap
 import os
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -24,6 +25,32 @@ class LineReader:
             self._on_line(line[:_MAX_LINE_BYTES].decode(errors="replace").rstrip("\r"))
 
 
+class _Tripwire:
+    """Notices that a file has been emptied, even if it has been filled again with the same text.
+
+    Neither the file's size nor its times show that. So this maps its first byte privately, and
+    zeroes that copy. Linux discards the copy when the file is emptied. Only system calls touch the
+    mapping, since they fail where a plain access to an empty file would raise SIGBUS.
+    """
+
+    def __init__(self, stream: BinaryIO) -> None:
+        with ExitStack() as resources, Path("/dev/zero").open("rb", buffering=0) as zeroes:
+            mapping = mmap.mmap(stream.fileno(), 1, access=mmap.ACCESS_COPY)
+            self._first_byte = resources.enter_context(mapping)
+            zeroes.readinto(self._first_byte)
+            self._reading_end, self._writing_end = os.pipe()
+            resources.callback(os.close, self._reading_end)
+            resources.callback(os.close, self._writing_end)
+            self.close = resources.pop_all().close
+
+    def is_tripped(self) -> bool:
+        try:
+            os.write(self._writing_end, self._first_byte)
+        except OSError:
+            return True
+        return os.read(self._reading_end, 1) != b"\0"
+
+
 class LogFile:
     """Follows a log file as `tail -F` does. It need not exist yet, and may be emptied or
     rotated.
@@ -33,6 +60,7 @@ class LogFile:
         self._path = path
         self._lines = LineReader(on_line)
         self._stream: BinaryIO | None = None
+        self._tripwire: _Tripwire | None = None
 
     def read(self) -> None:
         # What was written just before a rotation is still in the old file.
@@ -49,10 +77,20 @@ class LogFile:
         return not os.path.samestat(named, os.fstat(self._stream.fileno()))
 
     def _drain(self) -> None:
-        if self._stream and (data := self._stream.read(_READ_BYTES)):
+        if self._stream is None:
+            return
+        if self._tripwire is None and os.fstat(self._stream.fileno()).st_size:
+            with suppress(OSError, ValueError):  # if it cannot be mapped, its size must do
+                self._tripwire = _Tripwire(self._stream)
+        data = self._stream.read(_READ_BYTES)
+        if self._tripwire and self._tripwire.is_tripped():
+            self.close()  # it is read from its start when it has been opened again
+        elif data:
             self._lines.feed(data)
 
     def close(self) -> None:
+        if self._tripwire:
+            self._tripwire.close()
         if self._stream:
             self._stream.close()
-        self._stream, self._lines.unfinished = None, b""
+        self._stream, self._tripwire, self._lines.unfinished = None, None, b""

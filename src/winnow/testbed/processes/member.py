@@ -126,7 +126,6 @@ class Member:
         return Process(words, env, self._here, poller, clock, on_line, owner=self.id)
 
     def start(self) -> None:
-        self.await_end()  # until then, the old process may hold the ports
         self.started_s = self.around.poller.tick()
         self.readiness.restart()
         self.process = self.run(self.spec.command, is_own=True)

@@ -16,6 +16,7 @@ class Supervisor:
     """
 
     machines: list[Machine]
+    on_starting: Callable[[Member], None]  # is called once its last life has quite ended
     on_started: Callable[[Member], None]
     on_killed: Callable[[list[Member]], None]
     on_exit: Callable[[Member], None]  # is called for a process that has exited by itself
@@ -39,6 +40,8 @@ class Supervisor:
         return bool(down)
 
     def _start(self, member: Member) -> None:
+        member.await_end()  # until then, the old process may hold the ports
+        self.on_starting(member)
         member.start()
         self.on_started(member)
 

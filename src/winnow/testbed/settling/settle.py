@@ -11,17 +11,15 @@ makes a loop. The invariants hold at 2 s, but that proves nothing, so the settle
 the loop. If the controller needed a minute, the settle would end unjudged after 8 s.
 """
 
-import os
 from dataclasses import dataclass
 from math import inf
 from typing import NoReturn
 
 from winnow.fabric.wiring import Place
 from winnow.testbed.channels.control import ControlPort
-from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
-from winnow.testbed.processes.idleness import cpu_waits_s
+from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.testbed import Testbed
 from winnow.trace.violation import Violation
 
@@ -29,7 +27,6 @@ from winnow.trace.violation import Violation
 LONGEST_IN_GRACES = 4
 # A controller that is idle for more of its time than this has no backlog of work.
 _KEEPS_UP_IDLE_SHARE = 0.2
-_LONGEST_LAG = 8  # times the longest that a settle may take otherwise
 _PROBED_AT_ONCE_IN_MID_RUN = 16  # switches. Hundreds would hold a replica's heartbeats up
 _STARVED = "the controller was starved of CPU"
 
@@ -111,7 +108,7 @@ def settle(
     """
     testbed.voters = ask_for_voters(testbed)
     has_waited_in_vain = not testbed.await_ready()
-    clock = _GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
+    clock = GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
     newcomers = _Newcomers(testbed)
@@ -179,7 +176,7 @@ def look_for_deadlock(testbed: Testbed) -> Settled:
         return Settled(None)
     patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
     patience_s += testbed.startup_left_s
-    clock = _GraceClock(testbed, 2 * patience_s)
+    clock = GraceClock(testbed, 2 * patience_s)
     probed = testbed.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
     while (why := testbed.why_unread(probed)) and not testbed.crash:
         if clock.elapsed_s() >= patience_s:
@@ -190,7 +187,7 @@ def look_for_deadlock(testbed: Testbed) -> Settled:
     return Settled(None)
 
 
-def _judge_by_commands(testbed: Testbed, clock: "_GraceClock", grace_s: float) -> Settled:
+def _judge_by_commands(testbed: Testbed, clock: GraceClock, grace_s: float) -> Settled:
     def elapsed_s() -> float:
         return inf if clock.is_exhausted() else clock.elapsed_s()
 
@@ -335,52 +332,3 @@ class _WorkWatch:
         if self._probed is None:
             self._probed = self._testbed.probe_replicas()
         return self._testbed.why_unread(self._probed)
-
-
-class _GraceClock:
-    """Measures how much the controller has used of its `grace`, the time that it gets to mend a
-    broken invariant.
-
-    It leaves out the time in which Winnow was stalled or checking, a thread waited for a core, a
-    restarted replica was loading, or a replica's clock was slowed to decide an election.
-    """
-
-    def __init__(self, testbed: Testbed, longest_s: float) -> None:
-        self._testbed = testbed
-        self._longest_s = longest_s
-        self._began_s = testbed.poller.tick()
-        self._stalls_before = testbed.poller.stalls
-        self._waits: dict[str, float] = {}
-        self._look_every_s = testbed.target.check.grace_s / 8
-        self._next_look_s = self._began_s + self._look_every_s
-        self._starved_s = 0.0
-        self._excused_before_s = testbed.slowed_s + testbed.loading_s
-
-    def elapsed_s(self) -> float:
-        testbed = self._testbed
-        if testbed.now_s >= self._next_look_s:
-            self._next_look_s = testbed.now_s + self._look_every_s
-            self._add_starvation()
-        return self._unfrozen_s() - self._starved_s
-
-    def is_exhausted(self) -> bool:
-        """Whether the settle must end, as it must even if every iteration of the loop lags."""
-        has_lagged_on = self._stalls().lagged_s > _LONGEST_LAG * self._longest_s
-        return has_lagged_on or self._unfrozen_s() > self._longest_s
-
-    def _stalls(self) -> Stalls:
-        return self._testbed.poller.stalls.since(self._stalls_before)
-
-    def _unfrozen_s(self) -> float:
-        testbed, stalls = self._testbed, self._stalls()
-        excused_s = testbed.slowed_s + testbed.loading_s - self._excused_before_s
-        return testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - excused_s
-
-    def _add_starvation(self) -> None:
-        pids = [os.getpid(), *self._testbed.clock.pids]
-        for machine in self._testbed.machines:
-            pids += machine.pids()
-        before, self._waits = self._waits, cpu_waits_s(pids)
-        waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
-        if not self._testbed.is_loading:  # that time is left out already
-            self._starved_s += min(max(waits_s, default=0.0), self._look_every_s)

@@ -1,0 +1,84 @@
+"""The clock that measures `grace`. It stands still whenever the controller has no fair chance."""
+
+import os
+
+from winnow.testbed.channels.poller import Stalls
+from winnow.testbed.processes.idleness import cpu_waits_s, is_any_awake, used_cpu_s
+from winnow.testbed.processes.process import Process
+from winnow.testbed.testbed import Testbed
+
+_LONGEST_LAG = 8  # times the longest that a settle may take otherwise
+
+
+class _CommandWatch:
+    """Estimates for how long an invariant's command waits for a core.
+
+    The kernel's own figure for that ends with each process, and a script may start hundreds. So if
+    the command has work to do, it is taken to have waited for all the time that it did not use.
+    """
+
+    def __init__(self, testbed: Testbed) -> None:
+        self._testbed = testbed
+        self._command: Process | None = None
+        self._real_s, self._used_s = testbed.poller.real_s, 0.0
+
+    def wait_s(self) -> float:
+        """The estimate for the time since the last call."""
+        command, real_s = self._testbed.command, self._testbed.poller.real_s
+        pids = command.pids() if command else []
+        used_s = used_cpu_s(pids)
+        used_before_s = self._used_s if command is self._command else 0.0
+        unused_s = real_s - self._real_s - (used_s - used_before_s)
+        self._command, self._real_s, self._used_s = command, real_s, used_s
+        return max(unused_s, 0.0) if is_any_awake(pids) else 0.0
+
+
+class GraceClock:
+    """Measures how much the controller has used of its `grace`, the time that it gets to mend a
+    broken invariant.
+
+    It leaves out the time in which Winnow was stalled or checking, a thread waited for a core, a
+    restarted replica was loading, or a replica's clock was slowed to decide an election.
+    """
+
+    def __init__(self, testbed: Testbed, longest_s: float) -> None:
+        self._testbed = testbed
+        self._longest_s = longest_s
+        self._began_s = testbed.poller.tick()
+        self._stalls_before = testbed.poller.stalls
+        self._waits: dict[str, float] = {}
+        self._look_every_s = testbed.target.check.grace_s / 8
+        self._next_look_s = self._began_s + self._look_every_s
+        self._starved_s = 0.0
+        self._commands = _CommandWatch(testbed)
+        self._excused_before_s = testbed.slowed_s + testbed.loading_s
+
+    def elapsed_s(self) -> float:
+        testbed = self._testbed
+        if testbed.now_s >= self._next_look_s:
+            self._next_look_s = testbed.now_s + self._look_every_s
+            self._add_starvation()
+        return self._unfrozen_s() - self._starved_s
+
+    def is_exhausted(self) -> bool:
+        """Whether the settle must end, as it must even if every iteration of the loop lags."""
+        has_lagged_on = self._stalls().lagged_s > _LONGEST_LAG * self._longest_s
+        return has_lagged_on or self._unfrozen_s() > self._longest_s
+
+    def _stalls(self) -> Stalls:
+        return self._testbed.poller.stalls.since(self._stalls_before)
+
+    def _unfrozen_s(self) -> float:
+        testbed, stalls = self._testbed, self._stalls()
+        excused_s = testbed.slowed_s + testbed.loading_s - self._excused_before_s
+        return testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - excused_s
+
+    def _add_starvation(self) -> None:
+        pids = [os.getpid(), *self._testbed.clock.pids]
+        for machine in self._testbed.machines:
+            pids += machine.pids()
+        before, self._waits = self._waits, cpu_waits_s(pids)
+        waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
+        waits_s.append(self._commands.wait_s())
+        if not self._testbed.is_loading:  # that time is left out already
+            self._starved_s += min(max(waits_s), self._look_every_s)
