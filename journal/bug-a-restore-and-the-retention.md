@@ -6,8 +6,6 @@
 
 **Cause.** A restore went by the folder's files, and took a blob for safe once it was uploaded.
 
-**Fix.** It leaves out the traces that its ledger calls deleted. Once the ledger is replaced, it looks for every blob that the old farm could have deleted, and uploads those that are gone. A deletion that is still on its way at that moment can be missed; the next backup names that trace, unless its folder has it.
+**Fix.** It leaves out the traces that its ledger calls deleted. It saves the others under [a generation that the old ledger cannot delete](bug-a-second-restore-is-in-reach-of-an-old-tombstone.md).
 
 **Test.** `test_a_restore_does_not_bring_back_what_the_retention_had_deleted` and `test_a_restore_puts_back_what_the_farm_deletes_until_it_is_replaced` in `tests/farm/operate/test_backup_faults.py`.
-
-**Cost.** With `--replace`, one more call for each trace.

@@ -89,7 +89,8 @@ class Frontend:
             raise KeyInUseError(existing)
         if existing and job:
             _require_same(existing, job)
-        await self._put(data)
+        with _nothing_changed():
+            await self.registry.put(data)
         await self._register(data, cover, trace, by)
         with _partly_done():
             if job or not existing:

@@ -71,7 +71,29 @@ async def lose_every_disk(rig: Rig) -> None:
 
 
 def holders(rig: Rig, trace: str) -> set[str]:
-    return {path.parents[2].name for path in rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.?")}
+    return {path.parents[2].name for path in copies_of(rig, trace)}
+
+
+def copies_of(rig: Rig, trace: str) -> list[Path]:
+    return [*rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.*[0-9]")]
+
+
+async def expire(rig: Rig, trace: str) -> set[int]:
+    """Has the retention delete a trace, and gives the generations that have tombstones."""
+    async with rig.client() as storage:
+        registry = Frontend(storage, Catalog(storage.ledger)).registry
+        await patiently(lambda: registry.sweep(time.time() + 60))
+    tombstones = rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.*.deleted")
+    return {int(path.name.split(".")[1]) for path in tombstones}
+
+
+async def read_after_deletions(rig: Rig, trace: str, generations: set[int]) -> bytes:
+    """These deletions arrive late, or are the tombstones of an old disk whose clock was fast."""
+    async with rig.client("reader") as storage:
+        for generation in generations:
+            await patiently(partial(storage.blobs.delete, trace, generation))
+        assert holders(rig, trace)
+        return await patiently(lambda: storage.blobs.get(trace))
 
 
 @contextlib.contextmanager
@@ -245,7 +267,7 @@ async def test_the_retention_frees_a_trace_that_a_restore_saved_past_its_tombsto
     await sweep()
     await winnow(rig, "restore", tmp_path / "saved", "--replace")
     await rig.whole(*STORES)
-    assert [*rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.1")]
+    assert holders(rig, trace)
     await sweep()
     await until(lambda: not holders(rig, trace), 60)
 
@@ -299,19 +321,20 @@ async def test_a_restore_puts_back_what_the_farm_deletes_until_it_is_replaced(
     saved, access, decree = tmp_path / "saved", rig.farm.config().coordinator.access, epochs.decree
     receipt = await submit(rig, a_trace(0), "key")
     await back_up(access, saved)
+    deleted: set[int] = set()
 
     async def sweep_first(access: Access, ledger: copy.Copy) -> epochs.EpochStarted:
         async with rig.client() as storage:
             frontend = Frontend(storage, Catalog(storage.ledger))
             await patiently(lambda: frontend.cancel(str(receipt.job), "alice"))
-            await patiently(lambda: frontend.registry.sweep(time.time() + 60))
-        await until(lambda: not holders(rig, receipt.trace))
+        deleted.update(await expire(rig, receipt.trace))
         return await decree(access, ledger)
 
     monkeypatch.setattr(epochs, "decree", sweep_first)
     assert not (await restore(access, saved, may_replace=True)).missing
     async with rig.client("reader") as storage:
         assert await patiently(lambda: storage.blobs.get(receipt.trace)) == a_trace(0)
+    assert await read_after_deletions(rig, receipt.trace, deleted) == a_trace(0)
 
 
 async def test_a_backup_gets_through_with_one_store_down_though_a_blob_is_deleted_meanwhile(
@@ -436,20 +459,47 @@ async def test_a_restored_trace_is_out_of_reach_of_a_tombstone_on_a_disk_that_re
     await until(lambda: not holders(rig, trace))
 
 
-@pytest.mark.xfail(reason="the ledger does not know a restored trace's generation", strict=False)
-async def test_nor_on_a_farm_that_has_been_restored_before(rig: Rig, tmp_path: Path) -> None:
-    """The second restore saves the very generation that the retention has deleted in between."""
-    saved, access = tmp_path / "saved", rig.farm.config().store.access
+@pytest.mark.parametrize("second", ["first", "later"])
+async def test_nor_on_a_farm_that_has_been_restored_before(
+    rig: Rig, tmp_path: Path, second: str
+) -> None:
+    """The second restore is of the same backup, or of one that knows of the first restore."""
+    access = rig.farm.config().store.access
     trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
-    deleted = 0
-    for is_first in (True, False):
-        await back_up(access, saved)
-        await lose_every_disk(rig)
-        await restore(access, saved, may_replace=False)
-        if is_first:
-            async with rig.client() as storage:
-                deleted = await patiently(partial(storage.blobs.latest_generation, trace))
-    async with rig.client() as storage:
-        for generation in range(deleted + 1):  # the tombstones of a disk that returns
-            await patiently(partial(storage.blobs.delete, trace, generation))
-    assert holders(rig, trace)
+    await back_up(access, tmp_path / "first")
+    await lose_every_disk(rig)
+    await restore(access, tmp_path / "first", may_replace=False)
+    await back_up(access, tmp_path / "later")
+    deleted = await expire(rig, trace)
+    await until(lambda: not holders(rig, trace))
+    await lose_every_disk(rig)
+    await restore(access, tmp_path / second, may_replace=False)
+    assert await read_after_deletions(rig, trace, deleted) == a_trace(0)
+
+
+async def test_nor_is_a_trace_that_is_submitted_again_after_a_restore(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The backup is older than the trace, so the restored ledger knows nothing of its deletion."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    await back_up(access, saved)
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+    deleted = await expire(rig, trace)
+    await lose_every_disk(rig)
+    await restore(access, saved, may_replace=False)
+    await submit(rig, a_trace(0), "key", minimize=False)
+    assert await read_after_deletions(rig, trace, deleted) == a_trace(0)
+    await expire(rig, trace)
+    await until(lambda: not holders(rig, trace))
+
+
+async def test_a_restore_does_not_leave_the_farm_with_each_trace_twice(
+    rig: Rig, tmp_path: Path
+) -> None:
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    trace = (await submit(rig, a_trace(0), "key")).trace
+    await back_up(access, saved)
+    before = {path.name for path in copies_of(rig, trace)}
+    await restore(access, saved, may_replace=True)
+    await until(lambda: not before & {path.name for path in copies_of(rig, trace)})
+    assert await read_after_deletions(rig, trace, set()) == a_trace(0)

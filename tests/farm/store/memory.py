@@ -157,8 +157,8 @@ class MemoryBlobs:
     async def size_bytes(self, blob_id: str) -> int:
         return len(await self.get(blob_id))
 
-    async def latest_generation(self, blob_id: str) -> int:
-        return max(self._generations.get(blob_id, ()), default=0)
+    async def generations(self, blob_id: str) -> set[int]:
+        return {*self._generations.get(blob_id, ())}
 
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         def change() -> None:
@@ -214,6 +214,9 @@ class MemoryStorage:
 
     def health(self) -> Health:
         return Health("the stores cannot be reached" if self.faults.cut_off else None)
+
+    async def bases(self) -> list[int]:
+        return [0]
 
     async def require_writable(self) -> None:
         await self.faults.read(lambda: None)

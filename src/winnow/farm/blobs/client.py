@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from winnow.farm.blobs.remote import (
+    LONG_AGO_UNIX_S,
     PREFIXES,
     SILENCE_S,
     CallFailedError,
@@ -157,13 +158,22 @@ class StoredBlobs:
 
         Any other store that has a copy drops it when it sees those tombstones.
         """
-        key, unix_s = Key(blob_id, generation), self.unix_s()
+        await self._bury(Key(blob_id, generation), self.unix_s())
+
+    async def drop_spare(self, key: Key) -> None:
+        """Frees the room of one generation of a blob that has been saved under another.
+
+        The blob is still wanted, so these tombstones have no date, and remove no copy elsewhere.
+        """
+        await self._bury(key, LONG_AGO_UNIX_S)
+
+    async def _bury(self, key: Key, unix_s: float) -> None:
         try:
             await first_answers(
-                self._in_order(blob_id), lambda store: store.delete(key, unix_s), self._copies
+                self._in_order(key.blob_id), lambda store: store.delete(key, unix_s), self._copies
             )
         except TooFewAnswersError as error:
-            raise UnavailableError(f"blob {blob_id} cannot be deleted now: {error}") from error
+            raise UnavailableError(f"blob {key.blob_id} cannot be deleted now: {error}") from error
 
     async def list(self) -> AsyncIterator[str]:
         """Gives the id of every blob, or raises UnavailableError if the list could lack some."""
@@ -175,9 +185,9 @@ class StoredBlobs:
         """Whether `list` would give this blob. It needs no answer from every store either."""
         return blob_id in await self._ids_under(blob_id[:2])
 
-    async def latest_generation(self, blob_id: str) -> int:
-        keys = await self._keys_under(blob_id[:2])
-        return max((key.generation for key in keys if key.blob_id == blob_id), default=0)
+    async def generations(self, blob_id: str) -> set[int]:
+        keys = await self.keys_under(blob_id[:2])
+        return {key.generation for key in keys if key.blob_id == blob_id}
 
     async def require_room(self) -> None:
         """Raises UnavailableError unless enough stores answer and have room for new traces."""
@@ -301,9 +311,10 @@ class StoredBlobs:
             raise DamagedError(f"every copy of blob {blob_id} is damaged")
 
     async def _ids_under(self, prefix: str) -> Sequence[str]:
-        return sorted({key.blob_id for key in await self._keys_under(prefix)})
+        return sorted({key.blob_id for key in await self.keys_under(prefix)})
 
-    async def _keys_under(self, prefix: str) -> Sequence[Key]:
+    async def keys_under(self, prefix: str) -> Sequence[Key]:
+        """The keys of the blobs whose ids begin with `prefix`. It fails as `list` does."""
         # Stores that have lately failed are left out at first. They are waited for only if the
         # others' lists are not enough.
         trusted = [store for store in self._stores if not store.is_distrusted]

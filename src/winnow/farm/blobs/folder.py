@@ -27,7 +27,7 @@ from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterab
 from pathlib import Path
 from typing import BinaryIO
 
-from winnow.farm.blobs.remote import Deletion, Listing, Stock
+from winnow.farm.blobs.remote import LONG_AGO_UNIX_S, Deletion, Listing, Stock
 from winnow.farm.blobs.sealed import (
     MAX_MANIFEST_BYTES,
     Key,
@@ -55,8 +55,6 @@ FOLDERS = tuple(f"{number:02x}" for number in range(256))
 
 _DELETED = ".deleted"
 _DAMAGED = ".damaged"
-# A deletion whose date is not known counts as older than every copy, so it removes none.
-_LONG_AGO_UNIX_S = 0.0
 # These errors are about the process, and say nothing of the file that it was reading.
 _NOT_THE_FILES_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
@@ -193,7 +191,7 @@ class BlobFolder:
             with contextlib.suppress(FileNotFoundError):
                 unix_s = _date_in(self._path(key, _DELETED))
                 # A date in the future shows that the clock was set back, so it could be any.
-                unix_s = unix_s if unix_s <= time.time() else _LONG_AGO_UNIX_S
+                unix_s = unix_s if unix_s <= time.time() else LONG_AGO_UNIX_S
                 found.append((key, Deletion(unix_s, time.time() - unix_s)))
         return found
 
@@ -407,7 +405,7 @@ def _date_in(tombstone: Path) -> float:
     """The date of a deletion is written in its tombstone, since copying a file changes its own."""
     text = tombstone.read_bytes()
     date = text.partition(b" ")[0]
-    return float(date) if text == _with_checksum(date) else _LONG_AGO_UNIX_S
+    return float(date) if text == _with_checksum(date) else LONG_AGO_UNIX_S
 
 
 def _blocks_read() -> int:

@@ -28,6 +28,8 @@ DISTRUST_S = 10.0
 PREFIXES = tuple("0123456789abcdef")
 # Larger than a chunk, so that reading one does not stop and start the socket.
 READ_BUFFER_BYTES = 2**20
+# A deletion whose date is not known counts as older than every copy, so it removes none.
+LONG_AGO_UNIX_S = 0.0
 
 
 class CallFailedError(Exception):

@@ -42,7 +42,7 @@ class Key(Struct, frozen=True, order=True):
 
     @classmethod
     def parse(cls, name: str) -> "Key | None":
-        found = re.fullmatch(r"([0-9a-f]{64})\.(0|[1-9][0-9]{0,8})", name)
+        found = re.fullmatch(r"([0-9a-f]{64})\.(0|[1-9][0-9]{0,17})", name)
         return cls(found[1], int(found[2])) if found else None
 
 

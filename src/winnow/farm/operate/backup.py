@@ -15,6 +15,7 @@ is moved in last, once it has been read back, and only if it has every write of 
 """
 
 import asyncio
+import collections
 import contextlib
 import fcntl
 import os
@@ -31,12 +32,15 @@ from typing import TypeVar
 from msgspec import Struct
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.blobs.remote import PREFIXES
+from winnow.farm.blobs.sealed import Key
 from winnow.farm.config import Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
 from winnow.farm.operate.named_blobs import NamedBlobs
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
+from winnow.farm.store import restores
 from winnow.farm.store.calls import Caller, Head, LedgerCall, Reply
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
@@ -287,27 +291,28 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
             raise BadInputError(f"a newer Winnow wrote {source}: upgrade this farm first")
         if not may_replace:
             await _patiently(partial(_require_unused, access))
+        base = restores.draw_base()
         async with connect_blobs(access) as blobs:
-            restored = await _put_back(blobs, source, named, transfer, not may_replace)
-            if not may_replace:
-                await _patiently(partial(_require_unused, access))
-            await backup.open()
-            with contextlib.closing(backup):
-                await epochs.decree(access, backup)
-            # Until now, the farm's retention and its nights went on deleting by the old ledger.
-            at_risk = restored & named.perishable() if may_replace else set()
-            await _for_each(at_risk, partial(_put_back_if_gone, blobs, source, named))
+            await _put_back(blobs, source, named, transfer, base)
+        if not may_replace:
+            await _patiently(partial(_require_unused, access))
+        await backup.open()
+        with contextlib.closing(backup):
+            backup.apply([[restores.record_of(base)]])
+            await epochs.decree(access, backup)
     return transfer
 
 
 async def _put_back(
-    blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer, is_new: bool
-) -> set[str]:
+    blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer, base: int
+) -> None:
     """Uploads a backup's blobs, and notes those that neither it nor the farm has a good copy of.
 
-    It returns those that it has uploaded. The folder also has every trace that the retention has
-    deleted since the first backup. Those are left out, since nothing would delete them again.
+    They are saved as the generation `base`, which nothing but the restored ledger can delete. The
+    folder also has every trace that the retention has deleted since the first backup. Those are
+    left out, since nothing would delete them again.
     """
+    earlier = await _keys_on_the_farm(blobs)
     restored: set[str] = set()
     unsound: set[str] = set()
 
@@ -315,10 +320,10 @@ async def _put_back(
         if not await asyncio.to_thread(_is_sound, path):
             unsound.add(path.name)
             return
-        # A trace may have been deleted since the backup. New disks have no tombstone to step past,
-        # and an old disk may yet return with one.
-        steps = int(is_new and path.name in named.generations)
-        await blobs.put(path, named.generations.get(path.name, 0) + steps)
+        await blobs.put(path, base)
+        # Otherwise a farm that has these blobs would need room for twice as many.
+        for key in earlier.get(path.name, ()):
+            await blobs.drop_spare(key)
         restored.add(path.name)
         transfer.copied_bytes += path.stat().st_size
         if path.name in named.archives:
@@ -338,16 +343,16 @@ async def _put_back(
     await _for_each(named.all() - restored - unsound, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing.sort()
-    return restored
 
 
-async def _put_back_if_gone(
-    blobs: StoredBlobs, source: Path, named: NamedBlobs, blob_id: str
-) -> None:
-    try:
-        await blobs.size_bytes(blob_id)
-    except StoreError:
-        await blobs.put(_path_in(source, blob_id), named.generations.get(blob_id, 0))
+async def _keys_on_the_farm(blobs: StoredBlobs) -> dict[str, list[Key]]:
+    """They are by the blobs' ids. Those that cannot be listed now are left out."""
+    keys = collections.defaultdict(list)
+    with contextlib.suppress(UnavailableError):
+        for prefix in PREFIXES:
+            for key in await blobs.keys_under(prefix):
+                keys[key.blob_id].append(key)
+    return keys
 
 
 def _copy_ledger(source: Path, draft: Path) -> Head:

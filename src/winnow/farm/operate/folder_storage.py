@@ -110,8 +110,8 @@ class FolderBlobs:
     async def size_bytes(self, blob_id: str) -> int:
         return len(await self.get(blob_id))
 
-    async def latest_generation(self, blob_id: str) -> int:
-        return 0
+    async def generations(self, blob_id: str) -> set[int]:
+        return {0}
 
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         (self.folder / blob_id).unlink(missing_ok=True)
@@ -163,6 +163,9 @@ class FolderStorage:
 
     def health(self) -> Health:
         return Health(refusal=self.trouble or None)
+
+    async def bases(self) -> list[int]:
+        return [0]
 
     async def require_writable(self) -> None:
         if self.trouble:

@@ -21,7 +21,6 @@ from winnow.trace.hashing import is_blob_id
 
 class _TraceMark(Struct):
     type: str
-    generation: int = 0
 
 
 class _CampaignBlobs(Struct):
@@ -75,10 +74,10 @@ class NamedBlobs:
 
     def __init__(self) -> None:
         self.newest_format = 0
-        self.generations: dict[str, int] = {}  # of the traces that are saved
         self.archives: set[str] = set()  # the histories of ended jobs, which name more blobs
         self._for_good: set[str] = set()
         self._of_open_jobs: dict[str, str | None] = {}  # the trace of each
+        self._saved: set[str] = set()
         self._deleted: set[str] = set()
         self._nights: dict[str, _NightBlobs] = {}
         self._lessons: dict[str, dict[str, int]] = {}  # of open nights, with their versions
@@ -92,13 +91,9 @@ class NamedBlobs:
             blobs |= {lesson for lesson, version in lessons.items() if version > booked_up_to}
         return _ids_among(blobs)
 
-    def perishable(self) -> set[str]:
-        """Those that a night or the retention may delete some day."""
-        traces = {*self.generations, *self._of_open_jobs.values()} - self._deleted
-        return _ids_among(traces) | self.fleeting()
-
     def all(self) -> set[str]:
-        return self._for_good | self.perishable()
+        traces = {*self._saved, *self._of_open_jobs.values()} - self._deleted
+        return self._for_good | _ids_among(traces) | self.fleeting()
 
     def deleted(self) -> set[str]:
         """The traces that the retention has deleted, and that nothing else names."""
@@ -139,10 +134,10 @@ class NamedBlobs:
 
     def _take_mark(self, trace: str, mark: _TraceMark) -> None:
         if mark.type == "Saved":
-            self.generations[trace] = mark.generation
+            self._saved.add(trace)
             self._deleted.discard(trace)
         else:
-            self.generations.pop(trace, None)
+            self._saved.discard(trace)
             self._deleted.add(trace)
 
     def _take_job(self, job: _JobBlobs) -> None:

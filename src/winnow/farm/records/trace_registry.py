@@ -12,6 +12,8 @@ However late the deletion of generation 0 reaches a store, it cannot touch gener
 clock is involved in that. Only a trace's age depends on a clock, which is the farm's own
 (store/clock.py). A large build is a file of its own that other traces and results share, and is
 never deleted.
+
+On a farm that has been restored, these numbers count from the restore's base (store/restores.py).
 """
 
 import contextlib
@@ -22,6 +24,7 @@ from msgspec import Struct
 
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.store.interface import EMPTY, Append, ConflictError, Storage, UnavailableError
+from winnow.farm.store.restores import GENERATIONS_OF_A_BASE
 
 SWEEP_AT_ONCE = 50_000
 # This log's last entry says how far the sweeps have got, for a coordinator that has just started.
@@ -68,6 +71,10 @@ class TraceRegistry:
         self._cursor = self._saved_cursor = _SweepCursor()
         self._cursor_version = EMPTY
 
+    async def put(self, data: bytes, generation: int = 0) -> None:
+        """Saves a trace's file where no deletion from before a restore can reach it."""
+        await self._storage.blobs.put(data, (await self._storage.bases())[-1] + generation)
+
     async def latest_mark(self, trace: str) -> tuple[Mark | None, int]:
         """The latest record of whether a trace is saved or deleted, or None, and the version of its
         log.
@@ -92,7 +99,7 @@ class TraceRegistry:
             assert mark is not None
             generation = mark.generation if isinstance(mark, Saved) else mark.generation + 1
             if generation != saved.generation:
-                await self._storage.blobs.put(data, generation)
+                await self.put(data, generation)
                 saved = msgspec.structs.replace(saved, generation=generation)
 
     async def hold(self, trace: str) -> bool:
@@ -178,17 +185,24 @@ class TraceRegistry:
         `latest` is the last entry of the trace's log. Returns False if that log has changed since,
         as when the trace was submitted again.
         """
+        bases = await self._storage.bases()
         generation = _decoder.decode(latest.entries[-1]).generation
-        # A copy that was saved past a tombstone, as by a restore, has a later generation than the
-        # ledger says. If the stores cannot tell, such a copy stays, and only wastes room.
+        doomed = {0}  # as which a worker saves what it has found
+        # A copy that was saved past a tombstone has a later generation than the ledger says. If the
+        # stores cannot tell, such a copy stays, and only wastes room.
         with contextlib.suppress(UnavailableError):
-            generation = max(generation, await self._storage.blobs.latest_generation(trace))
+            for each in await self._storage.blobs.generations(trace):
+                count = each % GENERATIONS_OF_A_BASE
+                if each - count in bases:  # or else a restore that is under way may have saved it
+                    doomed.add(each)
+                    generation = max(generation, count)
+        # Every submission first saves the lowest, so the earlier ones may be there again.
+        doomed.update(range(bases[-1], bases[-1] + generation + 1))
         try:
             version = await self._mark(
                 trace, Deleting(self._storage.ledger.unix_s(), generation), latest.version
             )
-            # Every submission first saves generation 0, so the earlier ones may be there again.
-            for each in range(generation + 1):
+            for each in sorted(doomed):
                 await self._storage.blobs.delete(trace, each)
             await self._mark(trace, Deleted(self._storage.ledger.unix_s(), generation), version)
         except ConflictError:

@@ -13,6 +13,7 @@ from winnow.farm.store.calls import Caller
 from winnow.farm.store.interface import Health, UnavailableError
 from winnow.farm.store.ledger import ReplicatedLedger
 from winnow.farm.store.monitor import StoreMonitor
+from winnow.farm.store.restores import read_bases
 from winnow.farm.tasks import keep_running, start_watched, stop
 
 # NATS waits 4 to 9 s for a silent leader before it elects another.
@@ -32,9 +33,15 @@ class ReplicatedStorage:
         self.blobs = blobs
         blobs.unix_s = self.ledger.unix_s
         self.bus = StoreBus(caller.access)
+        self._bases: list[int] = []
 
     def health(self) -> Health:
         return self.monitor.health()
+
+    async def bases(self) -> list[int]:
+        # They change only with a restore, and that ends every client of the ledger.
+        self._bases = self._bases or await read_bases(self.ledger)
+        return self._bases
 
     async def require_writable(self) -> None:
         if reason := self.monitor.lack_of_room():

@@ -120,8 +120,8 @@ class Blobs(Protocol):
 
     async def size_bytes(self, blob_id: str) -> int: ...
 
-    async def latest_generation(self, blob_id: str) -> int:
-        """The highest generation of which there is a copy, or 0 if there is none."""
+    async def generations(self, blob_id: str) -> set[int]:
+        """The generations of which there is a copy."""
 
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         """Deletes a stored file. Call it only once the replicated log records the deletion.
@@ -182,6 +182,12 @@ class Storage(Protocol):
         """The state of each store, and any reason to refuse new work, as of up to two seconds ago.
 
         It may be stale, so it is only for display and for quick refusals.
+        """
+
+    async def bases(self) -> list[int]:
+        """The generations from which traces have been counted: 0, and one for each restore.
+
+        The last is the one in use. See restores.py.
         """
 
     async def require_writable(self) -> None:

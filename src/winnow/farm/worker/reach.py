@@ -66,8 +66,8 @@ class WatchedBlobs:
         with self._watching():
             return await self._blobs.size_bytes(blob_id)
 
-    async def latest_generation(self, blob_id: str) -> int:
-        return await self._blobs.latest_generation(blob_id)
+    async def generations(self, blob_id: str) -> set[int]:
+        return await self._blobs.generations(blob_id)
 
     async def delete(self, blob_id: str, generation: int = 0) -> None:
         await self._blobs.delete(blob_id, generation)
