@@ -10,4 +10,4 @@
 
 **Test.** `test_a_job_resumes_within_30_s_when_two_workers_lose_only_the_blobs`, `test_a_worker_that_loses_the_blobs_counts_once_as_a_loss`, and the plot `cut-workers-from-the-blobs`.
 
-**Cost.** While a transfer lasts for over a second, its worker makes three small requests a second. If three blob servers are silent for over 10 s while the ledger works, the replays that end meanwhile are made again. They used to be kept for 20 s.
+**Cost.** While a transfer lasts for over a second, its worker makes [three small requests](bug-a-stalled-upload-counted-as-in-reach.md) a second. If three blob servers are silent for over 10 s while the ledger works, the replays that end meanwhile are made again. They used to be kept for 20 s.

@@ -73,6 +73,38 @@ async def test_a_worker_can_tell_whether_three_stores_are_within_its_reach(rig: 
         assert not await blobs.are_in_reach()
 
 
+@contextlib.asynccontextmanager
+async def losing_large_packets(store: StoreAddress, way: str) -> AsyncIterator[StoreAddress]:
+    """Gives another address of the store, at which a connection stalls at its first full packet."""
+
+    async def pass_on(source: asyncio.StreamReader, sink: asyncio.StreamWriter, at: str) -> None:
+        with contextlib.closing(sink), contextlib.suppress(ConnectionError):
+            is_stalled = False
+            while data := await source.read(2**16):
+                is_stalled |= at == way and len(data) > 1400
+                sink.write(b"" if is_stalled else data)
+
+    async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        answers, onward = await asyncio.open_connection(store.host, store.blob_port)
+        await asyncio.gather(pass_on(reader, onward, "up"), pass_on(answers, writer, "down"))
+
+    async with await asyncio.start_server(join, "127.0.0.9", store.blob_port):
+        yield structs.replace(store, host="127.0.0.9")
+
+
+@pytest.mark.parametrize("way", ["up", "down", "neither"])
+async def test_stores_are_out_of_reach_if_every_transfer_stalls(rig: BlobRig, way: str) -> None:
+    """Small requests still get their answers, as on a path with a wrong MTU."""
+    access = rig.farm.worker.access
+    async with rig.client(worker=True) as blobs:
+        await blobs.put(b"the stores have let this machine in")
+    async with contextlib.AsyncExitStack() as stack:
+        paths = (losing_large_packets(store, way) for store in access.stores)
+        stores = tuple([await stack.enter_async_context(path) for path in paths])
+        async with connect_blobs(structs.replace(access, stores=stores)) as blobs:
+            assert await blobs.are_in_reach() == (way == "neither")
+
+
 async def test_nothing_is_acknowledged_on_two_copies(rig: BlobRig) -> None:
     rig.kill(*STORES[:3])
     async with rig.client() as blobs:

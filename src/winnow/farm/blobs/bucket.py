@@ -5,6 +5,7 @@ bucket. Blobs still pass through a store, which checks them on the way. So no wo
 bucket's keys, with which it could overwrite or delete any trace.
 """
 
+import asyncio
 import contextlib
 import datetime
 import math
@@ -24,6 +25,10 @@ from winnow.trace.hashing import CHUNK_BYTES
 PART_BYTES = 8 * 2**20
 # Our callers try again by themselves, and would rather hear of an outage soon.
 RETRY = datetime.timedelta(seconds=2)
+# A bucket that answers may still refuse writes, so each store writes an empty file this often. It
+# does so at once when a blob has been refused, and more often for as long as that lasts.
+TRY_WRITING_EVERY_S = 15.0
+TRY_AGAIN_S = 1.0
 
 
 class BlobBucket:
@@ -43,6 +48,23 @@ class BlobBucket:
             client_options={"allow_http": bucket.endpoint.startswith("http://")},
             retry_config={"max_retries": 2, "retry_timeout": RETRY},
         )
+        self._fault = "it has not yet written to the bucket"
+        self._has_doubt = asyncio.Event()
+
+    async def keep_trying_to_write(self, store: str) -> None:
+        """Finds out whether the bucket takes writes, which `stock` then tells."""
+        while True:
+            self._has_doubt.clear()
+            try:
+                with _outages():
+                    await self._store.put_async(f"written-by-{store}", b"", use_multipart=False)
+                self._fault = ""
+            except UnavailableError as error:
+                self._fault = f"it can take no trace, since {error}"
+            await asyncio.sleep(TRY_AGAIN_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0 if self._fault else TRY_WRITING_EVERY_S):
+                    await self._has_doubt.wait()
 
     async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
         """Uploads a blob.
@@ -54,14 +76,18 @@ class BlobBucket:
             start += piece
             if len(start) >= PART_BYTES:
                 break
-        with _outages():
-            if len(start) < PART_BYTES:
-                await self._store.put_async(str(key), bytes(start), use_multipart=False)
-            else:
-                whole = joined(bytes(start), pieces)
-                await self._store.put_async(
-                    str(key), whole, chunk_size=PART_BYTES, max_concurrency=4
-                )
+        try:
+            with _outages():
+                if len(start) < PART_BYTES:
+                    await self._store.put_async(str(key), bytes(start), use_multipart=False)
+                else:
+                    whole = joined(bytes(start), pieces)
+                    await self._store.put_async(
+                        str(key), whole, chunk_size=PART_BYTES, max_concurrency=4
+                    )
+        except UnavailableError:
+            self._has_doubt.set()
+            raise
 
     async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
         try:
@@ -93,7 +119,7 @@ class BlobBucket:
     async def stock(self, revisions: bool) -> Stock:
         with _outages():
             await self._names_from("probe")
-        return Stock(free_bytes=0, has_room=True, lacking=0)
+        return Stock(free_bytes=0, has_room=True, lacking=0, fault=self._fault)
 
     async def _locate(self, blob_id: str) -> str:
         with contextlib.suppress(FileNotFoundError):

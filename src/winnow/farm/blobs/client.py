@@ -207,9 +207,9 @@ class StoredBlobs:
     async def are_in_reach(self) -> bool:
         async def ask(store: RemoteStore) -> None:
             try:
-                await store.stock()
+                await store.echo()
             except CallFailedError as failure:
-                if failure.status is None:  # a worker is always refused, and that is an answer
+                if failure.status is None:  # a refusal is an answer too
                     raise
 
         with contextlib.suppress(TooFewAnswersError):

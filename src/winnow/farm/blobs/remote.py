@@ -26,6 +26,8 @@ STOCK_S = 3.0
 DISTRUST_S = 10.0
 # Stores compare their lists of blobs in sixteen parts, by the first digit of the blobs' ids.
 PREFIXES = tuple("0123456789abcdef")
+# An echo takes several packets, even jumbo frames, since a path may lose only the large ones.
+ECHO_BYTES = 2**14
 # Larger than a chunk, so that reading one does not stop and start the socket.
 READ_BUFFER_BYTES = 2**20
 # A deletion whose date is not known counts as older than every copy, so it removes none.
@@ -81,7 +83,8 @@ class Stock(Struct, frozen=True):
     is_checked: bool = False  # it has read all its copies since it started, and none is scarce
     is_jammed: bool = False  # a new trace would wait for a slot, and none has come free for long
     greedy: tuple[str, ...] = ()  # the workers' machines that have all but used up their quotas
-    fault: str = ""  # a folder or a file that it cannot use, and the error that says so
+    # A folder or a file that it cannot use, or why it cannot write to the bucket, with the error.
+    fault: str = ""
 
 
 class RemoteStore:
@@ -159,6 +162,12 @@ class RemoteStore:
         path, timeout = "stock?revisions" if revisions else "stock", aiohttp.ClientTimeout(STOCK_S)
         async with self._call("GET", path, timeout=timeout) as response:
             return msgspec.json.decode(await response.read(), type=Stock)
+
+    async def echo(self) -> None:
+        """Sends some bytes to the store and back, as a transfer would, but touches no disk."""
+        timeout = aiohttp.ClientTimeout(STOCK_S)
+        async with self._call("POST", "echo", data=bytes(ECHO_BYTES), timeout=timeout) as response:
+            await response.read()
 
     @contextlib.asynccontextmanager
     async def _call(

@@ -12,6 +12,7 @@ import errno
 import hmac
 import logging
 from collections.abc import AsyncIterator
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -21,7 +22,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
-from winnow.farm.blobs.remote import READ_BUFFER_BYTES, SILENCE_S, remote_stores
+from winnow.farm.blobs.remote import ECHO_BYTES, READ_BUFFER_BYTES, SILENCE_S, remote_stores
 from winnow.farm.blobs.repair import Repairer
 from winnow.farm.blobs.sealed import Key, WrongBytesError, checked, joined
 from winnow.farm.config import StoreConfig, load_config
@@ -91,6 +92,7 @@ class BlobServer:
                 web.delete("/{store}/copies/{key}", self._delete),
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
                 web.get("/{store}/stock", self._stock),
+                web.post("/{store}/echo", self._echo),
             ]
         )
         return application
@@ -99,7 +101,8 @@ class BlobServer:
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         machine = self._machine_of(request)
         # A worker runs other people's code. It can add a blob, and read one whose id it was told.
-        if machine is not None and request.match_info.handler not in (self._save, self._read):
+        for_workers = (self._save, self._read, self._echo)
+        if machine is not None and request.match_info.handler not in for_workers:
             raise web.HTTPForbidden(text="that password does not allow this")
         # An unknown call or a wrong store's name must not get a 404, since callers take that to
         # mean that the store has no copy of the blob.
@@ -229,6 +232,12 @@ class BlobServer:
         listing = msgspec.structs.replace(listing, is_checked=is_checked)
         return web.Response(body=msgspec.json.encode(listing))
 
+    async def _echo(self, request: web.Request) -> web.Response:
+        with contextlib.suppress(asyncio.IncompleteReadError):
+            async with asyncio.timeout(SILENCE_S):
+                return web.Response(body=await request.content.readexactly(ECHO_BYTES))
+        raise web.HTTPBadRequest(text="that is too short for an echo")
+
     async def _stock(self, request: web.Request) -> web.Response:
         stock = msgspec.structs.replace(
             await self._copies.stock("revisions" in request.query),
@@ -285,10 +294,13 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             server = BlobServer(config, name, copies, gatekeeper, quotas)
             stores = await stack.enter_async_context(remote_stores(config.access))
             server.repairer = Repairer(name, copies, stores)
+            upkeep = server.repairer.keep_whole
         else:
             from winnow.farm.blobs.bucket import BlobBucket  # its library takes 16 MB
 
-            server = BlobServer(config, name, BlobBucket(config.bucket), gatekeeper, quotas)
+            bucket = BlobBucket(config.bucket)
+            server = BlobServer(config, name, bucket, gatekeeper, quotas)
+            upkeep = partial(bucket.keep_trying_to_write, name)
         runner = web.AppRunner(
             server.application(),
             access_log=None,
@@ -303,5 +315,4 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         except OSError as error:
             raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
         logger.info("%s serves blobs at %s:%d", name, host, port)
-        repairs = [server.repairer.keep_whole()] if server.repairer else []
-        await keep_running(gatekeeper.run(), quotas.keep_saving(), *repairs)
+        await keep_running(gatekeeper.run(), quotas.keep_saving(), upkeep())

@@ -39,7 +39,7 @@ class BlobSupervisor:
         if self.stock.is_jammed:
             return "it can take no trace, since the uploads that it has begun do not end"
         if self._access.has_bucket:
-            return ""
+            return self.stock.fault
         if self.stock.fault:
             return f"it cannot use {self.stock.fault} in blobs/: check its file system"
         if lost := self.stock.lost:
