@@ -192,6 +192,46 @@ async def test_a_store_is_not_whole_while_every_copy_of_a_blob_is_damaged(tmp_pa
         await until_it_says(rig, "", *STORES)
 
 
+async def lost_after_a_pass(repairer: Repairer) -> int:
+    await repairer.repair_once()
+    return sum(repairer.lost.values())
+
+
+@pytest.mark.parametrize("pattern", [f"*/*/{KEY}", "*/*"], ids=["its files", "their folders"])
+async def test_nor_once_every_copy_has_vanished(tmp_path: Path, pattern: str) -> None:
+    peers = [Peer(name, tmp_path, b"trace") for name in ORDER[:3]]
+    repairer = Repairer(ORDER[0], peers[0].folder, peers)
+    assert not await lost_after_a_pass(repairer)
+    for path in [*tmp_path.glob(pattern)]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    assert await lost_after_a_pass(repairer) == await lost_after_a_pass(repairer) == 1
+    peers[1].folder.save_small({Key(KEY.blob_id, 1): first_line(manifest_of(b"trace")) + b"trace"})
+    assert not await lost_after_a_pass(repairer)
+
+
+@pytest.mark.xfail(reason="a store keeps its list of copies only in memory", strict=True)
+async def test_nor_if_they_vanished_while_their_stores_were_stopped(tmp_path: Path) -> None:
+    peers = [Peer(name, tmp_path, b"trace") for name in ORDER[:3]]
+    await Repairer(ORDER[0], peers[0].folder, peers).repair_once()
+    for path in [*tmp_path.glob(f"*/*/{KEY}")]:
+        path.unlink()
+    peers = [Peer(name, tmp_path) for name in ORDER[:3]]
+    assert await lost_after_a_pass(Repairer(ORDER[0], peers[0].folder, peers))
+
+
+async def test_a_blob_that_was_deleted_or_never_had_three_copies_is_not_called_lost(
+    tmp_path: Path,
+) -> None:
+    peers = [Peer(name, tmp_path, b"trace") for name in ORDER[:3]]
+    peers[0].keep(b"an upload that broke off")
+    repairer = Repairer(ORDER[0], peers[0].folder, peers)
+    await repairer.repair_once()
+    for peer in peers:
+        await peer.folder.delete(KEY)
+    shutil.rmtree(tmp_path / ORDER[0])
+    assert not await lost_after_a_pass(repairer)
+
+
 async def test_a_tombstone_that_a_put_did_not_meet_does_not_delete_what_was_acknowledged(
     tmp_path: Path,
 ) -> None:

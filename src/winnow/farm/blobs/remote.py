@@ -79,7 +79,7 @@ class Stock(Struct, frozen=True):
     # too.
     unheard: tuple[str, ...] = ()
     scarce: int = 0  # blobs that it may have lost, and of which there are not yet three copies
-    lost: int = 0  # blobs of which every copy is damaged, its own among them
+    lost: int = 0  # blobs of which every copy is damaged or gone, its own among them
     is_checked: bool = False  # it has read all its copies since it started, and none is scarce
     is_jammed: bool = False  # a new trace would wait for a slot, and none has come free for long
     greedy: tuple[str, ...] = ()  # the workers' machines that have all but used up their quotas

@@ -20,7 +20,7 @@ import contextlib
 import logging
 import random
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
@@ -114,6 +114,24 @@ def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]
     return plan
 
 
+def take_roll(
+    own: str, listings: Mapping[str, Listing], before: set[str]
+) -> tuple[set[str], set[str]]:
+    """Gives the files that the store `own` answers for, and those of `before` that have vanished.
+
+    A blob that has vanished from every store is in no listing, so each store remembers its copies.
+    It does so only once it has seen three, since an upload that broke off was never acknowledged.
+    """
+    holders = Counter(name for listing in listings.values() for name in listing.copies)
+    held = {name for name in listings[own].copies if name in before or holders[name] >= COPIES}
+    gone = before.difference(holders, *(listing.tombstones for listing in listings.values()))
+    if gone:  # any other generation of the blob will do, and a damaged one is reported as such
+        found = set(holders).union(*(listing.damaged for listing in listings.values()))
+        blob_ids = {name.partition(".")[0] for name in found}
+        gone = {name for name in gone if name.partition(".")[0] not in blob_ids}
+    return held, gone
+
+
 class Repairer:
     """Keeps one store's copies complete: fetches what it lacks, and checks what it has."""
 
@@ -126,7 +144,11 @@ class Repairer:
         # the stores have answered.
         self.scarce: set[Key] | None = None
         self._beyond_repair: set[Key] = set()
-        self.lost: dict[str, int] = {}  # by prefix: its damaged copies that nobody can mend
+        # By prefix: how many of its copies are damaged or gone, and cannot be mended by anybody.
+        self.lost: dict[str, int] = {}
+        # By prefix: the names from `take_roll`, in one string each, which takes half of the room.
+        self._rolls: dict[str, str] = {}
+        self._mourned: set[str] = set()  # the vanished files that its log has named
         self._has_scrubbed = False
         self._damage_seen_to = 0
         self._own = own
@@ -222,7 +244,7 @@ class Repairer:
             if (stocks[name].has_room if name in stocks else time.monotonic() - heard_s < ABSENCE_S)
         ]
         revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
-        if not any(revisions.values()):
+        if not any(revisions.values()) and not self._rolls.get(prefix):
             self.lost.pop(prefix, None)
             return None
         if self._settled.get(prefix) == (revisions, takers):
@@ -236,17 +258,24 @@ class Repairer:
                 del stocks[name]
                 return await self._compare(prefix, stocks)
 
-        def compare() -> RepairPlan:
+        def compare() -> tuple[RepairPlan, set[str]]:
             began_s = time.thread_time()
             plan = plan_repair(self._own, listings, takers)
+            held, gone = take_roll(self._own, listings, {*self._rolls.get(prefix, "").split()})
+            self._rolls[prefix] = " ".join(held | gone)
             self._comparing_s += time.thread_time() - began_s
-            return plan
+            return plan, gone
 
-        plan = await asyncio.to_thread(compare)
+        plan, gone = await asyncio.to_thread(compare)
+        if len(listings) < len(self._stores) or any(each.unusable for each in listings.values()):
+            gone = set()  # they may be where nobody can look just now
+        for name in sorted(gone - self._mourned):
+            logger.error("%s is lost: every copy of it has vanished", name)
+        self._mourned |= gone
         if self.scarce == set():
             # blobs that are scarce because of other stores need no further comparing here
             plan.scarce.clear()
-        self.lost[prefix] = len(plan.broken & self._beyond_repair)
+        self.lost[prefix] = len(plan.broken & self._beyond_repair) + len(gone)
         plan.broken -= self._beyond_repair
         if plan != RepairPlan():
             return plan

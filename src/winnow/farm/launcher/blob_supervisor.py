@@ -43,7 +43,7 @@ class BlobSupervisor:
         if self.stock.fault:
             return f"it cannot use {self.stock.fault} in blobs/: check its file system"
         if lost := self.stock.lost:
-            return f"LOST: every copy of {lost:,} of its blobs is damaged (its log names them)"
+            return f"LOST: every copy of {lost:,} of its blobs is damaged or gone (see its log)"
         if self.stock.lacking is None:
             return "it is comparing its blobs with the other stores'"
         if self.stock.lacking:
