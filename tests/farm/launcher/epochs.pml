@@ -18,6 +18,8 @@
  *   UNFIT       1 if stores may be left out of an epoch's start, for their disks
  *   MAJORITIES  1 if three running stores may start an epoch among themselves
  *
+ * -DSTAYING_AMONG_THREE adds a rule that was turned down. See MAY_BE_SAVED below.
+ *
  * Safety is the assertions and the last lines of this file. With -DPROGRESS, the faults end at
  * some moment, and all five stores must then come to run with one ledger, with no operator.
  */
@@ -39,6 +41,10 @@ typedef Store {
     byte is_fenced;             /* for the try that is under way */
     byte takes_part, is_asked;  /* in that try, and for its current step */
     byte is_bad, is_reverted;   /* known only to us */
+#ifdef STAYING_AMONG_THREE
+    byte is_saved;              /* a snapshot of its memory was taken while only three ran */
+    byte vouches;               /* it is one of the other two, and has heard nothing new since */
+#endif
 }
 Store store[5];
 
@@ -51,6 +57,12 @@ byte running_in;                            /* the epoch, if three that run in i
 byte acknowledged, set_aside;               /* sets of writes */
 byte writes, reverts, words, hangs;
 bool is_calm;
+#ifdef STAYING_AMONG_THREE
+byte saved_epoch, saved_ledger;
+#define HEARS_NEWS(it) it.vouches = false;
+#else
+#define HEARS_NEWS(it)
+#endif
 byte one, two, i;
 
 #define me store[_pid]
@@ -77,6 +89,7 @@ inline stop(it) {
     :: it.state == admitted -> fresh_epoch = 0; fresh_ledger = 0
     :: else
     fi;
+    HEARS_NEWS(it)
     it.state = waiting; it.has_log = false; it.is_reverted = false
 }
 
@@ -88,6 +101,7 @@ inline take(it, new_epoch, new_ledger) {
 #ifndef WITHOUT_SETTING_ASIDE
     set_aside = set_aside | (it.ledger & ~new_ledger & acknowledged);
 #endif
+    HEARS_NEWS(it)
     it.epoch = new_epoch; it.ledger = new_ledger; it.reserved = MAX(it.reserved, new_epoch);
     history[new_epoch] = history[new_epoch] | 1 << new_ledger
 }
@@ -219,6 +233,12 @@ inline go_back() {
     me.epoch = one; me.reserved = one; me.ledger = two
 }
 
+/* The rule that was turned down: while only three run, one that has stood still stays, if the other
+ * two have not restarted, and have heard nothing of it or of the absent two that it does not know. */
+#define IS_WAITING(s) (store[s].state == waiting)
+#define VOUCHES(s) store[s].vouches
+#define MAY_BE_SAVED (CAN_COMMIT && step == idle && COUNT(IS_WAITING) == 2 && saved_epoch == 0)
+
 active [5] proctype a_store() {
     do
     :: atomic { CAN_LEAD && !is_calm && writes < WRITES ->
@@ -234,6 +254,10 @@ active [5] proctype a_store() {
     /* Three others commit a fresh write for a store that waits. It takes a copy, now or later. */
     :: atomic { CAN_ADMIT && COUNT(CAN_RETURN) > 0 ->
         CHOOSE(one, CAN_RETURN); store[one].is_fenced = false;
+#ifdef STAYING_AMONG_THREE
+        /* Any three of one epoch that commit include one of the two, if they are still in it. */
+        for (i : 0 .. 4) { store[i].vouches = store[i].vouches && store[i].epoch != me.epoch }
+#endif
         if
         :: come_back(store[one], me)
         :: COUNT(IS_ADMITTED) == 0 && !is_calm ->
@@ -310,6 +334,15 @@ active [5] proctype a_store() {
         :: else
         fi;
         done() }
+#ifdef STAYING_AMONG_THREE
+    :: atomic { MAY_BE_SAVED ->
+        for (i : 0 .. 4) { store[i].vouches = VOTES(i) && i != _pid }
+        me.is_saved = true; saved_epoch = me.epoch; saved_ledger = me.ledger; done() }
+    :: atomic { me.is_saved && COUNT(VOUCHES) == 2 && MAY_GO_BAD(2) ->
+        stop(me); me.is_fenced = false; me.is_bad = true; me.is_saved = false;
+        me.epoch = saved_epoch; me.reserved = saved_epoch; me.ledger = saved_ledger;
+        me.state = running; me.has_log = true; done() }
+#endif
     od
 }
 

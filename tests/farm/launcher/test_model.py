@@ -85,6 +85,11 @@ def test_each_rule_is_needed(rule: str, settings: str, harm: str, tmp_path: Path
     assert f"pan:1: {harm}" in check(f"{settings} WITHOUT_{rule}", tmp_path)
 
 
+def test_a_paused_store_may_not_stay_even_if_only_three_have_been_running(tmp_path: Path) -> None:
+    """An operator may have had it go on with the absent two, before it was reverted."""
+    assert f"pan:1: {A_LOSS}" in check("WRITES=1 TRIES=1 WORDS=1 STAYING_AMONG_THREE", tmp_path)
+
+
 def test_a_third_bad_disk_is_one_too_many(tmp_path: Path) -> None:
     assert f"pan:1: {A_LOSS}" in check("WRITES=1 BAD_DISKS=3", tmp_path)
 
