@@ -8,6 +8,6 @@
 
 **Fix.** Each store also writes an empty file to the bucket: as it starts, every 15 s, and as soon as a blob is refused. While that fails, the store is not whole, and gives the bucket's error. It still serves reads. A bucket that takes an empty file and refuses larger ones is not noticed in this way, and shows only in the refusals.
 
-**Test.** `tests/farm/operate/test_bucket_farm.py`
+**Test.** `tests/farm/blobs/test_bucket.py::test_no_store_is_whole_while_the_bucket_refuses_writes`
 
 **Cost.** Five small writes every 15 s. A bucket that keeps old versions keeps theirs too.

@@ -135,10 +135,9 @@ class S3Server:
         endpoint = f"http://{host}:{self._first_port}"
         self.bucket = BucketConfig("s3://winnow/farm", endpoint, "us-east-1", "winnow", "no-secret")
 
-    async def start(self, may_write: bool = True) -> None:
+    async def start(self) -> None:
         keys = {"accessKey": self.bucket.access_key, "secretKey": self.bucket.secret_key}
-        actions = ["Admin", "Read", "Write"] if may_write else ["Read", "List"]
-        identity = {"name": "winnow", "credentials": [keys], "actions": actions}
+        identity = {"name": "winnow", "credentials": [keys], "actions": ["Admin", "Read", "Write"]}
         (self._folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
         command = [str(Path(sys.executable).with_name("weed")), "server", "-s3", "-dir=."]
         command += [f"-ip={self._host}", "-s3.config=s3.json", "-volume.max=100"]

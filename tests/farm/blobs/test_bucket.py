@@ -7,13 +7,17 @@ import signal
 from pathlib import Path
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from msgspec import structs
 
 from bench.storage.blob_rig import STORES, S3Server, blob_servers
 from bench.storage.rig import patiently
+from tests.farm.blobs.test_wholeness import until_it_says
 from winnow.farm.blobs.bucket import PART_BYTES, BlobBucket
 from winnow.farm.blobs.remote import CallFailedError, remote_stores
 from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.config import BucketConfig
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES, manifest_of
 
@@ -70,3 +74,24 @@ async def test_a_bucket_keeps_blobs_through_its_outages(tmp_path: Path) -> None:
             await server.start()
             for name, data in saved.items():
                 assert await patiently(lambda: blobs.get(name)) == data  # noqa: B023
+
+
+async def test_no_store_is_whole_while_the_bucket_refuses_writes(tmp_path: Path) -> None:
+    """This bucket is a stand-in that is always empty, so that it can change its mind at once."""
+    may_write = True
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        if request.method == "GET":
+            return web.Response(text="<ListBucketResult></ListBucketResult>")
+        return web.Response(status=200 if may_write else 403, headers={"ETag": '"0"'})
+
+    async with RawTestServer(answer) as server:
+        bucket = BucketConfig("s3://winnow/farm", str(server.make_url("")), "here", "key", "secret")
+        async with blob_servers(tmp_path, bucket) as rig, rig.client() as blobs:
+            await until_it_says(rig, "", *STORES)
+            may_write = False
+            with pytest.raises(UnavailableError):
+                await blobs.put(b"trace")
+            await until_it_says(rig, "it can take no trace", *STORES)
+            may_write = True
+            await until_it_says(rig, "", *STORES)

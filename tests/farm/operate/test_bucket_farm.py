@@ -47,15 +47,3 @@ def test_a_farm_on_a_bucket_refuses_work_while_that_is_away_and_can_be_backed_up
         assert client.fetch(trace) == TRACE
         subprocess.run([WINNOW, "backup", tmp_path / "backup", "--dir", farm.folder], check=True)
         assert (tmp_path / "backup" / "blobs" / trace[:2] / trace).read_bytes() == TRACE
-
-        # A bucket that only refuses writes leaves no store whole either.
-        stores = [WINNOW, "stores", "--dir", str(farm.folder)]
-        subprocess.run([*stores, "--wait", "60"], check=True)
-        server.close()
-        asyncio.run(server.start(may_write=False))
-        wait_until(lambda: client.farm().refusal is None, 60)
-        with pytest.raises(RefusedError, match="bucket"):
-            client.submit(TRACE, "third")
-        wait_until(lambda: b"no trace" in subprocess.run(stores, capture_output=True).stdout, 60)
-        assert subprocess.run(stores).returncode == 3
-        assert client.fetch(trace) == TRACE
