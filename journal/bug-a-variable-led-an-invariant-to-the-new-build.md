@@ -7,7 +7,7 @@
 **Cause.** [An earlier fix](bug-an-invariant-in-a-bundle-came-from-the-new-build.md) looked only at the words of the command, which ran with the new build's variables.
 
 **Fix.** The command is run through `/usr/bin/env`, with the recorded value of each variable that names `{bundle}`, and of each search path that names `{here}`. They lead to the recorded files.
-Other variables that name `{here}`, and the working folder, are still the new build's, since the controller may write there what the invariant reads. A script that is found in those ways is a known issue.
+That left other variables, and the working folder, to the new build. [A more general fix](bug-a-laxer-limit-in-a-variable-passes-for-a-fix.md) has since replaced it.
 
 **Test.** `test_nor_does_a_laxer_script_that_the_invariants_command_finds_in_another_way`.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Such a replay needs both bundles on its machine. A target in a trace has the new key `recorded_bundle`, which changes no build's digest.
 
-**Still open.** `{installed}` is still the new build's, so keep an invariant's script in `files` or in the bundle. `test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing` shows it, and is expected to fail.
+**Later.** `{installed}` was still the new build's. [A more general fix](bug-a-laxer-limit-in-a-variable-passes-for-a-fix.md) has mended that, and replaced this one: `test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing`.

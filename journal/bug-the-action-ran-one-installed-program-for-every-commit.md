@@ -1,6 +1,6 @@
-# The Action runs one installed program for every commit
+# The Action ran one installed program for every commit
 
-This bug is open.
+This bug is mended in part, and **one case is still open.**
 
 **How it showed.** A target ran a program that an earlier step of the job had installed from the change. The change brought a crash in. The Action said "the base has too", and passed.
 
@@ -8,7 +8,13 @@ This bug is open.
 
 **Cause.** The base is judged by its own target file, in a clone. A program outside the clone is the same for every commit.
 
-**Fix.** None. Winnow sees a change that leaves the target's files as they were, and a failure on both sides. It sees just the same for a change to the documents, or for a controller of somebody else's with an old bug, and those must pass.
-Put the program in the target's `files` or `bundle`, or give the Action a `build-command` that installs it. The guide now says so.
+**Fix.** Without a build command, "the base has it too" now needs a reason to believe that the base ran its own code. Either each process plainly runs a program that the target carries or installs,
+or the change touches only documents and the target's own files. A shell script is no such program, since it only starts another. Nor may the change touch a Python package that the target imports and does not carry.
+Otherwise `winnow bisect` states a `doubt`, and the Action fails and asks for a `build-command`.
 
-**Test.** `tests/deploy/test_action.py::test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program`, which is expected to fail.
+**What is left.** A carried program may load installed code in ways that cannot be read from its files, such as a shared library or a child process.
+To doubt every change to a file that the target does not carry would fail each change to a project's tests, for as long as it has one open bug.
+
+**Test.** `test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program`, and `tests/fixes/test_outside_programs.py`, whose last test is expected to fail.
+
+**Cost.** A target that runs somebody else's installed program, such as etcd, needs `build-command: "true"`. Otherwise an old bug that the fuzzer finds fails any change to other files than documents and the target's own.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.fixes.scripted import DOWN, build
 from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
 from winnow import api
 
@@ -47,11 +48,12 @@ def test_pytest_fails_for_a_link_to_nowhere_that_may_have_been_a_folder_of_resul
     toy_build(tmp_path / "build")
     (tmp_path / "pytest.ini").write_text("[pytest]\nwinnow_target = build\n")
     (tmp_path / "test_own.py").write_text("def test_own(): pass")
-    for name in ("bugs", "bugs-1.2", "ignored", "venv", ".#test_own", "compile_commands.json"):
+    folders = ("bugs", "bugs-1.2", "bugs-1.x", "bugs.old")
+    for name in (*folders, "ignored", "venv", ".#test_own", "compile_commands.json"):
         (tmp_path / name).symlink_to("../gone")
     command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", "--ignore=ignored"]
     told = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
-    assert "2 failed, 1 passed" in told and "bugs: this link leads nowhere" in told
+    assert "4 failed, 1 passed" in told and "bugs: this link leads nowhere" in told
 
 
 def test_pytest_fails_a_scenario_whose_command_failed(tmp_path: Path) -> None:
@@ -65,6 +67,20 @@ def test_pytest_fails_a_scenario_whose_command_failed(tmp_path: Path) -> None:
     command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
     told = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
     assert "1 failed" in told and "the command of input 0 failed" in told
+
+
+def test_pytest_fails_a_scenario_in_which_no_input_was_ever_judged(tmp_path: Path) -> None:
+    """No invariant but `crash` is checked while a channel is down."""
+    build(tmp_path / "build", "pass")
+    (tmp_path / "pytest.ini").write_text(
+        "[pytest]\nwinnow_target = build\nwinnow_topology = ring:4"
+    )
+    cut, down = '{"do": "channel-down", "switch": 4, "replica": 0}', json.dumps(DOWN)
+    (tmp_path / "blind.scenario.jsonl").write_text(f"{cut}\n{down}")
+    (tmp_path / "seen.scenario.jsonl").write_text(f'{down}\n{{"do": "settle"}}\n{cut}')
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
+    told = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+    assert "1 failed, 1 passed" in told and "FAILED blind" in told, told
 
 
 def test_pytest_runs_results_and_scenarios_once_a_target_is_named(tmp_path: Path) -> None:

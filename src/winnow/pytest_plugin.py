@@ -13,6 +13,7 @@ pytest loads this in every project beside which Winnow is installed, so it impor
 Winnow's until a test runs.
 """
 
+import re
 from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -23,6 +24,12 @@ if TYPE_CHECKING:
     from winnow.trace.targets.target import Target
 
 _SCENARIO = ".scenario.jsonl"
+# A link with one of these endings stood for a file. Any other, as of "bugs-1.x" or "bugs.old", may
+# be part of a folder's name.
+_OF_A_FILE = re.compile(
+    r"\.(py|pyi|c|h|cc|cpp|go|rs|java|jar|js|ts|sh|so|a|o|txt|md|rst|html|pdf|png|jpg|svg|csv|xml"
+    r"|json|jsonl|toml|ya?ml|ini|cfg|conf|env|lock|log|pid|sock|pem|key|crt|pcap|pcapng|gz|zip)"
+)
 _TARGET = pytest.StashKey["Target"]()
 
 
@@ -70,9 +77,9 @@ def pytest_make_collect_report(collector: pytest.Collector) -> Generator[None, A
 
 
 def _may_be_a_folder_of_tests(path: Path, config: pytest.Config) -> bool:
-    """Only its name is left to go by: "bugs" and "bugs-1.2" may be, and "notes.txt" is not."""
+    """Only its name is left to go by: "bugs" and "bugs-1.x" may be, and "notes.txt" is not."""
     is_passed_over = any(map(path.match, config.getini("norecursedirs")))
-    return not (is_passed_over or path.suffix[1:2].isalpha())
+    return not (is_passed_over or _OF_A_FILE.fullmatch(path.suffix))
 
 
 @pytest.fixture(scope="session")
@@ -153,7 +160,8 @@ class ScenarioTest(_WinnowTest):
         if summary.unjudged:
             pytest.fail(f"It could not be judged: {summary.unjudged}", pytrace=False)
         for name in summary.idle_invariants:
-            pytest.fail(f'It could not be judged: "{name}" judged nothing', pytrace=False)
+            why = "".join(f"\n{each}" for each in summary.warnings)
+            pytest.fail(f'It could not be judged: "{name}" judged nothing{why}', pytrace=False)
         # A declared input is left out, since a sound controller may refuse one during a fault.
         for each in (record for record in trace.records if isinstance(record, api.Input)):
             if each.line.do == "run" and each.number in summary.failed_inputs:

@@ -108,9 +108,6 @@ def test_a_fuzzer_that_dies_with_no_answer_fails_the_change(tmp_path: Path) -> N
     assert (status, "could not judge" in summary) == (1, True), summary
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bug-the-action-ran-one-installed-program-for-every-commit.md"
-)
 @pytest.mark.usefixtures("trace")
 def test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program(
     tmp_path: Path,
@@ -130,6 +127,25 @@ def test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program(
     (tmp_path / "found.json").write_text(json.dumps(found))
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base, build_command="")
     assert status == 1, summary
+
+
+@pytest.mark.usefixtures("trace")
+def test_an_old_bug_fails_no_change_to_a_controller_that_its_target_carries(tmp_path: Path) -> None:
+    """Its target is at the top and has no name, and nothing shows that two builds are alike."""
+    text = (toy_target(tmp_path / "toy", BAD) / "target.toml").read_text()
+    text = re.sub(r"^name = .*\n", "", text, count=1, flags=re.MULTILINE)
+    Path("target.toml").write_text(text.replace('["toy.py"]', '["toy.py", "library"]'))
+    shutil.copy(toy.__file__, "toy.py")
+    Path("library").write_bytes(b"\0old")
+    base = commit("has-the-bug")
+    Path("library").write_bytes(b"\0new")
+    commit("innocent")
+    old = record_cuts(Path("target.toml"), tmp_path / "old.trace", (1, 2))
+    found = {"bugs": [{"bug": "one", "trace": str(old)}], "failures": [str(old)]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    given = {"base": base, "build_command": "", "target": "target.toml"}
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), **given)
+    assert (status, "the base has too" in summary) == (0, True), summary
 
 
 def test_an_old_bug_does_not_fail_a_change_whose_base_has_moved_on(

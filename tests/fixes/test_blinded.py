@@ -71,16 +71,14 @@ def test_a_laxer_invariant_in_the_new_builds_bundle_fixes_nothing(
     assert api.replay(trace, target=bundled("new", "true")).reproduced == 1
 
 
-_BY_THE_WORKING_FOLDER = pytest.mark.xfail(reason="it is the new build's folder", strict=True)
-
-
 @pytest.mark.parametrize(
     ("variable", "command"),
     [
         ('PATH = "{bundle}:/usr/bin:/bin"', ["check-harm"]),
         ('CHECK = "{bundle}/check-harm"', ["sh", "-c", "$CHECK"]),
         ('PATH = "{here}:/usr/bin:/bin"', ["check-harm"]),
-        pytest.param("", ["./check-harm"], marks=_BY_THE_WORKING_FOLDER),
+        ("", ["./check-harm"]),
+        ('CHECK = "{here}/check-harm"', ["sh", "-c", "$CHECK"]),
     ],
 )
 def test_nor_does_a_laxer_script_that_the_invariants_command_finds_in_another_way(
@@ -107,7 +105,6 @@ def test_nor_does_a_laxer_script_that_the_invariants_command_finds_in_another_wa
     assert api.replay(trace, target=with_script("new", "true")).reproduced == 1
 
 
-@pytest.mark.xfail(reason="an invariant's command gets the new build's variables", strict=False)
 def test_a_laxer_limit_in_a_variable_that_an_invariant_reads_fixes_nothing(tmp_path: Path) -> None:
     def with_limit(name: str, limit: int) -> Path:
         script = 'test $(ls "$STATE" | grep -c harm) -le $LIMIT || (echo harm; exit 1)'
@@ -124,7 +121,78 @@ def test_a_laxer_limit_in_a_variable_that_an_invariant_reads_fixes_nothing(tmp_p
     assert api.replay(trace, target=with_limit("new", 99)).reproduced == 1
 
 
-@pytest.mark.xfail(reason="only the new build's `install` command is run", strict=True)
+def judged_by(folder: Path, script: str, react: str, **settings: str) -> Path:
+    invariant = f'[[invariant]]\nname = "own"\ncommand = {json.dumps(["sh", "-c", script])}'
+    return build(folder, react, tables=invariant, grace=2, **settings)
+
+
+HARM = "open('harm', 'w')"
+
+
+@pytest.mark.parametrize(
+    ("script", "old", "new"),
+    [
+        ('test ! -e harm || test -n "$UNCHECKED"', {}, {"env": 'UNCHECKED = "yes"'}),
+        (
+            "test $(ls | grep -c harm) -le {limit}",
+            {"top": 'lists.limit = "0"'},
+            {"top": 'lists.limit = "9"'},
+        ),
+    ],
+)
+def test_nor_does_a_variable_that_the_recording_lacked_or_a_limit_in_a_list(
+    tmp_path: Path, script: str, old: dict[str, str], new: dict[str, str]
+) -> None:
+    trace = record(judged_by(tmp_path / "old", script, HARM, **old), DOWN)
+    assert api.replay(trace, target=judged_by(tmp_path / "new", script, HARM, **new)).reproduced
+
+
+def test_nor_does_moving_what_the_invariant_looks_at_together_with_its_variable(
+    tmp_path: Path,
+) -> None:
+    script, react = 'test ! -e "$MARK"', "open(os.environ['MARK'], 'w')"
+    trace = record(judged_by(tmp_path / "old", script, react, env='MARK = "{here}/harm"'), DOWN)
+    new = judged_by(tmp_path / "new", script, react, env='MARK = "{state_dir}/harm"')
+    assert api.replay(trace, target=new).reproduced
+
+
+@pytest.mark.parametrize("script", ["test ! -e {here}/logs/today", "! grep -rqx harm ."])
+def test_a_recorded_invariant_sees_what_the_new_build_writes_beside_its_files(
+    tmp_path: Path, script: str
+) -> None:
+    react = "os.makedirs('logs', exist_ok=True); print('harm', file=open('logs/today', 'w'))"
+    trace = record(judged_by(tmp_path / "old", script, react), DOWN)
+    assert api.replay(trace, target=judged_by(tmp_path / "new", "true", react)).reproduced
+
+
+def test_a_fix_may_change_the_controllers_own_variables_and_files(tmp_path: Path) -> None:
+    script = "test -e started -a ! -e harm"
+    react, start = f"os.environ['CAREFUL'] == 'yes' or {HARM}", "open('started', 'w')"
+    old = judged_by(tmp_path / "old", script, react, start=start, env='CAREFUL = "no"')
+    new = judged_by(tmp_path / "new", script, react, start=f"{start}; 1", env='CAREFUL = "yes"')
+    counts = api.replay(record(old, DOWN), times=3, target=new).counts
+    assert counts.clean and not (counts.reproduced or counts.other_violations)
+
+
+def test_a_replay_on_another_build_keeps_its_first_judge_when_it_is_saved_and_sent_on(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def bundled(name: str, script: str) -> Path:
+        folder = judged_by(tmp_path / name, "sh {bundle}/check.sh", HARM, top='bundle = "dist"')
+        (folder / "dist").mkdir()
+        (folder / "dist/check.sh").write_text(script)
+        return folder
+
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "installs"))
+    trace, whole = record(bundled("old", "test ! -e harm"), DOWN), tmp_path / "whole.trace"
+    winnow("replay", trace, "--target", bundled("new", "true"), "--logs", tmp_path / "logs")
+    winnow("export", tmp_path / "logs/replay-1.trace", "--format", "standalone", "-o", whole)
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "another-machine"))
+    done = winnow("replay", whole)
+    assert done.returncode == 1, done.stderr
+    assert winnow("replay", whole, "--target", build(tmp_path / "third", HARM)).returncode == 1
+
+
 def test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -43,6 +43,35 @@ def test_the_users_invariant_is_judged_as_it_was_written_then() -> None:
             assert workspace.custom_invariants()["rules.py:whole"](None) == "broken"
 
 
+def _verdicts_of(target: Target) -> list[str | None]:
+    with ExitStack() as resources:
+        workspace = Workspace(target, load_topology("ring:3"), resources)
+        return [judge(None) for judge in workspace.custom_invariants().values()]
+
+
+def _with_a_helper(word: str, *functions: str) -> Target:
+    rules = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__))\n" + "".join(
+        f"def {name}(network):\n    import helper_of_rules\n    return helper_of_rules.WORD\n"
+        for name in functions
+    )
+    files = {"rules.py": rules, "helper_of_rules.py": f"WORD = {word!r}"}
+    return replace(
+        KESTREL,
+        check=Check(tuple(f"rules.py:{name}" for name in functions)),
+        files=(*KESTREL.files, *(TargetFile(path, text.encode()) for path, text in files.items())),
+    )
+
+
+def test_an_invariant_that_a_fix_adds_to_the_same_file_comes_from_the_new_build() -> None:
+    old, new = _with_a_helper("old", "whole"), _with_a_helper("new", "whole", "tidy")
+    assert _verdicts_of(comparable_build(old, new)) == ["old", "new"]
+
+
+def test_no_target_is_judged_with_the_helper_module_of_an_earlier_run() -> None:
+    for word in ("strict", "lax"):
+        assert _verdicts_of(_with_a_helper(word, "whole")) == [word]
+
+
 def test_a_new_version_or_a_new_name_is_the_same_controller() -> None:
     comparable_build(*(load_target(TARGETS / f"faucet/{at}.toml") for at in ("1.9.51", "target")))
     comparable_build(KESTREL, replace(KESTREL, name="mended"))
@@ -80,9 +109,8 @@ def test_declared_inputs_and_invariants_are_those_of_the_recording() -> None:
     )
     build = comparable_build(recorded, gutted)
     assert build.inputs == (reload,)
-    old_script = ("{here}/.recorded/controller.py", "--audit")
-    assert build.check.declared == (replace(tidy, command=old_script), one_leader)
-    assert ".recorded/controller.py" in [file.path for file in build.files]
+    assert build.check.declared == (tidy, one_leader)
+    assert build.author_of("tidy") is recorded
     with pytest.raises(BadInputError, match='the input "reload"'):
         comparable_build(recorded, KESTREL)
     with pytest.raises(BadInputError, match='its state "leader"'):

@@ -272,3 +272,10 @@ def test_a_skimmed_trace_has_the_same_records_across_its_blocks(
     skimmed = file.skim_trace(data)
     assert replace(skimmed, records=list(skimmed.records)) == TRACE
     assert (skimmed.records[-1], skimmed.records[1:6]) == (TRACE.records[-1], TRACE.records[1:6])
+
+
+def test_a_settle_cannot_hide_a_command() -> None:
+    """A farm looks for a forged command among the inputs, but a settle is exported too."""
+    hidden = Settle(7, Line("run", replica=0, command=("touch", "owned")), 6, master=0)
+    with pytest.raises(BadInputError, match="record 7"):
+        parse_trace(encode_trace(replace(TRACE, records=[*TRACE.records, hidden])))

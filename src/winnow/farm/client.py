@@ -122,23 +122,23 @@ class Client:
 
         `build` is a label for the controller's version, in place of the one that was recorded.
         """
-        self._send_bundle(_bundle_named_in(trace))
+        self._send_bundles(_bundles_named_in(trace))
         options = {"minimize": minimize, "build": build, "may_be_duplicate": may_be_duplicate}
         return self._post("traces", trace, Receipt, key, **options)
 
     def start_campaign(self, request: shapes.CampaignRequest, key: str | None = None) -> list[str]:
         """Starts fuzzing runs on the farm's workers, and returns the id of each run's job."""
-        self._send_bundle(request.target.bundle)
+        self._send_bundles(request.target.bundles)
         return self._post("campaigns", request, shapes.CampaignReceipt, key).jobs
 
     def start_night(self, request: shapes.NightRequest, key: str | None = None) -> Job:
-        self._send_bundle(request.target.bundle)
+        self._send_bundles(request.target.bundles)
         return self._post("nights", request, Job, key)
 
     def store_build(
         self, target: Target, use: shapes.BuildUse, key: str | None = None
     ) -> StoredBuild:
-        self._send_bundle(target.bundle)
+        self._send_bundles(target.bundles)
         return self._post("builds", target, StoredBuild, key, use=use)
 
     def start_replays(self, request: records.ReplayRequest, key: str | None = None) -> Job:
@@ -189,11 +189,11 @@ class Client:
 
     def fetch_bundle_of(self, trace: bytes) -> None:
         """Downloads the large build that the trace names by its hash, unless it is here already."""
-        bundle = _bundle_named_in(trace)
-        if bundle is not None and not bundles.archive_of(bundle).exists():
-            with bundles.draft_file() as draft:
-                self._request(_Call("GET", f"traces/{bundle.blob_id}", into=draft))
-                bundles.keep_archive(draft, bundle)
+        for bundle in _bundles_named_in(trace):
+            if not bundles.archive_of(bundle).exists():
+                with bundles.draft_file() as draft:
+                    self._request(_Call("GET", f"traces/{bundle.blob_id}", into=draft))
+                    bundles.keep_archive(draft, bundle)
 
     # Bugs
 
@@ -256,11 +256,12 @@ class Client:
     def revoke_machine(self, name: str) -> shapes.WorkerListing:
         return self._post("workers/revoke", {"name": name}, shapes.WorkerListing)
 
-    def _send_bundle(self, bundle: Bundle | None) -> None:
-        """Uploads the archive of a large build, unless the farm has it already."""
-        if bundle and not self._get(f"bundles/{bundle.blob_id}", shapes.BundleState).is_saved:
-            archive = bundles.require_archive(bundle)
-            self._request(_Call("PUT", f"bundles/{bundle.blob_id}", body=archive))
+    def _send_bundles(self, named: list[Bundle]) -> None:
+        """Uploads the archive of each large build, unless the farm has it already."""
+        for bundle in named:
+            if not self._get(f"bundles/{bundle.blob_id}", shapes.BundleState).is_saved:
+                archive = bundles.require_archive(bundle)
+                self._request(_Call("PUT", f"bundles/{bundle.blob_id}", body=archive))
 
     def _get(self, path: str, shape: type[Shape], **query: Any) -> Shape:
         query = {name: value for name, value in query.items() if value not in (None, "")}
@@ -380,11 +381,11 @@ class _NotYetError(_TryAgainError):
     """A coordinator answered that it is busy or recovering, so it is worth waiting for."""
 
 
-def _bundle_named_in(trace: bytes) -> Bundle | None:
+def _bundles_named_in(trace: bytes) -> list[Bundle]:
     try:
-        return parse_cover(trace).header.target.bundle
+        return parse_cover(trace).header.target.bundles
     except BadInputError:
-        return None  # whoever reads it next will say what is wrong with it
+        return []  # whoever reads it next will say what is wrong with it
 
 
 def _most_telling(errors: list[Exception]) -> Exception:

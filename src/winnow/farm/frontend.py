@@ -234,11 +234,12 @@ class Frontend:
 
         No worker could run it.
         """
-        if target.bundle is not None and not await self.has_bundle(target.bundle.blob_id):
-            raise BadInputError(
-                f"the farm does not have the bundle of {target.name[:MAX_NAME_LENGTH]} "
-                f"(first send it with PUT /v1/bundles/{target.bundle.blob_id})"
-            )
+        for bundle in target.bundles:
+            if not await self.has_bundle(bundle.blob_id):
+                raise BadInputError(
+                    f"the farm does not have the bundle of {target.name[:MAX_NAME_LENGTH]} "
+                    f"(first send it with PUT /v1/bundles/{bundle.blob_id})"
+                )
 
     async def start_replays(self, wanted: ReplayRequest, key: str, by: str) -> Job:
         """Creates a job that replays a saved trace, on the controller build in the trace or on

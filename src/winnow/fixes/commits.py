@@ -24,7 +24,8 @@ class Repository:
         """Opens the git repository that contains `folder`, whose commits are built in `scratch`."""
         _forget_the_callers_repository(folder)
         self._top = Path(_git(folder, "rev-parse", "--show-toplevel"))
-        self._clone = scratch / "clone"
+        # A target with no `name` is called after its folder.
+        self._clone = scratch / "clone" / self._top.name
 
     def commit_of(self, revision: str) -> str:
         try:
@@ -53,6 +54,11 @@ class Repository:
 
     def _parents_of(self, commit: str) -> list[str]:
         return _git(self._top, "rev-parse", f"{commit}^@").split()
+
+    def changed_between(self, good: str, bad: str) -> list[str]:
+        """Lists the files in which two commits differ."""
+        listed = _git(self._top, "diff", "--name-only", "--no-renames", "-z", good, bad, "--")
+        return [*filter(None, listed.split("\0"))]
 
     def describe(self, commit: str) -> str:
         return _git(self._top, "log", "-1", "--format=%h (%s)", "--abbrev=10", commit)

@@ -13,8 +13,7 @@ from msgspec.structs import replace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.placeholders import fill_in, placeholders_in
-from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Bundle, StatePattern, Target
+from winnow.trace.targets.target import INVARIANTS, StatePattern, Target
 
 # The share of the smaller build's lines that the other must have too. A kindred name lowers it,
 # though not to nothing, since a target file is often begun as a copy of another controller's.
@@ -22,9 +21,6 @@ _SHARED_UNDER_ONE_NAME = 0.2
 _SHARED_UNDER_TWO_NAMES = 0.8
 # Shorter lines, such as "return None", are common to unrelated programs.
 _SHORTEST_TELLING_LINE = 20
-# The variables by which a command finds its code. Others that name {here} may lead to what the
-# controller writes there as it runs.
-_SEARCH_PATHS = {"PATH", "PYTHONPATH", "PERL5LIB", "RUBYLIB", "NODE_PATH", "CLASSPATH"}
 
 
 def comparable_build(recorded: Target, build: Target) -> Target:
@@ -44,18 +40,11 @@ def comparable_build(recorded: Target, build: Target) -> Target:
         warmup_s=max(old.warmup_s, new.warmup_s),
         quiet_s=old.quiet_s and max(old.quiet_s, new.quiet_s or 0.0),
     )
-    files = build.files
-    if set(recorded.check.invariants) - set(INVARIANTS) or recorded.check.declared:
-        # Beside the build's files and not over them: an invariant may share its file with the fix.
-        files += tuple(
-            replace(file, path=f"{RECORDED_FILES}/{file.path}") for file in recorded.files
-        )
     return replace(
         _with_seeds_drawn(recorded, build),
         check=check,
         states=_states(recorded, build),
-        files=files,
-        recorded_bundle=_bundle_of_invariants(recorded),
+        recorded=_with_code_that_judges(recorded),
         inputs=recorded.inputs,
         switches=recorded.switches,
         fingerprints=recorded.fingerprints,
@@ -114,42 +103,22 @@ def _states(recorded: Target, build: Target) -> tuple[StatePattern, ...]:
 
 def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvariant, ...]:
     """Lists the user's own invariants by which to judge the new build: those of the recording,
-    which still run the recorded scripts, and then any that the new build adds.
+    and then any that the new build adds.
     """
-    theirs = {"here": f"{{here}}/{RECORDED_FILES}"}
-    if recorded.bundle and not recorded.recorded_bundle:  # bundles are unpacked side by side
-        theirs["bundle"] = f"{{bundle}}/../{recorded.bundle.blob_id}"
-    kept = {}
-    for each in recorded.check.declared:
-        words = _with_its_variables(each, recorded)
-        kept[each.name] = replace(each, command=tuple(fill_in(word, theirs) for word in words))
-    return (*kept.values(), *(each for each in build.check.declared if each.name not in kept))
+    kept = {each.name for each in recorded.check.declared}
+    added = (each for each in build.check.declared if each.name not in kept)
+    return *recorded.check.declared, *added
 
 
-def _with_its_variables(invariant: DeclaredInvariant, target: Target) -> tuple[str, ...]:
-    """An invariant's command, which now sets for itself those of the target's variables that may
-    lead it to a script.
-    """
-    layout = Layout(target)
-    group = invariant.on if invariant.on in target.machines else ""
-    beside = {name: each for name, each in layout.processes.items() if each.on == group}
-    main = beside.get(layout.controller) or next(iter(beside.values()), None)
-    settings = [
-        f"{name}={value}"
-        for name, value in sorted((target.env | (main.env if main else {})).items())
-        if "bundle" in placeholders_in(value)
-        or (name in _SEARCH_PATHS and "here" in placeholders_in(value))
-    ]
-    if not (settings and invariant.command):
-        return invariant.command
-    return "/usr/bin/env", *settings, *invariant.command
-
-
-def _bundle_of_invariants(recorded: Target) -> Bundle | None:
-    declared = recorded.check.declared
-    words = (word for each in declared for word in _with_its_variables(each, recorded))
-    is_used = any("bundle" in placeholders_in(word) for word in words)
-    return (recorded.recorded_bundle or recorded.bundle) if is_used else None
+def _with_code_that_judges(recorded: Target) -> Target | None:
+    """The recorded build, if its files and variables are needed to judge another."""
+    check = recorded.check
+    names = [name for name in check.invariants if name not in INVARIANTS]
+    names += (each.name for each in check.declared if each.command)
+    authors = [*map(recorded.author_of, names)]
+    if check.members:
+        authors.append(recorded.author_of_members)
+    return recorded if any(each is recorded for each in authors) else recorded.recorded
 
 
 def _obstacle(recorded: Target, build: Target) -> str:
@@ -166,8 +135,6 @@ def _obstacle(recorded: Target, build: Target) -> str:
         )
     if build.openflow.own_switches != recorded.openflow.own_switches:
         return "only one of them brings its own switches, whose tables cannot be judged"
-    if _bundle_of_invariants(recorded) and build.bundle is None:
-        return "an invariant of the trace lies in its bundle, and the target has no bundle"
     if build.peers.framing != recorded.peers.framing:
         return (
             f'its replicas\' framing is "{build.peers.framing}" and was "{recorded.peers.framing}",'

@@ -86,7 +86,7 @@ class Deployment:
     def _build_machines(self, workspace: Workspace) -> None:
         target, options, resources = self.target, self.options, self.resources
         addresses = Addresses(self.layout, target.lists, resources.enter_context(Ports()))
-        self._ports_of = addresses.ports_of
+        self.addresses = addresses
         ports = (each.front_port for each in addresses.endpoints)
         self.clock.start(ports, options.real_time, options.orders_timers)
         around = Surroundings(
@@ -132,7 +132,7 @@ class Deployment:
         """While a process is down, a program that knows nothing of Winnow can take its port. The
         controller must not be blamed for what would follow.
         """
-        for port in self._ports_of(member.id):
+        for port in self.addresses.ports_of(member.id):
             if inodes := sockets_on(port):
                 pids = (pid for machine in self.machines for pid in machine.pids())
                 if inodes.isdisjoint(each for pid in pids for each in sockets_of(pid)):

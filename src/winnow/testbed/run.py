@@ -82,6 +82,7 @@ class Run:
         self._is_late = False
         self._was_starved = False
         self._unjudged = ""
+        self._has_judged_an_input = False
         self._has_seemed_deadlocked = False
         self._failed_inputs: list[int] = []
         self._strain: Strain | None = None
@@ -228,6 +229,8 @@ class Run:
         )
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
             testbed.recording.warn(_ENDED_UNJUDGED)
+        if testbed.inputs and (settled.violation or is_judged(testbed)):
+            self._has_judged_an_input = True
         # After a fault that can set off a timeout or an election, a pause is no batching delay.
         was_plain = not any(KINDS[each.do].upsets for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):
@@ -270,6 +273,14 @@ class Run:
         self._strain = Strain(usage, stalls, self._was_starved, self._unjudged, is_disk_full)
         return self._strain
 
+    def _idle_invariants(self) -> tuple[str, ...]:
+        """Names the invariants that judged nothing, or only the network before its first input."""
+        testbed, check = self.testbed, self.testbed.target.check
+        if self._has_judged_an_input or self.violation or not testbed.inputs:
+            return testbed.idle_invariants
+        names = (*check.invariants, *(each.name for each in check.declared))
+        return tuple(name for name in names if name != "crash")
+
     def summary(self) -> Summary:
         testbed = self.testbed
         follows_probe = testbed.has_probed and not self._earlier and bool(self.violation)
@@ -289,7 +300,7 @@ class Run:
             skipped_s=testbed.poller.skipped_s,
             why_real_time=testbed.clock.obstacle,
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
-            idle_invariants=testbed.idle_invariants,
+            idle_invariants=self._idle_invariants(),
             crash_rules=crashes.RULES,
             follows_probe=follows_probe,
             probed_before=self._probed_before if follows_probe else None,

@@ -25,7 +25,7 @@ from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
 from winnow.testbed.policy import Moment
 from winnow.testbed.processes.machine import Machine
-from winnow.testbed.processes.member import Member
+from winnow.testbed.processes.member import CommandContext, Member
 from winnow.testbed.processes.process import Process
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.trace.violation import Violation
@@ -360,7 +360,11 @@ class Testbed(Deployment):
         return port is max(self.control_ports, key=lambda each: each.served_until_s)
 
     def run_command(
-        self, number: int, command: tuple[str, ...], is_overdue: Callable[[], bool] | None = None
+        self,
+        number: int,
+        command: tuple[str, ...],
+        is_overdue: Callable[[], bool] | None = None,
+        context: CommandContext | None = None,
     ) -> Process:
         """Runs a command for a replica or other machine, and keeps messages moving until it ends.
 
@@ -372,7 +376,7 @@ class Testbed(Deployment):
         wants_pid = any("{pid}" in word for word in command)
         if wants_pid and (number >= len(self.replicas) or self.await_listening(number)):
             pid = next(iter(main.pids()), None)
-        return self._await_command(main.run(command, pid), is_overdue)
+        return self._await_command(main.run(command, pid, context=context), is_overdue)
 
     def _await_command(
         self, process: Process, is_overdue: Callable[[], bool] | None = None

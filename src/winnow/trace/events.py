@@ -155,7 +155,8 @@ class Summary(Struct, frozen=True):
     speed: float = 1.0  # an old trace's `speed`, by which its times have been multiplied
     # Whether `unjudged` is the controller's doing. If not, it is the machine's or Winnow's.
     is_controllers_doing: bool = False
-    idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
+    # Those that never had anything to judge, or were never checked after an input.
+    idle_invariants: tuple[str, ...] = ()
     crash_rules: int = 0  # the version of the rules by which a crash was named (see crashes.py)
     frozen_s: float = 0.0  # for how long Winnow had no core, and passed no heartbeat on
     # The violation came after the ECHO_REQUEST that looks for a deadlock, either at the end of the

@@ -144,8 +144,8 @@ def read_trace_bytes(path: Path) -> bytes:
             if start != standalone.MAGIC:
                 return start + stream.read(MAX_FILE_BYTES + 1 - len(start))
             data = stream.read(min(int.from_bytes(stream.read(8)), MAX_FILE_BYTES + 1))
-            bundle = parse_cover(data, str(path)).header.target.bundle
-            standalone.keep_enclosed_bundle(stream, bundle)
+            bundles = parse_cover(data, str(path)).header.target.bundles
+            standalone.keep_enclosed_bundles(stream, bundles)
             return data
     except OSError as error:
         text = f"{path}: cannot read this trace: {error.strerror} (check the path)"

@@ -78,6 +78,8 @@ class RecordChecker:
                 return record.switch in self._switches and record.replica in self._replicas
             case events.Input(number=number) if number < 0:
                 return False
+            case events.Settle(line=line) if line.do != "settle":
+                return False  # it would be played and exported, though no check of inputs sees it
             case events.Input(line=line) | events.Settle(line=line):
                 self._words += len(line.command) + 2 * len(line.arguments or ())
                 is_whole = all(getattr(line, key) is not None for key in KINDS[line.do].required)

@@ -1,8 +1,8 @@
-"""A file that holds both a trace and the large build that it names, so that it needs nothing else.
+"""A file that holds both a trace and the large builds that it names, so that it needs nothing else.
 
-    MAGIC, the trace's length in 8 bytes, the trace, the archive of the build
+    MAGIC, the trace's length in 8 bytes, the trace, the archive of each build
 
-Reading such a file stores the build with the others on this machine, and gives the plain trace.
+Reading such a file stores the builds with the others on this machine, and gives the plain trace.
 """
 
 import shutil
@@ -14,24 +14,32 @@ from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Bundle
 
 MAGIC = b"\x89WINNOW+"
+_PIECE_BYTES = 2**20
 
 
-def write_standalone(trace: bytes, bundle: Bundle | None, path: Path) -> None:
-    if bundle is None:
+def write_standalone(trace: bytes, named: list[Bundle], path: Path) -> None:
+    if not named:
         save(path, trace)
         return
-    with bundles.require_archive(bundle).open("rb") as archive, saving(path) as stream:
+    archives = [*map(bundles.require_archive, named)]
+    with saving(path) as stream:
         stream.write(MAGIC + len(trace).to_bytes(8) + trace)
-        shutil.copyfileobj(archive, stream)
+        for archive in archives:
+            with archive.open("rb") as source:
+                shutil.copyfileobj(source, stream)
 
 
-def keep_enclosed_bundle(stream: BinaryIO, bundle: Bundle | None) -> None:
-    """Stores on this machine the controller's build that follows the trace in a standalone trace
+def keep_enclosed_bundles(stream: BinaryIO, named: list[Bundle]) -> None:
+    """Stores on this machine the controller's builds that follow the trace in a standalone trace
     file. The stream must be positioned just past the trace.
     """
-    if bundle is None or bundles.archive_of(bundle).exists():
-        return
-    with bundles.draft_file() as draft:
-        with draft.open("wb") as copy:
-            shutil.copyfileobj(stream, copy)
-        bundles.keep_archive(draft, bundle)
+    for number, bundle in enumerate(named):
+        if all(bundles.archive_of(each).exists() for each in named[number:]):
+            return
+        with bundles.draft_file() as draft:
+            with draft.open("wb") as copy:
+                while piece := stream.read(min(bundle.size_bytes - copy.tell(), _PIECE_BYTES)):
+                    copy.write(piece)
+            if number and not draft.stat().st_size:
+                return  # an earlier version enclosed only the first
+            bundles.keep_archive(draft, bundle)

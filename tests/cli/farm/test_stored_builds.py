@@ -300,10 +300,11 @@ def test_a_night_under_a_new_name_replays_the_fixed_bugs(renamed: Path, tmp_path
     assert (other.returncode, json.loads(other.stdout)["known"]) == (0, [])
 
 
-@pytest.mark.xfail(reason="it looks exactly like a second controller", strict=True)
 def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_path: Path) -> None:
     as_json("cancel", as_json("submit", crash_trace(renamed, tmp_path / "new.trace"))["job"])
-    assert winnow("regress", renamed).returncode != 0
+    assert winnow("regress", renamed).returncode == 1
+    second = compiled_build(tmp_path / "second", "", "acme")
+    assert as_json("regress", second)["bugs"] == [], "nothing is demanded of a second controller"
 
 
 def test_a_night_of_a_variant_with_more_replicas_passes_though_another_has_a_fixed_bug(

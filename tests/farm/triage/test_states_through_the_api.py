@@ -191,8 +191,25 @@ def test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failure
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
     bug = client.bug("job1").bug.bug
     monkeypatch.setattr(fixes, "connect", lambda: client)
-    fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
+    told = fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
     assert client.bug(bug).bug.fixed_build is None
+    assert told.verdict == "inconclusive"
+
+
+def test_the_result_of_a_failure_is_replayed_if_its_original_was_deleted(
+    client: Client, contents: Contents
+) -> None:
+    other = failure("job2", "flap", 200, build=V1, inputs=9, result="e" * 64)
+    _save(contents, failure("job1", "flap", build=V1), other)
+    bug = client.bug("job1").bug
+
+    def still_failing(blobs: dict[str, str], *_: object) -> Leftovers:
+        failing = [job for job, blob in blobs.items() if blob == other.result]
+        return Leftovers(failing, [], [job for job in blobs if job not in failing])
+
+    site: Any = SimpleNamespace(still_failing=still_failing)
+    sort_leftovers(client, bug, Target("t", ("t",)), site)
+    assert client.bug("job1").bug.bug != client.bug("job2").bug.bug
 
 
 def test_a_bug_that_a_fix_has_set_apart_is_news(client: Client, contents: Contents) -> None:

@@ -72,6 +72,16 @@ def test_listed_mentioned_and_invariant_files_travel_with_the_target(
     assert os.access(here / "controller.py", os.X_OK)
 
 
+def test_a_linked_folder_travels_with_the_folder_that_it_is_in(tmp_path: Path) -> None:
+    for name in ("plugins", "acl"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "acl/rules").touch()
+    for link, to in {"plugins/acl": "../acl", "acl/back": "../plugins", "plugins/up": ".."}.items():
+        (tmp_path / link).symlink_to(to)
+    (tmp_path / "target.toml").write_text('command = ["true"]\nfiles = ["plugins"]')
+    assert [file.path for file in load_target(tmp_path).files] == ["plugins/acl/rules"]
+
+
 def test_a_file_is_never_unpacked_outside_its_folder(tmp_path: Path) -> None:
     target = Target("evil", ("true",), files=(TargetFile("../escaped", b""),))
     with pytest.raises(BadInputError, match="not inside"):

@@ -3,7 +3,7 @@
 import tempfile
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -68,6 +68,7 @@ def bisect(
     from winnow.fixes.clearing import check_build
     from winnow.fixes.commits import Repository
     from winnow.fixes.comparable import comparable_build
+    from winnow.fixes.outside_programs import doubt_about
 
     if (good and builds) or (not good and (target or build_command or bad != "HEAD")):
         raise BadInputError("give either the builds, or --good REV for a git repository")
@@ -97,8 +98,11 @@ def bisect(
             return load_target_with(repository.build(commit, path, build_command), env)
 
         found, commits = _bisect_commits(repository, good, bad, lambda commit: check(load(commit)))
-        words = [*map(repository.describe, commits)]
-    return _finish(found, commits, words, has_good=True)
+        words, doubt = [*map(repository.describe, commits)], ""
+        if found.suspects == [0] and not build_command:
+            changed = repository.changed_between(commits[0], repository.commit_of(bad))
+            doubt = doubt_about(recorded, PurePosixPath(path), changed)
+    return _finish(found, commits, words, has_good=True, doubt=doubt)
 
 
 def _bisect_commits(
@@ -145,23 +149,30 @@ def _bisect_commits(
         found, commits = within, branch
 
 
-def _finish(found: Bisection, names: list[str], words: list[str], has_good: bool = False) -> None:
+def _finish(
+    found: Bisection, names: list[str], words: list[str], has_good: bool = False, doubt: str = ""
+) -> None:
     """Prints the outcome of a bisection, and ends the command.
 
     `names` names the builds for `--json`, and `words` for people. `has_good` says that the first
-    build has others before it, so finding the bug already there counts as no answer.
+    build has others before it, so finding the bug already there counts as no answer. `doubt` says
+    why that build may have run a later one's program.
     """
     suspects = [names[build] for build in found.suspects]
     is_named = len(suspects) == 1 and not (has_good and found.suspects == [0])
     result = {
         "first_bad": suspects[0] if is_named else None,
         "suspects": suspects,
+        "doubt": doubt or None,
         "probes": [
             msgspec.structs.asdict(probe) | {"build": names[probe.build]} for probe in found.probes
         ],
     }
     status = Status.DONE if is_named else Status.NOT_CERTIFIED
-    finish(_describe_bisection(found, words), result, status)
+    text = _describe_bisection(found, words)
+    if doubt:
+        text += f" But it may have run today's program: {doubt} (give a --build-command)."
+    finish(text, result, status)
 
 
 def _bisect_stored(bug: str, assurance: Assurance) -> tuple[Bisection, list[str]]:

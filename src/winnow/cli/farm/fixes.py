@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.connection import connect
@@ -229,8 +230,14 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
         has_more = is_gone_by_its_own_road(finding) and known.failures > 1
         has_workers = has_more and client.farm().workers > 0
         if has_more and not has_workers and verdict == "fixed":
-            note("The fix is not recorded: no worker can replay the bug's other failures.")
-            return finding
+            reason = (
+                "it passes here, but the farm has no worker to replay the bug's other failures "
+                "(start one, and check it again)"
+            )
+            is_settled = known.state == "fixed"  # they were replayed when it was closed
+            return (
+                finding if is_settled else replace(finding, verdict="inconclusive", reason=reason)
+            )
         try:
             if has_workers:
                 _replay_other_failures(client, known, target)
@@ -238,7 +245,7 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
             jobs += error.jobs
             if verdict == "fixed" or error.jobs:
                 verdict, reason = error.verdict, str(error)
-                finding = msgspec.structs.replace(finding, verdict=verdict, reason=reason)
+                finding = replace(finding, verdict=verdict, reason=reason)
         else:
             # What failed is then another bug's. To note it here would keep this one open.
             if verdict == "still-there" and client.bug(bug).bug.shapes < known.shapes:

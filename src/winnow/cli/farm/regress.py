@@ -73,7 +73,7 @@ def regress(
     began_s = time.monotonic()
     target = options.load_target_with(target_path, env, build)
     bugs = {} if results else _fixed_bugs(connect())
-    traces = _traces_in(results) if results else _traces_of(connect(), bugs, target)
+    traces, others = (_traces_in(results), {}) if results else _traces_of(connect(), bugs, target)
     site = None
     if traces and (on_farm or (on_farm is None and not results)):
         site = _farm_site(connect(), target, bool(on_farm), began_s + seconds + _OVERRUN_S)
@@ -85,6 +85,7 @@ def regress(
     found = check_bugs(traces, target, site, assurance, began_s + seconds - time.monotonic())
     if bugs:
         found = after_a_glance_at_originals(connect(), bugs, found, target, site, began_s + seconds)
+    found |= _back_under_another_name(others, target, jobs, began_s + seconds)
     _report(target, found, bugs, time.monotonic() - began_s, junit)
 
 
@@ -132,8 +133,8 @@ def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
 
 def _traces_of(
     client: "Client", bugs: dict[str, "Bug"], target: Target
-) -> dict[str, "TracesOfBug"]:
-    """Fetches the traces of those bugs that belong to this target's controller.
+) -> tuple[dict[str, "TracesOfBug"], dict[str, "TracesOfBug"]]:
+    """Fetches the traces of the bugs that belong to this target's controller, and of the others.
 
     The target's name may have changed since, as from "faucet-1.9" to "faucet-1.10". Under a name
     that the farm has never met, a compiled or packaged controller may be any of those that it
@@ -144,7 +145,7 @@ def _traces_of(
     from winnow.fixes.replaying import TracesOfBug
 
     is_new_name = not any(are_kindred(bug.target, target.name) for bug in client.bugs().bugs)
-    own, others = {}, set()
+    own, others = {}, {}
     for name, bug in bugs.items():
         traces = TracesOfBug(
             dataclasses.replace(each, name=f"{each.name} of {bug.bug}")
@@ -167,10 +168,33 @@ def _traces_of(
         if is_own or bug.target == target.name:
             own[name] = traces
         else:
-            others.add(bug.target)
+            others[name] = traces
     if others:
-        note(f"Leaving out the fixed bugs of other controllers: {', '.join(sorted(others))}.")
-    return own
+        names = sorted({bugs[name].target for name in others})
+        note(f"Leaving out the fixed bugs of other controllers: {', '.join(names)}.")
+    return own, others
+
+
+def _back_under_another_name(
+    others: dict[str, "TracesOfBug"], target: Target, jobs: int | None, deadline_s: float
+) -> dict[str, FixReport]:
+    """Finds the bugs of other controllers that this one plainly has, since it may be one of them.
+
+    They are replayed here, so that the farm stores no build under a name that it does not have.
+    """
+    from winnow.farm.rechecks.bug_traces import fetch_bundles
+    from winnow.farm.rechecks.former_names import order_under_its_name, report_if_back
+
+    back, site = {}, fixes.replays_here(jobs)
+    for name, traces in others.items():
+        order = order_under_its_name(traces.found[0], target) if traces.found else None
+        if order and time.monotonic() < deadline_s:
+            note(f"Trying bug {name} all the same, in case this is its controller renamed.")
+            options.install_aloud(target)
+            fetch_bundles(connect(), traces.found[:1])
+            if report := report_if_back(order, site):
+                back[name] = report
+    return back
 
 
 def _farm_site(

@@ -55,7 +55,7 @@ def export(
     data = read_trace_bytes(trace_path)
     if out is not None and kind == "standalone":
         try:
-            write_standalone(data, parse_cover(data, str(trace_path)).header.target.bundle, out)
+            write_standalone(data, parse_cover(data, str(trace_path)).header.target.bundles, out)
         except OSError as error:
             raise BadInputError(f"{out}: cannot write it: {error.strerror}") from error
         finish("", {"path": str(out)})

@@ -37,7 +37,8 @@ class Leftovers(NamedTuple):
 
     failing: list[str]
     unjudged: list[str]
-    unreplayable: int = 0  # deleted, or recorded with replicas or inputs that this build lacks
+    # Those that were deleted, or recorded with replicas or inputs that this build lacks.
+    unreplayable: Sequence[str] = ()
 
 
 class FarmReplays:
@@ -103,7 +104,7 @@ class FarmReplays:
             unreplayable.update(it for it in waiting if not self._can_replay(blobs[it], build))
             waiting = [*filter(is_unjudged, waiting)]
         failing = [name for name in blobs if outcomes[name]["reproduced"]]
-        return Leftovers(failing, [*filter(is_unjudged, blobs)], len(unreplayable))
+        return Leftovers(failing, [*filter(is_unjudged, blobs)], sorted(unreplayable))
 
     def _can_replay(self, blob: str, build: Target) -> bool:
         try:

@@ -11,6 +11,7 @@ the fixed build:
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
@@ -59,9 +60,16 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
     build, told = build_of(fixed), []
     owed: list[str] = []
 
-    def set_apart(blobs: dict[str, str], times: int, what: str) -> list[str]:
+    def set_apart(
+        blobs: dict[str, str], times: int, what: str, stand_ins: dict[str, str] | None = None
+    ) -> list[str]:
         jobs, unjudged, unreplayable = site.still_failing(blobs, fixed, times)
         owed.extend(unjudged)
+        if instead := {job: blob for job, blob in (stand_ins or {}).items() if job in unreplayable}:
+            more = site.still_failing(instead, fixed, _REPLAYS_OF_A_ROAD)
+            jobs = [*jobs, *more.failing]
+            owed.extend(more.unjudged)
+            unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
         if jobs:
             key = f"leftovers {what} {jobs[0]}"
             try:
@@ -80,7 +88,7 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
             client.note_check(made.bug, check, key)
             told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
         if unreplayable:
-            told.append(f"Deleted, or not comparable with it: {counted(unreplayable, what)}.")
+            told.append(f"Deleted, or not comparable with it: {counted(len(unreplayable), what)}.")
         return jobs
 
     failures = client.bug(bug.bug).failures
@@ -91,9 +99,12 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
     left = client.bug(bug.bug)
     others = {it.job: client.status(it.job) for it in left.failures if it.job != left.bug.job}
     traces = {job.job: job.trace or "" for job in others.values()}
-    for job in set_apart(traces, _REPLAYS_OF_AN_ORIGINAL, "original"):
+    # The retention may have deleted an original, but it keeps every result.
+    kept = {job.job: job.result for job in others.values() if job.result}
+    for job in set_apart(traces, _REPLAYS_OF_AN_ORIGINAL, "original", kept):
         if others[job].state == "duplicate":
-            client.submit(client.fetch(traces[job]), f"leftover {job}")
+            with suppress(BadInputError):  # only its result is left
+                client.submit(client.fetch(traces[job]), f"leftover {job}")
     if owed:
         reason = (
             f"{counted(len(set(owed)), 'other failure')} of the bug got no verdict on this build, "

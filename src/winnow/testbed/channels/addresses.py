@@ -55,10 +55,14 @@ class Addresses:
             ends = (each for each in self.endpoints if each.channel == channel)
             values[f"{channel}_addresses"] = ",".join(map(self._address_of, ends))
         values["peers"] = values[f"{PEER_PORT}_addresses"]
+        return values | self.filled_lists(self._lists)
+
+    def filled_lists(self, lists: Mapping[str, str]) -> dict[str, str]:
         replicas = [number for number, group in enumerate(self.layout.groups) if not group]
-        for name, text in self._lists.items():
-            values[name] = ",".join(expand(text, self._own_placeholders(n)) for n in replicas)
-        return values
+        return {
+            name: ",".join(expand(text, self._own_placeholders(n)) for n in replicas)
+            for name, text in lists.items()
+        }
 
     def _own_placeholders(self, machine: int) -> dict[str, str]:
         values = {

@@ -10,6 +10,7 @@ import shlex
 from collections.abc import Callable
 from functools import partial
 
+from winnow.testbed.declared.judges import Judge, judges_for
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declaration_checks import machines_for
@@ -34,7 +35,9 @@ def ask_for_voters(testbed: Testbed) -> list[frozenset[int]]:
     command = testbed.target.check.members
     if not command or testbed.is_whole():
         return []
-    process = testbed.run_command(0, command)
+    judge = judges_for(testbed, testbed.target.author_of_members)[0]
+    with judge.folder_shared():
+        process = testbed.run_command(0, command, context=judge.contexts.get(0))
     if process.exit_status != 0:
         testbed.recording.warn(f"`members` {process.ending}, so no majority was counted on")
         return [frozenset()]
@@ -52,15 +55,20 @@ def check_commands(
     much of it has been used so far.
     """
     own_grace_s = testbed.target.check.grace_s
-    for invariant in testbed.target.check.declared:
-        if not invariant.command:
-            continue
+    checks = (
+        (invariant, judge)
+        for invariant in testbed.target.check.declared
+        if invariant.command
+        for judge in judges_for(testbed, testbed.target.author_of(invariant.name))
+    )
+    for invariant, judge in checks:
         # However late in the settle it first fails, the controller gets half of `grace` to mend it.
         deadline_s = max(grace_s, elapsed_s() + own_grace_s / 2)
         while not testbed.crash and testbed.may_judge(invariant):
             began_s = elapsed_s()
             testbed.commands_tried.add(invariant.name)
-            witness = _try_everywhere(testbed, invariant, elapsed_s, deadline_s)
+            with judge.folder_shared():
+                witness = _try_everywhere(testbed, invariant, judge, elapsed_s, deadline_s)
             if witness is None:
                 break
             if not invariant.retry or began_s >= deadline_s or witness.place == _NO_ANSWER:
@@ -72,6 +80,7 @@ def check_commands(
 def _try_everywhere(
     testbed: Testbed,
     invariant: DeclaredInvariant,
+    judge: Judge,
     elapsed_s: Callable[[], float],
     deadline_s: float,
 ) -> Witness | None:
@@ -80,7 +89,8 @@ def _try_everywhere(
         # However late it begins, a command that takes less than `grace` is not taken to hang.
         limit_s = max(deadline_s, elapsed_s() + testbed.target.check.grace_s)
         is_overdue = partial(_has_reached, elapsed_s, limit_s)
-        process = testbed.run_command(machine, invariant.command, is_overdue)
+        context = judge.contexts.get(machine)
+        process = testbed.run_command(machine, invariant.command, is_overdue, context)
         if process.exit_status == 0:
             continue
         said = next((line for line in reversed(process.tail) if line.strip()), "")

@@ -41,7 +41,13 @@ def installed_folder(target: Target) -> Path:
 
 
 def is_installed(target: Target) -> bool:
-    return all(map(bundles.is_unpacked, target.bundles)) and _has_run_recipe(target)
+    return all(map(bundles.is_unpacked, target.bundles)) and all(
+        map(_has_run_recipe, _builds_to_install(target))
+    )
+
+
+def _builds_to_install(target: Target) -> list[Target]:
+    return [target, *(each for each in target.earlier_builds if each.judges_with("installed"))]
 
 
 def _has_run_recipe(target: Target) -> bool:
@@ -58,20 +64,21 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
     """
     if is_installed(target):
         return
-    folder = installed_folder(target)
     try:
         for bundle in target.bundles:
             with bundles.unpacking_lock(bundle):
                 if not bundles.is_unpacked(bundle):
                     bundles.unpack_bundle(bundle, bundles.require_archive(bundle))
-        with bundles.install_lock(folder.name):
-            if not _has_run_recipe(target):
-                _fill(folder, _recipe(target), confine)
-                os.sync()  # or a power cut could leave the mark without the installed files
-                folder.with_suffix(".done").write_text(f"{target.name}\n")
+        for build in _builds_to_install(target):
+            folder = installed_folder(build)
+            with bundles.install_lock(folder.name):
+                if not _has_run_recipe(build):
+                    _fill(folder, _recipe(build), confine)
+                    os.sync()  # or a power cut could leave the mark without the installed files
+                    folder.with_suffix(".done").write_text(f"{build.name}\n")
     except OSError as error:
         raise StartError(
-            f"cannot install {target.name} in {folder.parent}: {error.strerror} "
+            f"cannot install {target.name} in {installs_folder()}: {error.strerror} "
             f"(name a folder that can be written in {INSTALLS_VARIABLE})"
         ) from error
 

@@ -33,6 +33,14 @@ class Surroundings(NamedTuple):
     clock: SkippingClock
 
 
+class CommandContext(NamedTuple):
+    """What a command gets from a build: its variables, its placeholders and its working folder."""
+
+    env: Mapping[str, str]
+    placeholders: Mapping[str, str]
+    folder: Path
+
+
 @dataclass(eq=False)
 class Member:
     """One named process of one replica or other machine, such as replica 0's etcd.
@@ -55,17 +63,17 @@ class Member:
     def __post_init__(self) -> None:
         around, spec, placeholders = self.around, self.spec, self.placeholders
         target, machine = around.target, self.id.machine
-        self._here = Path(placeholders["here"])
-        seeds = {seed.name: seed.value_for(machine) for seed in around.options.seeds}
-        self._env = seeds | target.env | spec.env | around.options.env
+        here = Path(placeholders["here"])
+        self._seeds = {seed.name: seed.value_for(machine) for seed in around.options.seeds}
+        env = {name: expand(text, placeholders) for name, text in (target.env | spec.env).items()}
+        self._context = CommandContext(env, placeholders, here)
         self._patterns = [
             (state.name, re.compile(state.pattern))
             for state in target.states
             if state.process in ("", spec.name)
         ]
         self._logs = [
-            LogFile(self._here / expand(path, placeholders), self._read_logged_line)
-            for path in spec.logs
+            LogFile(here / expand(path, placeholders), self._read_logged_line) for path in spec.logs
         ]
         self.readiness = ReadinessProbe(spec.ready, placeholders, self.run)
 
@@ -108,22 +116,30 @@ class Member:
     def pids(self) -> list[int]:
         return self.process.pids() if self.process else []
 
-    def run(self, command: Sequence[str], pid: int | None = None, is_own: bool = False) -> Process:
+    def run(
+        self,
+        command: Sequence[str],
+        pid: int | None = None,
+        is_own: bool = False,
+        context: CommandContext | None = None,
+    ) -> Process:
         """Starts a command with this process's environment, and its values for variables such as
-        {replica}.
+        {replica}, unless it is given another `context`.
 
         `is_own` says that the command starts the process itself. Its connections are then diverted
         through Winnow, and its output is searched for state changes.
         """
+        context, added = context or self._context, self.around.options.env
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **os.environ, **(self.routes if is_own else {})}
-        env |= {name: expand(value, self.placeholders) for name, value in self._env.items()}
+        env |= {**self._seeds, **context.env}
+        env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
-        values = {**self.placeholders, "pid": str(pid or "none")}
+        values = {**context.placeholders, "pid": str(pid or "none")}
         words = [expand(word, values) for word in (*self.around.options.wrapper, *command)]
         on_line = self._read_line if is_own else lambda line: None
         poller, clock = self.around.poller, self.around.clock
-        return Process(words, env, self._here, poller, clock, on_line, owner=self.id)
+        return Process(words, env, context.folder, poller, clock, on_line, owner=self.id)
 
     def start(self) -> None:
         self.started_s = self.around.poller.tick()

@@ -14,6 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from winnow.testbed.processes.installs import installed_folder
+from winnow.testbed.processes.own_imports import OwnImports
+from winnow.testbed.processes.recorded_folder import RecordedFolder
 from winnow.trace.errors import BadInputError
 from winnow.trace.removal import locked, remove_folder
 from winnow.trace.targets import bundles
@@ -38,28 +40,37 @@ class Workspace:
         resources.enter_context(locked(self.folder, fcntl.LOCK_EX))
         resources.callback(remove_folder, self.folder)
         self.here = self.folder / "target"
-        self.installed = installed_folder(target)
-        self.bundle = bundles.unpacked_folder(target.bundle) if target.bundle else None
         for bundle in target.bundles:
             resources.enter_context(bundles.hold(bundle))
         unpack_files(target, self.here)
+        self._recorded = [
+            (build, RecordedFolder(build, target, self.here, self.folder / f"recorded-{number}"))
+            for number, build in enumerate(target.earlier_builds)
+        ]
         self.topology = self.folder / "topology.json"
         self.topology.write_text(format_topology(topology))
         self._keys: dict[str, str] = {}
+        self._imports: dict[Path, OwnImports] = {}
         if uses_own_keys(target):
             from winnow.testbed.channels.tls import make_keys
 
             self._keys = make_keys(self.folder)
 
     def placeholders(self, machine: int) -> dict[str, str]:
-        folders = {
-            "here": self.here,
-            "topology": self.topology,
-            "installed": self.installed,
-            "bundle": self.bundle,
-            "state_dir": _made(self.folder / f"state-{machine}"),
+        state_dir = _made(self.folder / f"state-{machine}")
+        own = {"topology": str(self.topology), "state_dir": str(state_dir)}
+        return self.places_of(self._target) | own | self._keys
+
+    def places_of(self, build: Target) -> dict[str, str]:
+        """The placeholders that lead to the files of the target, or of an earlier build of it."""
+        return {
+            "here": str(self.here if build is self._target else self.folder_of(build).path),
+            "installed": str(installed_folder(build)),
+            "bundle": str(build.bundle and bundles.unpacked_folder(build.bundle)),
         }
-        return {name: str(path) for name, path in folders.items()} | self._keys
+
+    def folder_of(self, earlier_build: Target) -> RecordedFolder:
+        return next(folder for build, folder in self._recorded if build is earlier_build)
 
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")
@@ -77,19 +88,27 @@ class Workspace:
 
     def _load_function(self, name: str) -> Callable[[Any], str | None]:
         file, _, function_name = name.rpartition(":")
-        recorded = self.here / RECORDED_FILES / file
-        path = recorded if recorded.exists() else self.here / file
+        here = Path(self.places_of(self._target.author_of(name))["here"])
+        recorded = here / RECORDED_FILES / file
+        path = recorded if recorded.exists() else here / file
         spec = importlib.util.spec_from_file_location("winnow_invariant", path)
         if spec is None or spec.loader is None:
             raise BadInputError(f"invariant {name}: {file} is not a Python file")
+        imports = self._imports.setdefault(here, OwnImports(here))
         try:
-            module = importlib.util.module_from_spec(spec)
-            sys.modules[spec.name] = module  # where `dataclass`, for one, looks for it
-            spec.loader.exec_module(module)
+            with imports.in_force():
+                module = importlib.util.module_from_spec(spec)
+                sys.modules[spec.name] = module  # where `dataclass`, for one, looks for it
+                spec.loader.exec_module(module)
             function: Callable[[Any], str | None] = getattr(module, function_name)
         except (Exception, SystemExit) as error:
             raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
-        return function
+
+        def judge(network: Any) -> str | None:
+            with imports.in_force():
+                return function(network)
+
+        return judge
 
 
 def empty_folder(folder: Path) -> None:

@@ -11,14 +11,15 @@ from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.placeholders import placeholders_in
 from winnow.trace.targets.processes import ChannelSpec, Command, OpenFlowSpec, ProcessSpec
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 
 # In the order in which they are reported, when several are violated at once.
 INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
 
-# When a trace is replayed on another build, this folder under {here} holds the files of the
-# recorded build, so that the recorded invariants can be loaded from it.
+# In a replay on another build that an earlier version saved, this folder under {here} holds the
+# files of the recorded build. Now they are in `Target.recorded`.
 RECORDED_FILES = ".recorded"
 
 # A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
@@ -141,13 +142,44 @@ class Target(Settings, frozen=True):
     fuzz_lasting_partial_partitions: bool = False
     fuzz_finds_silent_hosts: bool = False  # the controller finds a host whose ARP it has missed
     fuzz_commands: tuple[Command, ...] = ()  # for the fuzzer's `run` inputs
-    # When a trace is replayed on another build: the bundle in which its invariants' commands lie.
+    # Only in a replay that an earlier version saved: the bundle of its invariants' commands.
     recorded_bundle: Bundle | None = None
+    # When a trace is replayed on another build: the build whose own invariants judge this one.
+    recorded: "Target | None" = None
+
+    @property
+    def earlier_builds(self) -> list["Target"]:
+        """The builds from which it has invariants, the latest first. There are several if a replay
+        on another build was saved, and is now replayed on a third.
+        """
+        return [self.recorded, *self.recorded.earlier_builds] if self.recorded else []
+
+    def author_of(self, invariant: str) -> "Target":
+        """The build that first declared an invariant, and whose files and variables it needs."""
+        for each in reversed(self.earlier_builds):
+            if invariant in (*each.check.invariants, *(it.name for it in each.check.declared)):
+                return each
+        return self
+
+    @property
+    def author_of_members(self) -> "Target":
+        return [self, *self.earlier_builds][-1]
+
+    def judges_with(self, placeholder: str) -> bool:
+        """Whether a command that judges this build may be led to the folder of a placeholder."""
+        words = [word for each in self.check.declared for word in each.command]
+        words += self.check.members or ()
+        envs = (self.env, *(each.env for each in self.processes))
+        texts = (*words, *(value for env in envs for value in env.values()))
+        return bool(words) and any(placeholder in placeholders_in(text) for text in texts)
 
     @property
     def bundles(self) -> list[Bundle]:
         """The bundles that must be unpacked for a run."""
-        return [*filter(None, (self.bundle, self.recorded_bundle))]
+        earlier = self.earlier_builds
+        named = [self.bundle, *(each.recorded_bundle for each in (self, *earlier))]
+        named += (each.bundle for each in earlier if each.judges_with("bundle"))
+        return [*dict.fromkeys(filter(None, named))]
 
     @property
     def roles(self) -> list[str]:

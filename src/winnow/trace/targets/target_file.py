@@ -120,8 +120,15 @@ def check_target(target: Target) -> None:
     limits on single values are in their types, and are enforced when a target is decoded.
     """
     check_processes(target)
+    if target.recorded:
+        check_target(target.recorded)
+        if Layout(target.recorded).groups != Layout(target).groups:
+            raise FlawError(("recorded",), "the recorded build has other machines")
     own = own_placeholders(target)
     for keys, text in texts_with_placeholders(target):
+        author = _author_of_text(target, keys)
+        if author is not target and text in dict(texts_with_placeholders(author)).values():
+            continue  # its placeholders are that build's
         is_of_an_input = keys[0] == "input" and keys[2] != "arguments"
         drawn = [*FROM_TOPOLOGY, *target.inputs[int(keys[1])].arguments] if is_of_an_input else []
         check_placeholders(text, keys, own + drawn)
@@ -140,6 +147,14 @@ def check_target(target: Target) -> None:
     check_declarations(target)
     check_weights(target.fuzz_weights)
     _check_files(target.files)
+
+
+def _author_of_text(target: Target, keys: Keys) -> Target:
+    if keys[0] == "invariant":
+        return target.author_of(target.check.declared[int(keys[1])].name)
+    if keys[:2] == ("check", "members"):
+        return target.author_of_members
+    return target
 
 
 def files_named_in(text: str) -> list[str]:
@@ -285,10 +300,21 @@ def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
         if not matches:
             raise FlawError(keys, f'no file matches "{pattern}" in {folder} (mend or remove it)')
         for match in matches:
-            for path in match.rglob("*") if match.is_dir() else [match]:
+            for path in _all_under(match) if match.is_dir() else [match]:
                 is_clutter = {"__pycache__", ".git"}.intersection(path.relative_to(folder).parts)
                 if path.is_file() and not is_clutter:
                     yield path
+
+
+def _all_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
+    """Like `rglob`, but it goes into linked folders too, unless that would lead in a circle."""
+    above = (*above, folder.resolve())
+    for path in folder.rglob("*"):
+        yield path
+        if path.is_symlink() and path.is_dir():
+            passed = (*above, path.parent.resolve())
+            if not any(each.is_relative_to(path.resolve()) for each in passed):
+                yield from _all_under(path, passed)
 
 
 def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:

@@ -1,0 +1,64 @@
+"""Says whether a change may have altered a program that a target runs but does not carry. No I/O.
+
+An earlier commit is judged in a clone. A program that was installed outside it, from today's
+source, is the same for every commit. Each then seems to have today's bugs.
+"""
+
+import re
+import sys
+from collections.abc import Iterable
+from pathlib import PurePosixPath
+
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.placeholders import placeholders_in
+from winnow.trace.targets.target import Target
+
+_DOCUMENTS = {".md", ".rst", ".adoc", ".png", ".jpg", ".svg", ".pdf"}
+_INTERPRETER = re.compile(r"\{python\}|(.*/)?(python[\d.]*|java|node|perl|ruby|php|lua)")
+_SHELL = re.compile(r"(.*/)?(ba|da|z)?sh")
+_SHELL_SCRIPT = re.compile(rb"#!.*\b(ba|da|z)?sh\b")
+_IMPORT = re.compile(rb"^[ \t]*(?:from|import)[ \t]+(\w+)", re.MULTILINE)
+
+
+def doubt_about(target: Target, target_file: PurePosixPath, changed: Iterable[str]) -> str:
+    """Gives a reason why the commits before a change may have run the changed code, or "".
+
+    The paths are relative to the top of the repository.
+    """
+    carried = {target_file, *(target_file.parent / file.path for file in target.files)}
+    paths = [*map(PurePosixPath, changed)]
+    others = [path for path in paths if path not in carried and path.suffix not in _DOCUMENTS]
+    commands = (each.command for each in Layout(target).processes.values())
+    outside = next((each for each in commands if not _is_carried(each, target)), None)
+    imported = _modules_from_outside(target)
+    for path in others:
+        if outside:
+            return f"{path} has changed, and may be part of what `{' '.join(outside[:3])}` runs"
+        if names := imported & {*path.parent.parts, path.stem}:
+            return f"{path} has changed, and the target imports an installed `{min(names)}`"
+    return ""
+
+
+def _is_carried(command: tuple[str, ...], target: Target) -> bool:
+    """Whether a command plainly runs a program from the target's files, bundle or install."""
+    program, is_shell = command[0], bool(_SHELL.fullmatch(command[0]))
+    if is_shell or _INTERPRETER.fullmatch(program):
+        program = next((word for word in command[1:] if not word.startswith("-")), "")
+    if {"bundle", "installed"} & {*placeholders_in(program)}:
+        return True
+    path = program.removeprefix("{here}/").removeprefix("./")
+    module = path.replace(".", "/")
+    names = (path, f"{module}.py", f"{module}/__main__.py")
+    named = (file.content for file in target.files if file.path in names)
+    # A shell script only starts another program.
+    if not is_shell and any(not _SHELL_SCRIPT.match(content) for content in named):
+        return True
+    return bool(target.bundle or target.install) and not program.startswith("/")
+
+
+def _modules_from_outside(target: Target) -> set[str]:
+    paths = [PurePosixPath(file.path) for file in target.files]
+    own = {name for path in paths for name in (*path.parent.parts, path.stem)}
+    sources = (file.content for file in target.files if file.path.endswith(".py"))
+    named = {name.decode() for source in sources for name in _IMPORT.findall(source)}
+    return named - own - sys.stdlib_module_names

@@ -1,0 +1,50 @@
+"""When an earlier commit may have run a program that was installed from a later one."""
+
+from pathlib import PurePosixPath
+
+import pytest
+
+from winnow.fixes.outside_programs import doubt_about
+from winnow.trace.targets.target import Target, TargetFile
+
+FILES = (
+    TargetFile("main.py", b"import json, yaml"),
+    TargetFile("start", b"#!/usr/bin/env bash\nexec acme"),
+    TargetFile("acme.conf", b""),
+)
+
+
+def is_doubted(command: str, changed: str, *more: TargetFile) -> bool:
+    target = Target("acme", tuple(command.split()), files=(*FILES, *more))
+    return bool(doubt_about(target, PurePosixPath("ci/target.toml"), [changed]))
+
+
+@pytest.mark.parametrize(
+    "command", ["acme -c {here}/acme.conf", "{python} -m acme", "{here}/start", "sh start"]
+)
+def test_an_installed_program_is_doubted_unless_the_change_cannot_have_reached_it(
+    command: str,
+) -> None:
+    assert is_doubted(command, "src/routes.c")
+    for changed in ("README.md", "ci/acme.conf", "ci/target.toml"):
+        assert not is_doubted(command, changed)
+
+
+@pytest.mark.parametrize(
+    "command", ["{python} -u {here}/main.py", "python3 -m main", "{bundle}/acme"]
+)
+def test_a_program_that_the_target_carries_is_not(command: str) -> None:
+    assert not is_doubted(command, "tests/json/test_routes.py")
+
+
+def test_but_a_package_that_it_imports_from_outside_is() -> None:
+    launcher = TargetFile("run.py", b"from routing.app import main")
+    assert is_doubted("{python} run.py", "src/routing/paths.py", launcher)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bug-the-action-ran-one-installed-program-for-every-commit.md"
+)
+def test_and_so_is_a_library_that_a_carried_program_loads_in_another_way() -> None:
+    launcher = TargetFile("run.py", b"import ctypes; ctypes.CDLL('libpaths.so').serve()")
+    assert is_doubted("{python} run.py", "src/routes.c", launcher)
