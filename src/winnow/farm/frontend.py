@@ -137,11 +137,7 @@ class Frontend:
         The worker has already saved the trace on the stores. `guessed_by` names its machine, unless
         the farm takes one machine's word for the trace and its diagnosis.
         """
-        await self._storage.require_writable()
-        if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
-            raise BadInputError("it is larger than any trace")
-        data = await self._storage.blobs.get(trace)
-        cover, _, build = await _examine(data, self._workers_slot)
+        data, cover, build = await self._fetch_a_workers(trace)
         # No client's key holds a line break, so no client can take this job's id.
         job_id, by = job_id_for(f"found\n{trace}"), f"campaign {campaign}"
         job = _minimization(cover, trace, build, job_id, by, self._farm_time())
@@ -161,6 +157,24 @@ class Frontend:
         with _partly_done():
             await self._catalog.create(job)
         return Receipt(trace, job.job)
+
+    async def take_clean_run(self, campaign: str, trace: str) -> None:
+        """Puts the trace of a clean run, which a worker saved to be checked, under the retention.
+
+        The worker may have pointed at any file, so only what a fuzzer made is taken.
+        """
+        with suppress(BadInputError):
+            data, cover, _ = await self._fetch_a_workers(trace)
+            if cover.header.made_by == "fuzz":
+                await self._register(data, cover, trace, f"campaign {campaign}")
+
+    async def _fetch_a_workers(self, trace: str) -> tuple[bytes, Cover, Build]:
+        await self._storage.require_writable()
+        if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
+            raise BadInputError("it is larger than any trace")
+        data = await self._storage.blobs.get(trace)
+        cover, _, build = await _examine(data, self._workers_slot)
+        return data, cover, build
 
     async def _require_made_by(self, run: Job | None, cover: Cover, build: Build) -> None:
         """Refuses a worker's failing trace unless the campaign `run` could have made it.
@@ -247,15 +261,16 @@ class Frontend:
         """
         stored = wanted.build
         await self.require_key_for("replay", key)
+        # The ledger is asked first. While a store is away, the others cannot say that it is gone.
+        with _nothing_changed():
+            if not await self.registry.hold(wanted.trace):
+                raise NotFoundError(f"the retention has deleted the trace {wanted.trace}")
         # Checked now, since a job would wait for ever for a missing blob to come back.
         for blob in (wanted.trace, *([stored.blob] if stored else [])):
             try:
                 await self._storage.blobs.size_bytes(blob)
             except store.NoSuchBlobError:
                 raise NotFoundError(f"the farm has no trace or build {blob}") from None
-        with _nothing_changed():
-            if not await self.registry.hold(wanted.trace):
-                raise NotFoundError(f"the retention has deleted the trace {wanted.trace}")
         job = Job(
             job=job_id_for(key),
             kind="replay",

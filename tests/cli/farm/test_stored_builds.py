@@ -98,15 +98,23 @@ def test_bisect_is_right_though_a_campaign_was_run_on_an_old_release_in_between(
     assert_is_brought_in_by_v2(bug_found_in(builds["v4"], "v4"))
 
 
-async def sweep(farm: LocalFarm, *, spares_originals: bool) -> None:
+async def sweep(farm: LocalFarm, *, spares_originals: bool) -> int:
     """Deletes what is past the retention. An earlier version did not spare the bugs' originals."""
     async with connect(farm.config().coordinator.access, farm.folder.parent) as storage:
         await asyncio.sleep(2)
         triage = Triage(storage.ledger, catalog := Catalog(storage.ledger))
         await triage.refresh()
-        await TraceRegistry(storage, catalog).sweep(
+        return await TraceRegistry(storage, catalog).sweep(
             math.inf, lambda trace: spares_originals and triage.is_original_of_a_bug(trace)
         )
+
+
+def test_the_trace_of_a_clean_campaign_goes_with_the_retention(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    (job,) = as_json("campaign", toy_build(tmp_path / "v1"), *NO_FUZZING)["jobs"]
+    assert as_json("status", job, "--wait")["reason"].startswith("no violation")
+    assert any(asyncio.run(sweep(farm, spares_originals=True)) for _ in range(15))
 
 
 def build_that_crashes_if(folder: Path, condition: str) -> Path:

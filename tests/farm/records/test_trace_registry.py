@@ -139,6 +139,41 @@ def test_a_job_of_replays_is_either_refused_or_keeps_its_trace_from_the_retentio
     asyncio.run(story())
 
 
+def test_a_deleted_trace_is_known_to_be_deleted_while_a_store_is_away(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Only that answer lets the check of a fix pass over a bug's old failures."""
+
+    async def story() -> None:
+        frontend, storage = _frontend()
+        receipt = await frontend.submit(TRACE, "first", False, "me")
+        assert await frontend.registry.sweep(time.time() + 1) == 1
+
+        async def cannot_tell(blob_id: str) -> int:
+            raise UnavailableError(f"no store within reach has blob {blob_id}")
+
+        monkeypatch.setattr(storage.blobs, "size_bytes", cannot_tell)
+        with pytest.raises(NotFoundError, match="the retention has deleted"):
+            await frontend.start_replays(ReplayRequest(receipt.trace, 5), "replays", "me")
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("made_by", ["replay", "record", "nobody"])
+def test_a_worker_cannot_have_another_file_deleted_by_calling_it_a_clean_run(made_by: str) -> None:
+    async def story() -> None:
+        frontend, storage = _frontend()
+        trace, data = parse_trace(TRACE), b"a build, or a night's book"
+        if made_by != "nobody":
+            data = encode_trace(replace(trace, header=replace(trace.header, made_by=made_by)))
+        blob = await storage.blobs.put(data)
+        await frontend.take_clean_run("job", blob)
+        assert await frontend.registry.sweep(time.time() + 1) == 0
+        assert storage.contents.blobs[blob] == data
+
+    asyncio.run(story())
+
+
 @pytest.mark.parametrize("most_in_use", [0, 10])
 def test_the_first_sweeps_after_a_restart_delete_what_is_due(
     monkeypatch: pytest.MonkeyPatch, most_in_use: int

@@ -295,7 +295,13 @@ class Coordinator:
         assert job is not None
         tenure = Tenure(job, self.catalog, self.storage.ledger, self.dispatcher, self._act)
         limits = replace(self._limits, needed_kinds=self.backlog.needed_kinds_for(job))
-        task = self._spawn(tenure.keep(lane, limits))
+
+        async def keep() -> None:
+            await tenure.keep(lane, limits)
+            for trace in tenure.clean_traces:
+                self._spawn(self.frontend.take_clean_run(job_id, trace))
+
+        task = self._spawn(keep())
         self._tenures[job_id] = (tenure, task)
         task.add_done_callback(lambda _: self._tenures.pop(job_id))
 

@@ -84,6 +84,11 @@ class Tenure:
         """Whether the job was ours, and its record now names another owner or none."""
         return self._is_claimed and not self._is_ours(self._catalog.held.get(self._job.job))
 
+    @property
+    def clean_traces(self) -> list[str]:
+        """The traces that a campaign's workers have saved only so that they could be checked."""
+        return self._run.clean_traces if isinstance(self._run, CampaignRun) else []
+
     def set_aside_if(self, job: Job, is_in_the_way: bool, is_needless: bool) -> None:
         """Makes the minimization give up its place, if it is needless or keeps other jobs waiting.
 

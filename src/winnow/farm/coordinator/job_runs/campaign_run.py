@@ -70,6 +70,7 @@ class CampaignRun(JobRun):
         farm_time: Callable[[], float],
     ) -> None:
         super().__init__(job, census)
+        self.clean_traces: list[str] = []
         self._catalog = catalog
         self._lost_reports = job.tenure - 1 if self.has_begun else 0
         self._farm_time = farm_time
@@ -146,6 +147,7 @@ class CampaignRun(JobRun):
                     self._reject(f"its shift of {seconds:.0f} s was over in {self._took_s:.0f} s")
             case Fuzz(campaign), Fuzzed(events, log=str() as log):
                 assert self._maker is not None
+                self.clean_traces.append(log)
                 # A night's run may end early and has a seed of its own, so less can be checked.
                 claim = CleanRun(events) if work.book else CleanRun(campaign.events, campaign.seed)
                 self._audits.add(
