@@ -77,6 +77,18 @@ def test_what_cannot_be_certified_is_handed_over_under_another_name(tmp_path: Pa
     assert read_certificate(best.attachments) is None
 
 
+def test_and_so_is_the_only_hit_that_a_search_ever_had(tmp_path: Path) -> None:
+    def replay(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
+        bug = replace(BUG, rate=0.0 if (tmp_path / "has-hit").exists() else 1.0)
+        attempt = replay_with_log(bug, subsequence, log)
+        if attempt.outcome == "reproduced":
+            (tmp_path / "has-hit").touch()
+        return attempt
+
+    assert minimize(tmp_path, replay).best is None
+    assert read_trace(uncertified_path(tmp_path / "out.trace")).summary.violation == RECORDED
+
+
 def test_a_smaller_result_is_kept_though_its_crash_is_now_read_otherwise(tmp_path: Path) -> None:
     """An earlier version wrote the result, and this one finds last words in the same trace."""
     minimize(tmp_path)

@@ -196,6 +196,9 @@ def main() -> None:
     except OSError:  # not even a mistake in the arguments could be told
         sys.exit(Status.BAD_INPUT)
     finally:
+        # No interrupt need be repeated now, and an alarm during the exit would kill the process.
+        sys.unraisablehook = sys.__unraisablehook__
+        signal.setitimer(signal.ITIMER_REAL, 0)
         # Python flushes once more as it exits. If that failed, it would change the exit status.
         for stream in filter(None, (sys.stdout, sys.stderr)):
             try:

@@ -22,6 +22,8 @@ A typical search goes like this:
 """
 
 import math
+from collections.abc import Set
+from itertools import chain
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -73,6 +75,9 @@ class Search:
     def __init__(self, outline: Outline, limits: Limits = Limits()) -> None:  # noqa: B008
         self.outline = outline
         self.ledger = SearchLedger()
+        # The replays of which the executor has a sound log though it was not asked for one. They
+        # change no plan, and are only handed over if there is nothing else.
+        self.spare_logs: set[int] = set()
         self._limits = limits
         kept_back = min(REPLAYS_TO_CERTIFY + 2, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
@@ -171,6 +176,10 @@ class Search:
     @property
     def is_wrapping_up(self) -> bool:
         return self._why_wrap_up() is not None
+
+    @property
+    def has_a_trace_to_hand_over(self) -> bool:
+        return self._uncertified(self._bench.lead, self.spare_logs) is not None
 
     @property
     def spoilt_in_a_row(self) -> int:
@@ -327,11 +336,16 @@ class Search:
             scheduler.want(lead, 1, keep_log=True)
         return is_open
 
-    def _uncertified(self, preferred: Trial) -> Uncertified | None:
-        for trial in (preferred, *self._evidence.flaky, *self._evidence.leads):
-            if trial.logged_hit is not None:
+    def _uncertified(
+        self, preferred: Trial, spare_logs: Set[int] = frozenset()
+    ) -> Uncertified | None:
+        trials = (preferred, *self._evidence.flaky, *self._evidence.leads)
+        asked_for = ((each, each.logged_hit) for each in trials)
+        spare = ((each, hit) for each in trials for hit in each.hit_numbers if hit in spare_logs)
+        for trial, number in chain(asked_for, spare):
+            if number is not None:
                 rate = Rate(trial.hits - 1, len(trial.attempts) - 1)
-                return Uncertified(trial.logged_hit, trial.size.inputs, trial.ordering_count, rate)
+                return Uncertified(number, trial.size.inputs, trial.ordering_count, rate)
         return None
 
     def _overtaken(self, lead: Trial) -> list[int]:
@@ -368,7 +382,8 @@ class Search:
             )
         if self.outline.doubt:
             reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
-        return [*verdicts, Finished(False, reason, self._uncertified(lead), is_by_skipping)]
+        uncertified = self._uncertified(lead, self.spare_logs)
+        return [*verdicts, Finished(False, reason, uncertified, is_by_skipping)]
 
     def _why_wrap_up(self) -> str | None:
         if self._replays >= self._replays_to_explore:

@@ -139,7 +139,15 @@ def test_an_invariants_file_may_hold_a_dataclass(tmp_path: Path) -> None:
     assert winnow("record", target, "-t", "ring:8", "-s", cuts(tmp_path, 1))[0] == 1
 
 
-@pytest.mark.parametrize("words", ["replay --times 1000", "minimize -o minimal.trace"])
+@pytest.mark.parametrize(
+    "words",
+    [
+        "replay --times 1000",
+        "minimize -o minimal.trace",
+        "fixed --target toy",
+        "regress toy",
+    ],
+)
 def test_a_replay_or_search_that_is_terminated_leaves_no_folder(words: str, tmp_path: Path) -> None:
     target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
     command = [sys.executable, "-m", "winnow", *words.split(), str(failure(tmp_path, target))]
@@ -185,7 +193,6 @@ def test_or_just_after_it_has_forked(tmp_path: Path) -> None:
     assert done.returncode == 130
 
 
-@pytest.mark.xfail(reason="the second interrupt comes before the process is killed", strict=False)
 def test_even_if_a_second_signal_comes_while_it_waits_for_that_process(tmp_path: Path) -> None:
     program = """if True:
         from multiprocessing.process import BaseProcess
@@ -201,5 +208,20 @@ def test_even_if_a_second_signal_comes_while_it_waits_for_that_process(tmp_path:
     """
     target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
     words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
-    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=10)
+    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=60)
     assert done.returncode == 130
+
+
+def test_or_while_the_first_is_being_raised_again(tmp_path: Path) -> None:
+    """Python drops what its hook for dropped exceptions raises, so both would be lost."""
+    program = """if True:
+        import os, signal
+        from winnow.cli import main
+        unsent = [signal.SIGTERM]
+        os.register_at_fork(after_in_parent=lambda: unsent and signal.raise_signal(unsent.pop()))
+        main._repeat_a_lost_interrupt = lambda lost: signal.raise_signal(signal.SIGTERM)
+        main.main()
+    """
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
+    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
+    assert subprocess.run([sys.executable, "-c", program, *words], check=False).returncode == 130

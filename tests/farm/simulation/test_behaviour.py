@@ -286,14 +286,7 @@ def test_a_job_whose_controller_never_starts_fails_though_sound_workers_are_idle
     world.run(story())
 
 
-@pytest.mark.parametrize(
-    "always",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="it has given that candidate up"))],
-    ids=["mostly", "whenever it has a logged hit"],
-)
-def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_result(
-    always: bool,
-) -> None:
+def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_result() -> None:
     world = World(seed=1)
     seldom = replace(EASY, bug=dataclasses.replace(EASY.bug, rate=0.15))
 
@@ -308,7 +301,7 @@ def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_r
             history = await world.ask(lambda each: each.frontend.history(ended))  # noqa: B023
             hits = {row.log for row in history.attempts if row.outcome == "reproduced"}
             assert ended.uncertified in {None, *hits}
-            assert ended.uncertified or not (always and any(hits))
+            assert ended.uncertified or not any(hits)
             handed_over += ended.uncertified is not None
         assert handed_over >= 3
 

@@ -54,6 +54,7 @@ TimesOption = Annotated[
         "winnow fixed 3f9a1c07b2de --target target.toml --junit fix.xml",
     )
 )
+@options.interrupted_by_sigterm()
 def fixed(
     bug: BugArgument,
     target_path: Annotated[Path, typer.Option("--target", metavar="TARGET", help="The new build.")],

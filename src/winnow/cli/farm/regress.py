@@ -39,6 +39,7 @@ _VERDICTS = {"fixed": "clean", "still-there": "back", "inconclusive": "inconclus
         "winnow regress target.toml tests/fixed-bugs/",
     )
 )
+@options.interrupted_by_sigterm()
 def regress(
     target_path: options.TargetArgument,
     results: Annotated[

@@ -55,6 +55,7 @@ class Trial:
     orderings: frozenset[Edge] | None = None  # None if they are too many to list
     binding: frozenset[Edge] = frozenset()  # those that made something wait in some hit
     logged: dict[int, Attempt] = field(default_factory=dict)  # those whose logs are kept, by number
+    hit_numbers: list[int] = field(default_factory=list)
 
     @property
     def misses(self) -> int:
@@ -217,7 +218,10 @@ class Evidence:
                 trial.logged[number] = attempt
             if not attempt.is_spoilt:
                 self.guard.record(trial.subsequence, attempt)
+            hits = trial.hits
             self._count(trial, attempt)
+            if trial.hits > hits:
+                trial.hit_numbers.append(number)
         for each in [trial] if self.guard.version == version else list(self.leads):
             self._take_slips_back(each)
 
@@ -229,7 +233,7 @@ class Evidence:
         if trial.hits and not trial.has_batch and self.guard.is_another_bug(trial.first_hit):
             trial.attempts = [replace(each, outcome="missed") for each in trial.attempts]
             trial.logged = {n: replace(each, outcome="missed") for n, each in trial.logged.items()}
-            trial.hits = 0
+            trial.hits, trial.hit_numbers = 0, []
             self.leads.remove(trial)
 
     def _count(self, trial: Trial, attempt: Attempt) -> None:

@@ -178,8 +178,11 @@ class Driver:
             log = self._folder.log_path(number)
             if self._ledger.is_new_finding(attempt):
                 save(finding_path(self._out, number), log.read_bytes())
-            if started.keep_log and log.exists():
+            # The search asks for logs only once it has had a hit, and there may never be another.
+            is_spare = attempt.outcome == "reproduced" and not self._search.has_a_trace_to_hand_over
+            if (started.keep_log or is_spare) and log.exists():
                 self._folder.keep_log(number)
+                self._search.spare_logs.add(number)
             else:
                 log.unlink(missing_ok=True)
             self._record([Ended(number, attempt)])

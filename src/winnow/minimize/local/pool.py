@@ -9,8 +9,10 @@ import multiprocessing
 import os
 import signal
 import sys
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
@@ -25,14 +27,35 @@ Replay = Callable[[Subsequence, Path, bool, bool], Attempt]
 
 _PR_SET_PDEATHSIG = 1
 _TIME_TO_TIDY_S = 3.0
+_INTERRUPTS = (signal.SIGINT, signal.SIGTERM)
+
+
+@contextmanager
+def _interrupts_put_off() -> Iterator[None]:
+    """Ctrl-C or SIGTERM takes effect only after this block, so that no process is left half made
+    or half ended. A process that is forked in it starts with both signals blocked.
+    """
+    # Blocking them is not enough, since another thread may take one. Its handler still runs here.
+    numbers = _INTERRUPTS if threading.current_thread() is threading.main_thread() else ()
+    with ExitStack() as afterwards, ExitStack() as undo:
+        for number in numbers:
+            undo.callback(signal.signal, number, signal.getsignal(number))
+            signal.signal(
+                number, lambda number, _: afterwards.callback(signal.raise_signal, number)
+            )
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _INTERRUPTS)
+        undo.callback(signal.pthread_sigmask, signal.SIG_SETMASK, mask)
+        yield
 
 
 class _Worker:
     def __init__(self, replay: Replay, processes: list[BaseProcess]) -> None:
         context = multiprocessing.get_context("fork")
         self.connection, theirs = context.Pipe()
-        self.process = context.Process(target=_serve, args=(replay, theirs, os.getpid()))
-        processes.append(self.process)  # before it starts, since Ctrl-C can come at any moment
+        # Python ends a daemon as it exits, where it would wait for any other process for ever.
+        arguments = (replay, theirs, os.getpid())
+        self.process = context.Process(target=_serve, args=arguments, daemon=True)
+        processes.append(self.process)
         self.process.start()
         theirs.close()
 
@@ -60,7 +83,10 @@ class Pool:
         real_time: bool = False,
         has_rival: bool = False,
     ) -> None:
-        worker = self._idle.pop() if self._idle else _Worker(self._replay, self._processes)
+        if not self._idle:
+            with _interrupts_put_off():
+                self._idle.append(_Worker(self._replay, self._processes))
+        worker = self._idle.pop()
         self._tasks[number] = _PooledReplay(worker, subsequence, time.monotonic() + patience_s)
         try:
             worker.connection.send((subsequence, log, real_time, has_rival))
@@ -84,6 +110,7 @@ class Pool:
                 ended[number] = self._give_up(number, "the replay hung")
         return ended
 
+    @_interrupts_put_off()
     def close(self) -> None:
         for worker in [*self._idle, *(task.worker for task in self._tasks.values())]:
             self._dismiss(worker)
@@ -125,6 +152,8 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
     os.setsid()
     # Leaving by an exception lets the replay remove its folders.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    signal.signal(signal.SIGINT, lambda *_: None)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _INTERRUPTS)
     # The collector would write to every shared object, and so copy it.
     gc.freeze()
     while True:

@@ -308,6 +308,9 @@ class MinimizeRun(LoggedRun):
         return True
 
     def _take_audit(self, checked: Unchecked, verdict: messages.Audited) -> None:
+        work = checked.answer[0]
+        if isinstance(work, Replay) and self._search and not verdict.objection:
+            self._search.spare_logs.add(work.number)  # only a checked log may reach a user
         match checked.answer:
             case Replay() as replay, Replayed() as replayed if not checked.has_counted:
                 if verdict.objection:
@@ -372,7 +375,9 @@ class MinimizeRun(LoggedRun):
         faulty, self._has_new_doubts = self._audits.discredited, False
         doubtful = {number for number, maker in self._makers.items() if maker.worker in faulty}
         self._searched = list(without_answers(self._searched, doubtful, self._voids_open_batches))
+        spare_logs = self._search.spare_logs
         self._search = Search(self._search.outline, self._limits)
+        self._search.spare_logs = spare_logs
         for entry in self._searched:
             self._search.record(entry)
 
