@@ -139,6 +139,19 @@ def test_an_exit_with_another_plain_complaint_is_not_the_recorded_crash(tmp_path
     assert not winnow("replay", trace)[1]["reproduced"]
 
 
+def test_a_complaint_that_ends_a_log_file_needs_no_newline(tmp_path: Path) -> None:
+    code = """
+        def react(switch):
+            with open(os.environ["LOG"], "a") as log:
+                log.write("fatal: no route")
+            os._exit(1)
+    """
+    top = 'logs = ["{state_dir}/log"]\nenv = { LOG = "{state_dir}/log" }'
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code, top=top), 1)
+    violation = read_trace(trace).summary.violation
+    assert violation and violation.witnesses[0].text.endswith("fatal: no route")
+
+
 def test_a_crash_that_the_closing_probe_sets_off_is_minimized(tmp_path: Path) -> None:
     """Once switch 3 has reported a port, its next message of any kind kills the controller."""
     target = make_target(tmp_path / "toy", "def react(switch):\n    pass")

@@ -167,7 +167,9 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
     """
     names = [each.name for each in entries]
     times_said = Counter(reversed(names))  # the latest first
-    near_the_end = list(times_said)[:_ENTRIES_SEARCHED]
+    # With no report to go by, the complaint may lie deep, since C flushes `stdout` only after it.
+    depth = _ENTRIES_SEARCHED if _has_fresh_report(words) else _MOST_LINES_REMEMBERED
+    near_the_end = set(list(times_said)[:depth])
     new_lines: dict[str, str] = {}  # each as it was printed, by its name
     for entry, name in zip(reversed(entries), reversed(names), strict=True):
         if entry.at < stale_lines or entry.function or name not in near_the_end:

@@ -1,4 +1,5 @@
 import json
+import string
 import subprocess
 from pathlib import Path
 
@@ -184,6 +185,10 @@ def test_an_older_trace_that_kept_too_little_of_its_log_still_comes_back() -> No
         assert same_violation(as_once_recorded(log, "", ""), crash(log))
 
 
+# What C's `printf` has kept in its buffer comes only at the exit, and so after the complaint.
+BUFFERED = "\n".join(f"loaded module {letter}" for letter in string.ascii_letters)
+
+
 @pytest.mark.parametrize("status", [1, -6], ids=["exit", "abort"])
 @pytest.mark.parametrize(
     "log",
@@ -194,6 +199,7 @@ def test_an_older_trace_that_kept_too_little_of_its_log_still_comes_back() -> No
         "ERROR:root:WHY\nINFO:root:shutting down",
         "WHY\nFATAL: giving up",
         "WHY\n" + "closing switch 7\n" * 400 + "saving the state\ngoodbye",
+        "WHY\n" + BUFFERED,
     ],
 )
 def test_another_complaint_is_another_crash_whatever_stands_round_it(log: str, status: int) -> None:
@@ -209,6 +215,7 @@ def test_another_complaint_is_another_crash_whatever_stands_round_it(log: str, s
     ("one", "other"),
     [
         ("link fault at switch 7\nno route", "no route"),
+        (f"no route\na host has moved\n{BUFFERED}", f"no route\n{BUFFERED}"),
         ("no route\nINFO heard from a peer", "no route"),
         ("FATAL no route\nsaving\nheard from a peer", "FATAL no route\nsaving"),
         ("link fault\na host has moved\nno route\nno route", "link fault\nno route\nno route"),

@@ -71,6 +71,11 @@ class LogFile:
                 self._stream = self._path.open("rb", buffering=0)
                 self._drain()
 
+    def end_line(self) -> None:
+        """Hands on a last line that has no newline. Call it once the writer has ended."""
+        if self._lines.unfinished:
+            self._lines.feed(b"\n")
+
     def _is_another_file(self, named: os.stat_result) -> bool:
         if self._stream is None or named.st_size < self._stream.tell():
             return True

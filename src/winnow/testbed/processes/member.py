@@ -151,6 +151,9 @@ class Member:
         if self.process:
             self.process.kill()
             self.read_logs()
+            # Only if it ended by itself, since a kill may have cut a line in two.
+            for log in self._logs if self.has_exited else ():
+                log.end_line()
         self.readiness.cancel()
         self.is_alive = self.is_due = self.is_paused = False
 
