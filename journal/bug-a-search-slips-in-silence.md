@@ -12,4 +12,8 @@ And two bugs may have one witness and one diagnosis, so that nothing which Winno
 **Fix.** For the first, a result states its doubt whenever those replays contradict it. For the second we have none. We considered doubting a result whose last input comes before the recording's last burst, since the
 recording was still sound there. But a slip to a bug with the same witness ends with the very input that made the witness, so the rule would not see it. `winnow fixed` replays the original trace too, which is where such a bug shows again.
 
+No search can mend it. Say that a timer's bug needs five flaps, a race needs the last three of them, and both have one witness and one diagnosis. Take a second controller that has only the race.
+Every candidate with the five flaps has the three, so each replay of the two controllers has the same outcome and the same diagnosis. A search sees nothing else, and must say the same of both.
+To doubt the first result is therefore to doubt the second, which is sound, and with it every result from which an input was cut.
+
 **Test.** `test_a_result_that_its_scene_contradicts_states_its_doubt` in `tests/minimize/test_slipping.py`, and `test_a_search_does_not_slip_in_silence_to_a_bug_with_the_same_diagnosis`, which is expected to fail.

@@ -58,6 +58,8 @@ class Audited(Struct, frozen=True):
     exports: int
     exports_failing: int  # runs of the exported scenario that broke the same invariant
     without_bug: Replayed | None  # None if the bug is not known, and so cannot be switched off
+    # The notes may blame a bug that fired in vain. So if it still failed, all are switched off.
+    without_any: Replayed | None = None
 
 
 def save(path: Path, record: Struct) -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from bench.found.records import Audited, Fuzzed, Replayed, Searched, load, save
-from bench.found.subjects import SUBJECTS, UNKNOWN
+from bench.found.subjects import EVERY_BUG, SUBJECTS, UNKNOWN
 
 FURTHER_REPLAYS = 20
 EXPORT_RUNS = 5
@@ -113,16 +113,19 @@ class Bench:
             noting = subject.noting(scratch / "notes")
             further = self._replay(result, FURTHER_REPLAYS, env=noting, is_audit=True)
             bug = subject.culprit(failure.seed, failure.invariant or "", scratch / "notes")
-            without_bug = None
+            without_bug = without_any = None
             if bug != UNKNOWN:
                 mended = subject.write_target(scratch / "mended", failure.seed, without=bug)
                 without_bug = self._replay(result, REPLAYS_WITHOUT_BUG, "--target", mended)
+                if without_bug.reproduced:
+                    sound = subject.write_target(scratch / "sound", failure.seed, EVERY_BUG)
+                    without_any = self._replay(result, FURTHER_REPLAYS, "--target", sound)
             elif self.fixed_build:
                 path = {"PATH": f"{self.fixed_build.resolve()}:{os.environ['PATH']}"}
                 without_bug = self._replay(result, REPLAYS_WITHOUT_BUG, env=path, is_audit=True)
             failing = self._run_export(failure, result, scratch)
             switches = len(json.loads((scratch / "topology.json").read_text())["switches"])
-        audited = Audited(further, bug, switches, EXPORT_RUNS, failing, without_bug)
+        audited = Audited(further, bug, switches, EXPORT_RUNS, failing, without_bug, without_any)
         save(record, audited)
         return audited
 

@@ -15,6 +15,7 @@ from winnow.trace.violation import Violation
 
 TARGETS = Path(__file__).parents[2] / "targets"
 UNKNOWN = "unknown"
+EVERY_BUG = "*"
 
 
 @dataclass(frozen=True)
@@ -36,7 +37,7 @@ class Subject:
     bugs: dict[str, PlantedBug] = field(default_factory=dict)
 
     def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
-        """The build that this seed is fuzzed on, perhaps with one bug switched off."""
+        """The build that this seed is fuzzed on, perhaps with one bug or EVERY_BUG switched off."""
         return TARGETS / self.target_file
 
     def noting(self, notes: Path) -> dict[str, str]:
@@ -59,7 +60,7 @@ class NotingSubject(Subject):
         if without is None:
             return original
         shutil.copytree(original.parent, folder, dirs_exist_ok=True)
-        others = ",".join(bug for bug in self.bugs if bug != without)
+        others = ",".join(bug for bug in self.bugs if without not in (bug, EVERY_BUG))
         variable = f"{self.prefix}_BUGS"
         text = re.sub(f'{variable} = "all"', f'{variable} = "{others}"', original.read_text())
         (folder / original.name).write_text(text)
@@ -93,7 +94,7 @@ class Heron(Subject):
     def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
         bug = self._bug_of(seed)
         case = Case(bug, self.topology, noise_inputs=0, seed=seed // len(self.bugs))
-        return case.write_target(folder, [] if bug == without else [bug])
+        return case.write_target(folder, [] if without in (bug, EVERY_BUG) else [bug])
 
     def culprit(self, seed: int, invariant: str, notes: Path, hurt: Collection[str] = ()) -> str:
         bug = self._bug_of(seed)

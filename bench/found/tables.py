@@ -60,6 +60,7 @@ def _figures(rows: list[Row]) -> dict[str, str]:
     sizes = [(each.inputs or 0, each.orderings or 0) for each in searches if each.is_certified]
     audits = [row.audited for row in rows if row.audited]
     mended = [each.without_bug for each in audits if each.without_bug]
+    sound = [each.without_any for each in audits if each.without_any]
     noted = [(row.failure.bug, row.audited.bug) for row in rows if row.audited]
     triggers = [
         (row.searched.inputs, row.planted.inputs)
@@ -75,6 +76,7 @@ def _figures(rows: list[Row]) -> dict[str, str]:
         "Export in 4 of 5": _share(each.exports_failing >= 4 for each in audits),
         "At most 4 orderings": _share(orderings <= 4 for _, orderings in sizes),
         "Hits with the bug off": _hits(mended),
+        "Those results, with every bug off": _hits(sound),
         "The recorded bug": _share(was == now for was, now in noted if UNKNOWN not in (was, now)),
         "No more inputs than planted": _share(found <= planted for found, planted in triggers),
         "At most 12 events": _share(sum(size) <= 12 for size in sizes),

@@ -1,7 +1,7 @@
 import json
 from pathlib import Path
 
-from bench.found.subjects import SUBJECTS, UNKNOWN
+from bench.found.subjects import EVERY_BUG, SUBJECTS, UNKNOWN
 from winnow.trace.targets.target_file import load_target
 
 
@@ -33,3 +33,8 @@ def test_a_mended_build_lacks_that_bug_and_no_other(tmp_path: Path) -> None:
     subject = SUBJECTS["kestrel16"]
     mended = load_target(subject.write_target(tmp_path, 1, without="tenth-move"))
     assert set(mended.env["KESTREL_BUGS"].split(",")) == set(subject.bugs) - {"tenth-move"}
+
+
+def test_a_result_can_be_tried_on_a_build_with_no_planted_bug_at_all(tmp_path: Path) -> None:
+    sound = load_target(SUBJECTS["osprey"].write_target(tmp_path, 1, without=EVERY_BUG))
+    assert sound.env["OSPREY_BUGS"] == ""
