@@ -12,7 +12,7 @@ as its error and the innermost function that is the program's own:
 That is "Exception in thread # java.util.NoSuchElementException: port # in Routes.withdraw". What
 can differ between two runs of one bug is masked: numbers, dates, quoted values and lists. Lines of
 the source are left out too, since they move from one build to the next. A line of JSON or of
-key=value pairs is *unfolded*: it is known by the stack that it quotes, or else by its message.
+key=value pairs is *unfolded*: it is known by its message, and by any stack that it quotes.
 
 A process that ends by its own choice may give its reason in a plain line, as Go's `log.Fatal` and
 Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. It
@@ -235,7 +235,7 @@ def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
         elif is_padded or (line.strip() and not line[0].isspace()):
             above.at, above.line = at, line
             if unfolds and not above.function and _STRUCTURED.match(line):
-                _unfold(above, log[at])
+                above.message = _message_of(log[at])
             above.is_wrapper |= line.startswith("Caused by: ")
             if rust := _RUST_PANIC.match(line):
                 above.function, above.is_own = rust["file"], True
@@ -247,17 +247,22 @@ def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
     return entries
 
 
-def _unfold(entry: _LogEntry, line: str) -> None:
+def _message_of(line: str) -> str:
+    """What a structured line says, with the function and the error of any stack that it quotes."""
     fields = [(key, double or single) for key, double, single in _FIELD.findall(line)]
-    for _, value in fields:
-        quoted = value.replace('\\"', '"').replace("\\t", "\t").split("\\n")
-        reports = _last_reports(_entries_of(quoted, unfolds=False)) if len(quoted) > 1 else []
-        if cause := next((each for each in reports if each.function), None):
-            entry.message, entry.function = cause.line, cause.function
-            return
+    causes = {value: cause for _, value in fields if (cause := _cause_quoted_in(value))}
+    fields = [(key, value) for key, value in fields if value not in causes]
     messages = [value for key, value in fields if _MESSAGE_KEY.fullmatch(key)]
     sentences = [value for _, value in fields if " " in value]
-    entry.message = ": ".join(messages or sentences)[:_LONGEST_LINE]
+    functions = [each.function for each in causes.values()]
+    errors = [each.line for each in causes.values()]
+    return ": ".join([*functions, *(messages or sentences), *errors])[:_LONGEST_LINE]
+
+
+def _cause_quoted_in(value: str) -> _LogEntry | None:
+    lines = value.replace('\\"', '"').replace("\\t", "\t").split("\\n")
+    reports = _last_reports(_entries_of(lines, unfolds=False)) if len(lines) > 1 else []
+    return next((each for each in reports if each.function), None)
 
 
 def _note_frame_below(entry: _LogEntry, function: str) -> None:
@@ -292,8 +297,15 @@ def _last_reports(entries: Sequence[_LogEntry]) -> list[_LogEntry]:
 def is_same_crash(recorded: Witness, seen: Witness) -> bool:
     if not (recorded.last_words and seen.last_words) and recorded.place == seen.place:
         return True  # all that is known of a crash that an older Winnow named
-    both = _words_of(recorded), _words_of(seen)
-    then, now = both if all(each.is_unfolded for each in both) else map(_folded, both)
+    then, now = _words_of(recorded), _words_of(seen)
+    if not (then.is_unfolded and now.is_unfolded):
+        return _are_alike(_folded(then), _folded(now))
+    # A trace that was read anew has its new lines only as they were first read.
+    was_read_anew = any(_folded(each).said and not each.said for each in (then, now))
+    return _are_alike(then, now) and (not was_read_anew or _are_alike(_folded(then), _folded(now)))
+
+
+def _are_alike(then: Words, now: Words) -> bool:
     if _lacks_the_complaint(then, now):
         return False
     less, more = sorted((then, now), key=lambda each: len(_bare(each)))
@@ -411,17 +423,28 @@ def with_crash_read_anew(summary: Summary, rewords: bool = False) -> Summary:
     if summary.crash_rules < RULES and rewords and folded.error:
         witness = replace(witness, text=f"{who[0]} with {witness.kind}: {folded.error}")
     before, words = _words_of(witness), _read_tail(log, witness.kind, process).last_words
-    if words.names not in ("", folded.last_words.names) and not before.new_lines:
+    if words.names not in ("", folded.last_words.names):
+        stale_lines = _stale_lines_of(log, witness.kind, before)
+        words = _read_tail(log, witness.kind, process, stale_lines).last_words
         words = _with_folded(replace(words, is_stale=before.is_stale), before)
         witness = replace(witness, last_words=words)
     witnesses = (witness, *violation.witnesses[1:])
     return replace(summary, violation=replace(violation, witnesses=witnesses))
 
 
-def _read_tail(log: Sequence[str], kind: str, process: str, unfolds: bool = True) -> Reading:
+def _stale_lines_of(log: Sequence[str], kind: str, folded: Words) -> int:
+    """How many of these lines must have been stale, for an earlier version to have read them so."""
+    entries = _entries_of(log, unfolds=False)
+    names = (_read(entries, len(log), kind, count).last_words.names for count in range(len(log)))
+    return next((count for count, each in enumerate(names) if each == folded.names), 0)
+
+
+def _read_tail(
+    log: Sequence[str], kind: str, process: str, stale_lines: int = 0, unfolds: bool = True
+) -> Reading:
     """Reads only the reports, since a summary does not say which of its lines were new."""
     entries = _entries_of(log, unfolds)
-    reading = _read(entries, len(log), kind, 0)
+    reading = _read(entries, len(log), kind, stale_lines)
     # If hardly anything stands above its last words, their beginning may be missing.
     above = sum(each.at < reading.at for each in entries)
     is_cut = len(log) == TAIL_LINES and above < _MOST_REPORTS

@@ -388,3 +388,34 @@ def test_so_are_those_that_a_version_recorded_which_could_not_read_such_lines(lo
     assert witness.last_words and witness.last_words.folded
     folded = LastWords(*astuple(witness.last_words.folded))
     assert same_violation(Violation("crash", (replace(witness, last_words=folded),)), same)
+
+
+TIMED_OUT = python("call_store", "TimeoutError")
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        as_json(level="CRITICAL", message="cannot WORD", exc_info=TIMED_OUT),
+        as_json(level="CRITICAL", message="cannot WORD")
+        + "\n"
+        + as_json(level="DEBUG", message="ignored while shutting down", exc_info=TIMED_OUT),
+    ],
+)
+def test_a_quoted_stack_hides_no_complaint(log: str) -> None:
+    assert not is_one_crash(log, "withdraw", "renew")
+
+
+@pytest.mark.parametrize("log", [STRUCTURED_OR_PADDED[at] for at in (0, 3)])
+def test_a_trace_that_has_folded_new_lines_is_read_anew_too(log: str) -> None:
+    survived = as_json(level="CRITICAL", message="no metrics")
+    logs = [[survived, log.replace("WORD", word)] for word in ("reroute", "rebalance")]
+    same, other = (crash_violation(0, 1, each, stale_lines=1) for each in logs)
+    (witness,) = same.witnesses
+    assert witness.last_words and witness.last_words.folded
+    folded = LastWords(*astuple(witness.last_words.folded))
+    stored = Violation("crash", (replace(witness, last_words=folded),))
+    summary = Summary(0, 0, 0, 0, 0, stored, log_tails=("\n".join(logs[0]),), crash_rules=1)
+    read = with_crash_read_anew(summary).violation
+    assert read and same_violation(read, same) and not same_violation(read, other)
+    assert same_violation(stored, read), "its certificate must still verify"
