@@ -16,6 +16,7 @@
 
 No check can mend the rest. For any finite set of runs, there is a build that behaves as the true fix does in all of them, and has the bug one step further on. A check that passes the true fix passes that build too.
 The last two cases look, in every run, like a true fix that logs a harmless line or has an idle thread. To refuse them is to refuse those fixes.
+Nor does it help to refuse a build in which a pattern of `[[state]]` stops matching after the fault. The true fix of a second leader is that nobody announces one.
 A neighbour that repeats the result's inputs would reach some counters. It was not built, since three flaps of a link are often one bug and five another, and a true fix would then be "still there".
 
 **Test.** These are expected to fail: `test_a_bug_that_has_moved_beyond_what_is_tried_is_not_fixed` and `test_a_counter_that_now_overflows_at_a_hundred_is_not_fixed` in `tests/fixes/test_moved.py`,

@@ -212,6 +212,25 @@ def test_a_laxer_invariant_in_what_the_new_build_installs_fixes_nothing(
     assert api.replay(trace, target=installing("new", "true")).reproduced == 1
 
 
+def test_a_build_that_loses_its_majority_is_not_clean_and_members_is_the_recorded_script(
+    tmp_path: Path,
+) -> None:
+    """No invariant but `crash` is checked without a majority of the members that have a vote."""
+
+    def voting(name: str, script: str, voters: str) -> Path:
+        invariant = '[[invariant]]\nname = "own"\ncommand = ["test", "!", "-e", "harm"]'
+        tables = f'members = ["sh", "{{here}}/members.sh"]\n{invariant}'
+        start = f"print('{voters}', file=open('voters', 'a'))"
+        folder = build(tmp_path / name, HARM, load=start, replicas=3, grace=2, tables=tables)
+        (folder / "members.sh").write_text(script)
+        return folder
+
+    crash = {"do": "controller-crash", "replica": 1}
+    trace = record(voting("old", "head -1 voters", "0 1 2"), crash, DOWN)
+    assert api.replay(trace, times=2, target=voting("lax", "echo 1", "0 1 2")).reproduced
+    assert not api.replay(trace, target=voting("lost", "head -1 voters", "0 1")).counts.clean
+
+
 def test_a_drop_that_catches_nothing_fixes_nothing_however_many_other_events_came(
     tmp_path: Path,
 ) -> None:

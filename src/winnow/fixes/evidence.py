@@ -23,7 +23,7 @@ _BY_CHANCE = 0.02
 
 def unless_blind(attempt: Attempt, invariant: str) -> Attempt:
     """Makes a clean replay inconclusive if the bug's own invariant had nothing to judge in it, as
-    when the line of the log that it rests on has been reworded.
+    when the line of the log that it rests on has been reworded, or no majority was left.
     """
     if attempt.outcome != "missed" or attempt.violation or invariant not in attempt.idle_invariants:
         return attempt

@@ -158,7 +158,9 @@ class Attempt(Struct, frozen=True):
     # flooded, dropped its switches or failed before any input, on a machine that was sound. False
     # means the machine's or Winnow's, and such a replay says nothing at all about the controller.
     is_controllers_doing: bool = False
-    idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
+    # The target's own that never had anything to judge, and the recorded violation's if it was not
+    # checked after the inputs that led to that.
+    idle_invariants: tuple[str, ...] = ()
     # Of a hit on a farm: other machines have tried, and only this one reproduces the bug.
     is_unconfirmed: bool = False
     has_flooded: bool = False  # it was ended for that, and so has no log

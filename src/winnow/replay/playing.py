@@ -152,6 +152,9 @@ class ReplayPlayer(Player):
         recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
         tally = self._tally()
         idle = self._testbed.idle_invariants
+        if recorded and not seen and recorded.invariant not in idle:
+            was_checked = self._run.was_checked_after(recorded.invariant, recorded.after_input)
+            idle += () if was_checked else (recorded.invariant,)
         attempt = replace(attempt, violation=seen, tally=tally, idle_invariants=idle)
         is_unprovoked = seen is not None and seen.after_input is None
         if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):

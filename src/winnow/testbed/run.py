@@ -83,6 +83,9 @@ class Run:
         self._was_starved = False
         self._unjudged = ""
         self._has_judged_an_input = False
+        self._applied: list[int] = []  # the numbers of the inputs
+        # For each invariant, how many inputs had been applied when it was last checked.
+        self._checked_after: dict[str, int] = {}
         self._has_seemed_deadlocked = False
         self._failed_inputs: list[int] = []
         self._strain: Strain | None = None
@@ -182,6 +185,7 @@ class Run:
             testbed.has_probed, self._probed_before = False, None
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
+        self._applied.append(number)
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
         if changed and KINDS[line.do].cuts_off and line.replica == master:
@@ -229,8 +233,11 @@ class Run:
         )
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
             testbed.recording.warn(_ENDED_UNJUDGED)
-        if testbed.inputs and (settled.violation or is_judged(testbed)):
+        if testbed.inputs and is_judged(testbed):
             self._has_judged_an_input = True
+            check = testbed.target.check
+            own = (each.name for each in check.declared if testbed.may_judge(each))
+            self._checked_after |= dict.fromkeys((*check.invariants, *own), len(self._applied))
         # After a fault that can set off a timeout or an election, a pause is no batching delay.
         was_plain = not any(KINDS[each.do].upsets for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):
@@ -272,6 +279,13 @@ class Run:
             usage = usage.with_timekeeper(self.testbed.clock.waited_s)
         self._strain = Strain(usage, stalls, self._was_starved, self._unjudged, is_disk_full)
         return self._strain
+
+    def was_checked_after(self, invariant: str, last_input: int | None) -> bool:
+        """Whether an invariant was checked once all the inputs up to this number had gone in."""
+        if invariant == "crash" or last_input is None:
+            return True
+        due = (at + 1 for at, number in enumerate(self._applied) if number <= last_input)
+        return self._checked_after.get(invariant, 0) >= max(due, default=0)
 
     def _idle_invariants(self) -> tuple[str, ...]:
         """Names the invariants that judged nothing, or only the network before its first input."""
