@@ -53,6 +53,34 @@ def test_a_finding_that_the_farm_has_no_room_for_does_not_hold_its_worker(tmp_pa
         runner.run(story())
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_finding_that_was_refused_for_what_a_farm_had_lost_is_sent_again(
+    tmp_path: Path, is_restarted: bool
+) -> None:
+    """Every disk is lost just after the upload, and the backup is restored an hour later."""
+
+    async def story() -> None:
+        storage, clock = MemoryStorage(), asyncio.get_running_loop().time
+        restored_s, offers = clock() + 3600, []
+
+        async def offer(campaign: str, trace: str) -> Taken:
+            offers.append(trace)
+            if clock() < restored_s:
+                storage.contents.blobs.clear()
+                return Taken(Receipt(trace, None), "there is no such blob")
+            return Taken(Receipt(trace, "job"))
+
+        (tmp_path / f"campaign.1.{'refused' if is_restarted else 'trace'}").write_bytes(b"trace")
+        delivering = asyncio.create_task(Outbox(tmp_path, storage.blobs, offer).deliver())
+        await asyncio.sleep(3 * 3600)
+        delivering.cancel()
+        assert [*storage.contents.blobs.values()] == [b"trace"]
+        assert not list(tmp_path.iterdir()) and len(offers) < 12
+
+    with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
+        runner.run(story())
+
+
 def test_a_cached_trace_is_used_unless_it_is_damaged(tmp_path: Path) -> None:
     async def story() -> None:
         storage = MemoryStorage()

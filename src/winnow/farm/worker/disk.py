@@ -23,6 +23,8 @@ CACHE_BYTES = 2**30
 REPLAY_LOG_BYTES = 64 * 2**20
 RETRY_S = 1.0
 HUNG_AFTER_S = 8
+# A trace that was refused is sent again after this long, and then after twice as long each time.
+FIRST_QUARANTINE_S = 60.0
 
 
 async def watch_disk(folder: Path, report: Callable[[bool], None]) -> None:
@@ -93,7 +95,9 @@ class BlobCache:
 class Outbox:
     """Keeps the failing traces that a worker has found until the farm has acknowledged them.
 
-    They are synced to the disk, so they outlast a restart of the worker.
+    They are synced to the disk, so they outlast a restart of the worker. A refusal is never final,
+    since a farm that has lost its disks knows neither the upload nor, until its backup is restored,
+    the campaign.
     """
 
     def __init__(
@@ -107,6 +111,9 @@ class Outbox:
             cut_short.unlink()
         self._has_mail = asyncio.Event()
         self._answers: dict[Path, asyncio.Future[Taken]] = {}
+        self._quarantines_s: dict[Path, float] = {}
+        for refused in [*folder.glob("*.refused")]:
+            self._end_quarantine(refused.with_suffix(".trace"))
 
     async def send(self, campaign: str, trace: bytes) -> Receipt:
         """Saves a failing trace on this worker's disk, and returns once the farm has acknowledged
@@ -150,10 +157,19 @@ class Outbox:
         if taken.complaint:
             logger.error("%s was refused, and is quarantined: %s", path, taken.complaint)
             path.rename(path.with_suffix(".refused"))
+            wait_s = self._quarantines_s.get(path, FIRST_QUARANTINE_S)
+            self._quarantines_s[path] = 2 * wait_s
+            asyncio.get_running_loop().call_later(wait_s, self._end_quarantine, path)
         else:
             path.unlink()
+            self._quarantines_s.pop(path, None)
         if (waiting := self._answers.get(path)) and not waiting.done():
             waiting.set_result(taken)
+
+    def _end_quarantine(self, path: Path) -> None:
+        with suppress(OSError):  # an operator may have removed it
+            path.with_suffix(".refused").rename(path)
+            self._has_mail.set()
 
     async def _keep(self, path: Path, trace: bytes) -> None:
         await asyncio.to_thread(write_private, path, trace)
