@@ -83,6 +83,49 @@ async def until_it_says(rig: BlobRig, start: str, *names: str) -> None:
             await asyncio.sleep(0.1)
 
 
+async def test_stores_that_come_back_empty_and_know_of_no_sixth_get_what_only_that_has(
+    tmp_path: Path,
+) -> None:
+    six = [*STORES, "store6"]
+    traces = (b"trace %d" % number for number in range(100))
+    trace = next(each for each in traces if by_preference(six, blob_id(each))[0] == "store6")
+    wiped = by_preference(six, blob_id(trace))[1:3]
+    async with blob_servers(tmp_path) as rig:
+        before = rig.farm
+        rig.kill(*STORES)
+        rig.add_store()
+        await rig.start(*six)
+        async with rig.client() as blobs:
+            name = await blobs.put(trace)
+        await until_it_says(rig, "", *six)
+        rig.kill(*wiped)
+        for path in rig.copies(name).values():
+            if path.parents[2].name != "store6":
+                shutil.rmtree(path.parents[1])
+        grown, rig.farm = rig.farm, before
+        await rig.start(*wiped)
+        await until(lambda: set(rig.copies(name)) == {"store6", *wiped})
+        await until_it_says(rig, "a store was added", *wiped)
+        rig.kill(*wiped)
+        rig.farm = grown
+        await rig.start(*wiped)
+        await until_it_says(rig, "", *six)
+
+
+async def test_a_store_that_has_lost_nothing_is_whole_while_it_waits_for_the_new_list(
+    tmp_path: Path,
+) -> None:
+    """The stores are restarted one at a time, and each restart waits for all to be whole."""
+    async with blob_servers(tmp_path) as rig:
+        await until_it_says(rig, "", *STORES)
+        rig.add_store()
+        await rig.start("store6")
+        rig.kill("store1")
+        await rig.start("store1")
+        await asyncio.sleep(2 * repair.PASS_EVERY_S)
+        await until_it_says(rig, "", *STORES, "store6")
+
+
 async def test_a_wiped_store_refills_though_another_cannot_list_one_of_its_folders(
     tmp_path: Path,
 ) -> None:

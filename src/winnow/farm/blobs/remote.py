@@ -85,6 +85,9 @@ class Stock(Struct, frozen=True):
     greedy: tuple[str, ...] = ()  # the workers' machines that have all but used up their quotas
     # A folder or a file that it cannot use, or why it cannot write to the bucket, with the error.
     fault: str = ""
+    # How many stores its configuration lists. Stores are only ever added, at the end of that list.
+    stores_known: int = 0
+    is_behind: bool = False  # it may have lost blobs, and cannot ask a store that was added
 
 
 class RemoteStore:

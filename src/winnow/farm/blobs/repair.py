@@ -9,7 +9,8 @@ A store compares its listing with the others', and then, for each blob:
 Say a blob's order of stores is 4, 1, 5, 2, 3, and 1 loses its disk. While 1 is away, 2 is one of
 the first three, and fetches the blob. When 1 is back it fetches the blob too, and 2 drops it again.
 The same rules fill a new store. A store that cannot use one of its files or folders is passed over
-for the blobs that belong there, so that the next store makes the third copy.
+for the blobs that belong there, so that the next store makes the third copy. So is a store that has
+not yet been told of a new one, for the blobs that only the new one has.
 
 No copy is ever dropped on the word of a store that comes later in the order. So the first three
 copies of a blob always stay, however many stores act at once and whatever each of them believes.
@@ -82,11 +83,16 @@ class RepairPlan(Struct):
     broken: set[Key] = set()  # its copy is damaged, and no other store has a good one
 
 
-def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]) -> RepairPlan:
+def plan_repair(
+    own: str,
+    listings: Mapping[str, Listing],
+    takers: Sequence[str],
+    behind: Mapping[str, set[str]] | None = None,
+) -> RepairPlan:
     """Works out which files the store named `own` should fetch or remove, from what each store has.
 
     `takers` are the stores on which copies can be placed: those that have room, and have not been
-    silent for long.
+    silent for long. `behind` has the stores that know only some of the others, each with those.
     """
     plan = RepairPlan()
     tombstones = set[str]().union(*(listing.tombstones for listing in listings.values()))
@@ -102,6 +108,7 @@ def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]
             if len(holders) < COPIES:
                 plan.scarce.add(key)
             unable = {store for store, starts in ailing.items() if name.startswith(starts)}
+            unable |= {at for at, known in (behind or {}).items() if known.isdisjoint(holders)}
             if own in by_preference({*takers, *holders} - unable, key.blob_id)[:COPIES]:
                 plan.lacking[key] = holders
         elif len(holders) > COPIES:
@@ -143,6 +150,8 @@ class Repairer:
         # damage. It may have held any of them in place of a slow store, and lost it. None until all
         # the stores have answered.
         self.scarce: set[Key] | None = None
+        # It cannot find those out, since another store knows of more stores than it does.
+        self.is_behind = False
         self._beyond_repair: set[Key] = set()
         # By prefix: how many of its copies are damaged or gone, and cannot be mended by anybody.
         self.lost: dict[str, int] = {}
@@ -221,7 +230,9 @@ class Repairer:
         # could report that it lacks nothing too early.
         self.unheard = tuple(name for name in self._stores if name not in stocks)
         self._lacking = lacked = sum(len(plan.lacking) + len(plan.broken) for plan in plans)
-        if not self.unheard:
+        most_known = max(stock.stores_known for stock in stocks.values())
+        self.is_behind = self.scarce is None and most_known > len(self._stores)
+        if not (self.unheard or self.is_behind):
             scarce = set[Key]().union(*(plan.scarce for plan in plans))
             self.scarce = scarce if self.scarce is None else scarce & self.scarce
         for plan in plans:
@@ -243,11 +254,16 @@ class Repairer:
             for name, heard_s in self._heard_s.items()
             if (stocks[name].has_room if name in stocks else time.monotonic() - heard_s < ABSENCE_S)
         ]
+        behind = {
+            name: set([*self._stores][: stock.stores_known])
+            for name, stock in stocks.items()
+            if 0 < stock.stores_known < len(self._stores)
+        }
         revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
         if not any(revisions.values()) and not self._rolls.get(prefix):
             self.lost.pop(prefix, None)
             return None
-        if self._settled.get(prefix) == (revisions, takers):
+        if self._settled.get(prefix) == (revisions, takers, behind):
             return None
         listings = {}
         for name in stocks:
@@ -260,7 +276,7 @@ class Repairer:
 
         def compare() -> tuple[RepairPlan, set[str]]:
             began_s = time.thread_time()
-            plan = plan_repair(self._own, listings, takers)
+            plan = plan_repair(self._own, listings, takers, behind)
             held, gone = take_roll(self._own, listings, {*self._rolls.get(prefix, "").split()})
             self._rolls[prefix] = " ".join(held | gone)
             self._comparing_s += time.thread_time() - began_s
@@ -279,7 +295,7 @@ class Repairer:
         plan.broken -= self._beyond_repair
         if plan != RepairPlan():
             return plan
-        self._settled[prefix] = (revisions, takers)
+        self._settled[prefix] = (revisions, takers, behind)
         return None
 
     async def scrub(self) -> None:

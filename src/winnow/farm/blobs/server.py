@@ -243,6 +243,7 @@ class BlobServer:
             await self._copies.stock("revisions" in request.query),
             is_jammed=self._saves.is_jammed(SILENCE_S),
             greedy=self._quotas.used_up(0.9),
+            stores_known=len(self._config.access.stores),
         )
         if self.repairer is not None:
             stock = msgspec.structs.replace(
@@ -252,6 +253,7 @@ class BlobServer:
                 scarce=len(self.repairer.scarce or ()),
                 lost=sum(self.repairer.lost.values()),
                 is_checked=self.repairer.is_checked,
+                is_behind=self.repairer.is_behind,
             )
         return web.Response(body=msgspec.json.encode(stock))
 

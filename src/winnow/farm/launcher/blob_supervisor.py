@@ -42,6 +42,8 @@ class BlobSupervisor:
             return self.stock.fault
         if self.stock.fault:
             return f"it cannot use {self.stock.fault} in blobs/: check its file system"
+        if self.stock.is_behind:
+            return "a store was added that it does not know: restart it with the new store.json"
         if lost := self.stock.lost:
             return f"LOST: every copy of {lost:,} of its blobs is damaged or gone (see its log)"
         if self.stock.lacking is None:
