@@ -14,7 +14,7 @@ from msgspec import structs
 from bench.storage.rig import STORES, Rig, running_stores
 from winnow.farm.blobs.client import connect_blobs
 from winnow.farm.launcher import server
-from winnow.farm.machines.keys import machine_named_in
+from winnow.farm.machines.keys import machine_named_in, new_key
 from winnow.farm.operate.configure import new_farm
 from winnow.farm.operate.readiness import all_whole, hear_from_stores
 from winnow.farm.records.roster import Roster
@@ -121,6 +121,29 @@ async def test_a_revoked_key_is_thrown_off_the_bus_and_opens_nothing_and_others_
         assert await blobs.get(blob_id) == b"a trace"
     assert kept.is_connected
     await kept.close()
+
+
+async def test_so_is_the_key_of_an_unlisted_host_whose_name_looks_like_an_identity(
+    rig: Rig,
+) -> None:
+    config = rig.farm.config()
+    stolen, honest = (
+        structs.replace(config.new_worker_access(), password=new_key(config.store.access, host))
+        for host in ("node-000012", "node-000013")
+    )
+    connections = [await dial(stolen, store, "bus") for store in stolen.stores]
+    async with rig.client() as storage:
+        blob_id = await storage.blobs.put(b"a trace")
+        roster = Roster(storage.ledger)
+        await roster.revoke("node-000012")
+    assert machine_named_in(stolen.password) in roster.revoked
+    while any(each.is_connected for each in connections):
+        await asyncio.sleep(0.1)
+    async with connect_blobs(stolen) as blobs:
+        with pytest.raises(UnavailableError, match="has been revoked"):
+            await blobs.get(blob_id)
+    async with connect_blobs(honest) as blobs:
+        assert await blobs.get(blob_id) == b"a trace"
 
 
 async def test_case_4_a_worker_can_neither_touch_the_ledger_nor_hide_a_blob(rig: Rig) -> None:

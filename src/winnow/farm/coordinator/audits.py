@@ -99,7 +99,8 @@ class Audits:
 
     @property
     def newly_at_fault(self) -> list[str]:
-        revoked = {name for each in self._census.revoked for name in self._workers.get(each, ())}
+        machines = self._workers.keys() if self._census.revoked else ()
+        revoked = {it for at in machines if at in self._census.revoked for it in self._workers[at]}
         disputed = {place.worker for place in self._disputed}
         return sorted((disputed | self._outliers | revoked) - self.discredited)
 

@@ -27,7 +27,7 @@ from nats.aio.client import Client
 from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress
-from winnow.farm.machines.keys import REVOKED_LOG, machine_proved_by
+from winnow.farm.machines.keys import REVOKED_LOG, Revoked, machine_proved_by
 from winnow.farm.store.bus import BEACON, CONNECTION_ERRORS, dial, hang_up
 from winnow.farm.store.calls import Caller, LedgerCall, Read, Reply, Write
 from winnow.farm.store.interface import EMPTY, StoreError
@@ -52,7 +52,7 @@ class Gatekeeper:
     def __init__(self, access: Access, store: StoreAddress) -> None:
         self._access = access
         self._store = store
-        self._revoked: set[str] = set()
+        self._revoked = Revoked()
         self._read_s = -math.inf
 
     def admit(self, key: str) -> str:

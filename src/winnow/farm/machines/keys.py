@@ -20,6 +20,18 @@ REVOKED_LOG = "revoked-machines"  # in the ledger; each entry is an identity
 IDENTITY = re.compile(r"[A-Za-z0-9_-]{1,50}-[0-9a-f]{6}")
 
 
+class Revoked(set[str]):
+    """The entries of the list of revoked machines. `in` takes a machine's identity.
+
+    A host's name such as `node-000012` cannot be told from an identity, unless the farm has heard
+    from that machine. So an entry also covers the keys that were made for a host of its name.
+    """
+
+    def __contains__(self, machine: object) -> bool:
+        host = str(machine).rpartition("-")[0]
+        return super().__contains__(machine) or super().__contains__(host)
+
+
 def stem_of(host: str) -> str:
     """The first part of a machine's identity: its host name, in characters that NATS subjects
     allow.

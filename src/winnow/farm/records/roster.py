@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from winnow.farm.jobs import NotFoundError
-from winnow.farm.machines.keys import IDENTITY, REVOKED_LOG, stem_of
+from winnow.farm.machines.keys import IDENTITY, REVOKED_LOG, Revoked, stem_of
 from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
@@ -73,7 +73,7 @@ async def keep_present(bus: Bus, presence: Presence) -> None:
 class Roster:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
-        self.revoked: set[str] = set()
+        self.revoked = Revoked()
         # By name and machine, so that no machine can stand in for the workers of another.
         self._saved: dict[str, Presence] = {}
         self._heard: dict[str, tuple[Presence, float]] = {}
@@ -141,9 +141,11 @@ class Roster:
         known = {each.machine for each in self.workers()}
         machines = {each for each in known if each.rpartition("-")[0] == stem_of(name)}
         # A key may be stolen before it has ever been used, so an identity need not be known.
-        if not machines and not IDENTITY.fullmatch(name):
+        if IDENTITY.fullmatch(name) and (name in known or not machines):
+            machines.add(name)
+        if not machines:
             raise NotFoundError(f"there is no machine {name} (`winnow workers` lists them)")
-        while new := sorted((machines or {name}) - self.revoked):
+        while new := sorted(machines - self.revoked):
             with contextlib.suppress(ConflictError):
                 entry = new[0].encode()
                 await append_settled(self._ledger, REVOKED_LOG, entry, self._revoked_version)
