@@ -41,6 +41,7 @@ from winnow.replay.attempt import Subsequence
 from winnow.trace.events import Input
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets import bundles
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
@@ -103,6 +104,34 @@ def test_a_replay_runs_with_its_study_and_also_if_that_is_lost_or_unreadable(
             await performer.close()
 
     assert [type(each) for each in asyncio.run(replay_with_each())] == [Replayed] * 3
+
+
+def test_a_bundle_that_was_cleared_away_between_two_replays_is_fetched_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv(bundles.INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    (tmp_path / "build").mkdir()
+    bundle = bundles.pack_bundle(tmp_path / "build")
+    listen = "import socket; s = socket.create_server(('', {openflow_port})); s.accept(); exit(3)"
+    target = Target("test", ("{python}", "-c", listen), bundle=bundle)
+    fuzz(target, load_topology("ring:4"), 1, 100, tmp_path / "found")
+
+    async def replay_twice() -> list[Outcome]:
+        blobs = MemoryStorage().blobs
+        await blobs.put(bundles.archive_of(bundle))
+        bundles.archive_of(bundle).unlink()  # a worker keeps none
+        replay = Replay(await blobs.put(tmp_path / "found"), 0, Subsequence(()), False)
+        performer, outcomes = _performer(blobs, tmp_path), []
+        try:
+            for _ in range(2):
+                shutil.rmtree(bundles.unpacked_folder(bundle), ignore_errors=True)
+                outcomes.append(await performer.perform(Task("task", "job", replay, 120), _permit))
+        finally:
+            await performer.close()
+        return outcomes
+
+    outcomes = asyncio.run(replay_twice())
+    assert [type(each) for each in outcomes] == [Replayed] * 2, outcomes
 
 
 def test_a_job_with_the_id_of_one_that_a_restore_dropped_gets_its_own_trace(tmp_path: Path) -> None:

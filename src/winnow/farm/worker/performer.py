@@ -101,14 +101,14 @@ class SandboxedPerformer:
         self._spare.prepare()
         self._job: str | None = None  # that the child serves
         self._subject: _Subject | None = None  # that the child may have loaded
-        self._is_loaded = False
+        self._loaded: Target | None = None  # the build of the trace that the child has loaded
 
     @property
     def warm_job(self) -> str | None:
         """The job whose trace the child process has loaded, so that a replay could start
         at once.
         """
-        return self._job if self._is_loaded and self._child and self._child.is_alive else None
+        return self._job if self._loaded and self._child and self._child.is_alive else None
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         with self._cores.busy():
@@ -343,7 +343,7 @@ class SandboxedPerformer:
             child, self._child = self._child, None
             if child is not None:
                 await child.close()
-            self._job, self._subject, self._is_loaded = task.job, None, False
+            self._job, self._subject, self._loaded = task.job, None, None
             self._child = await self._spare.take()
         self._subject = subject or self._subject
 
@@ -351,7 +351,9 @@ class SandboxedPerformer:
         self, task: Task, trace: str, study: str | None, build: str | None = None
     ) -> None:
         await self._enter(task, (trace, build))
-        if self._is_loaded:
+        if self._loaded:
+            # Only a run holds its bundle, and a sandbox cannot mark one as lately used.
+            await self._installer.provide(self._loaded)
             return
         with self._meter.during("fetch"):
             data, packed = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
@@ -360,7 +362,7 @@ class SandboxedPerformer:
             target = await self._build_for(data, build) if build else None
             await self._installer.provide(target or recorded)
             await self._ask(task, child_requests.Load(data, packed, target))
-            self._is_loaded = True
+            self._loaded = target or recorded
 
     async def _fetch_study(self, study: str | None) -> bytes | None:
         """Fetches the saved analysis of the job's trace, or gives None if that cannot be had.
