@@ -12,6 +12,7 @@ import zstandard
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets import archive, bundles
 from winnow.trace.targets.target import Bundle
+from winnow.trace.targets.target_file import load_target
 
 
 @pytest.fixture(autouse=True)
@@ -43,6 +44,68 @@ def test_a_root_file_system_keeps_its_links_modes_and_times(tmp_path: Path) -> N
     assert (copy / "bin/sh").stat().st_mtime == 1234567890
     assert (copy / "python").readlink() == Path("/usr/bin/python3")
     assert bundles.pack_bundle(copy) == bundle
+
+
+def _bundle_of(project: Path) -> Bundle:
+    (project / "target.toml").write_text('bundle = "dist"\ncommand = ["{bundle}/start"]\n')
+    bundle = load_target(project / "target.toml").bundle
+    assert bundle
+    return bundle
+
+
+def test_an_absolute_link_within_a_bundle_leads_to_the_copy_and_not_to_a_later_build(
+    tmp_path: Path,
+) -> None:
+    (dist := tmp_path / "project/dist").mkdir(parents=True)
+    (tmp_path / "alias").symlink_to(dist)
+    (dist / "program").write_text("old")
+    (dist / "bin").mkdir()
+    (dist / "bin/start").symlink_to(dist / "program")
+    (dist / "home").symlink_to(tmp_path / "alias")
+    bundle = _bundle_of(dist.parent)
+    (dist / "program").write_text("new")
+    bundles.unpack_bundle(bundle, bundles.archive_of(bundle))
+    copy = bundles.unpacked_folder(bundle)
+    assert {(copy / name).read_text() for name in ("bin/start", "home/program")} == {"old"}
+
+
+@pytest.mark.parametrize("folder", [".", "tests/winnow"])
+def test_a_link_to_the_rest_of_the_working_tree_is_refused(tmp_path: Path, folder: str) -> None:
+    (dist := tmp_path / "tree" / folder / "dist").mkdir(parents=True)
+    if folder != ".":
+        (tmp_path / "tree/.git").mkdir()
+    (program := tmp_path / "tree/program").touch()
+    (dist / "start").symlink_to(program)
+    with pytest.raises(BadInputError, match=r"start leads to .*program"):
+        _bundle_of(dist.parent)
+
+
+def test_but_not_one_to_the_system_nor_one_that_a_root_file_system_means_for_itself(
+    tmp_path: Path,
+) -> None:
+    (dist := tmp_path / "project/dist").mkdir(parents=True)
+    program = tmp_path / "project/program"
+    (dist / program.parent.relative_to("/")).mkdir(parents=True)
+    for path in (program, dist / program.relative_to("/")):
+        path.touch()
+    links = {"start": program, "shell": Path("/bin/sh"), "unused": dist.parent / "nothing"}
+    for name, destination in links.items():
+        (dist / name).symlink_to(destination)
+    bundle = _bundle_of(dist.parent)
+    bundles.unpack_bundle(bundle, bundles.archive_of(bundle))
+    assert {name: (bundles.unpacked_folder(bundle) / name).readlink() for name in links} == links
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-bundles-links-led-to-a-later-build.md")
+def test_a_path_in_one_of_its_files_freezes_the_code_there_too(tmp_path: Path) -> None:
+    """As `pip install --editable` writes into a virtual environment."""
+    (dist := tmp_path / "project/dist").mkdir(parents=True)
+    (dist / "editable.pth").write_text(f"{dist.parent}\n")
+    built = set()
+    for code in ("old", "new"):
+        (dist.parent / "controller.py").write_text(code)
+        built.add(_bundle_of(dist.parent))
+    assert len(built) == 2
 
 
 def test_a_change_that_keeps_a_files_size_and_time_makes_another_bundle(tmp_path: Path) -> None:

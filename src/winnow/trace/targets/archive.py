@@ -39,6 +39,24 @@ def members_of(folder: Path) -> Iterator[os.DirEntry[str]]:
             yield entry
 
 
+def inner_destination(link: Path, folder: Path) -> str | None:
+    """The relative path for a symbolic link that leads back into its folder by an absolute one.
+
+    Every copy of the folder would otherwise run whatever is built in the original later.
+    """
+    written = link.readlink()
+    if written.is_absolute():
+        for place in (real_path(written.parent) / written.name, real_path(written)):
+            if Path(os.path.normpath(place)).is_relative_to(folder):
+                return os.path.relpath(place, link.parent)
+    return None
+
+
+def real_path(path: Path) -> Path:
+    """Unlike `resolve`, it raises no error for a loop of links."""
+    return Path(os.path.realpath(path))
+
+
 def pack(folder: Path, archive: Path) -> int:
     """Packs a folder into an archive, and returns how many bytes it will need when unpacked.
 
@@ -55,6 +73,8 @@ def pack(folder: Path, archive: Path) -> int:
             member = tar.gettarinfo(entry.path, os.path.relpath(entry.path, folder))
             member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
             member.mode = _plain_mode(member)
+            if member.issym() and (inner := inner_destination(Path(entry.path), folder)):
+                member.linkname = inner
             member.mtime = int(member.mtime) if member.isfile() else 0
             unpacked_bytes += member.size + MEMBER_BYTES
             if member.isfile():

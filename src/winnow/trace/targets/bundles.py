@@ -91,6 +91,19 @@ def pack_bundle(folder: Path) -> Bundle:
     return bundle
 
 
+def links_into(tree: Path, folder: Path) -> Iterator[Path]:
+    """Yields the links in a bundle's folder that lead to the rest of `tree` by an absolute path.
+
+    A root file system means such a path for itself, if it has something there.
+    """
+    for link in (Path(each.path) for each in archive.members_of(folder) if each.is_symlink()):
+        written, place = link.readlink(), archive.real_path(link)
+        leads_out = written.is_absolute() and not archive.inner_destination(link, folder)
+        is_in_tree = leads_out and place.is_relative_to(tree) and place.exists()
+        if is_in_tree and not os.path.lexists(f"{folder}{written}"):
+            yield link
+
+
 @contextmanager
 def draft_file() -> Iterator[Path]:
     """Gives a temporary path for an archive that is being written, and removes it afterwards."""
@@ -171,6 +184,8 @@ def _state_of(folder: Path) -> str:
     for entry in archive.members_of(folder):
         found = entry.stat(follow_symlinks=False)
         state.update(repr((entry.path, found.st_ino, found.st_size, found.st_ctime_ns)).encode())
+        if entry.is_symlink():
+            state.update(repr(archive.inner_destination(Path(entry.path), folder)).encode())
     return state.hexdigest()
 
 

@@ -16,7 +16,7 @@ from winnow.trace.positions import toml_line
 from winnow.trace.saving import note_input
 from winnow.trace.scenarios.kinds import FAULT_KINDS
 from winnow.trace.targets import target as records
-from winnow.trace.targets.bundles import pack_bundle
+from winnow.trace.targets.bundles import links_into, pack_bundle
 from winnow.trace.targets.declaration_checks import check_declarations
 from winnow.trace.targets.declarations import FROM_TOPOLOGY, DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -194,7 +194,7 @@ def _target_of(document: _Document, path: Path) -> Target:
         processes=tuple(_process_of(each, index) for index, each in enumerate(tables)),
         inputs=document.input,
         fingerprints=records.Fingerprints(*structs.astuple(document.fingerprints)),
-        bundle=_packed(folder / document.bundle) if document.bundle else None,
+        bundle=_packed(folder / document.bundle, folder) if document.bundle else None,
     )
     check_target(target)
     paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
@@ -213,10 +213,27 @@ def _process_of(table: _WrittenProcess, index: int) -> ProcessSpec:
     return structs.replace(ProcessSpec(**_fields(table, ProcessSpec)), ports=ports)
 
 
-def _packed(folder: Path) -> Bundle:
+def _working_tree(folder: Path) -> Path | None:
+    """The git repository that a target's folder is in, or else that folder.
+
+    The home folder and those above it do not count, since installed software lives there too.
+    """
+    home = Path(os.path.realpath(os.path.expanduser("~")))  # noqa: PTH111 (there may be none)
+    places = [each for each in (folder, *folder.parents) if not home.is_relative_to(each)]
+    return next((each for each in places if (each / ".git").exists()), folder if places else None)
+
+
+def _packed(folder: Path, targets_folder: Path) -> Bundle:
     if not folder.is_dir():
         raise FlawError(("bundle",), f"there is no folder {folder} (build or unpack it first)")
     try:
+        tree = _working_tree(targets_folder.resolve())
+        if link := tree and next(links_into(tree, folder.resolve()), None):
+            raise FlawError(
+                ("bundle",),
+                f"{link} leads to {link.resolve()}, so a trace would not keep its build "
+                "(put a copy in place of the link)",
+            )
         bundle = pack_bundle(folder.resolve())
     except OSError as error:
         raise FlawError(("bundle",), f"cannot pack {folder}: {error}") from error
