@@ -22,9 +22,18 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Trace
+from winnow.trace.events import Input, Message, Trace
 from winnow.trace.scenarios.lines import orders_timers
 from winnow.trace.targets.target import Target
+
+
+def _inputs_without_effect(trace: Trace) -> frozenset[int]:
+    """The recording's failed commands, and its partitions if there was nothing for them to cut."""
+    failed = frozenset(trace.summary.failed_inputs)
+    if any(type(each) is Message and each.route for each in trace.records):
+        return failed
+    inputs = (each for each in trace.records if type(each) is Input)
+    return failed | {each.number for each in inputs if each.line.do == "partition"}
 
 
 class Replayer:
@@ -56,7 +65,7 @@ class Replayer:
             )
         if target and target != recorded:
             # If an input's command fails only on this build, that must not pass for a fix.
-            options = replace(options, may_fail=frozenset(trace.summary.failed_inputs))
+            options = replace(options, may_fail=_inputs_without_effect(trace))
         self._trace = trace
         self._target = target or recorded
         self._options = options

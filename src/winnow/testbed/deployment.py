@@ -26,6 +26,7 @@ from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes import diverting
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
+from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.supervisor import Supervisor
@@ -33,6 +34,7 @@ from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.recording import Recording
 from winnow.testbed.settling.quiet import Quiet
 from winnow.testbed.switch_processes import make_network
+from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -125,6 +127,8 @@ class Deployment:
     def _note_output(self, process: ProcessId, line: str) -> None:
         if line.startswith(diverting.COMPLAINT):
             self.recording.warn(line.removeprefix("winnow: "))
+        if self.target.states and is_cut(line):
+            self.recording.warn("a log line is over 64 KiB long, and no state in its end was seen")
         text = f"{process.name}: {line}" if self.target.processes else line
         self.recording.add_output(self.exchange.now_us, process.machine, text)
 
@@ -181,7 +185,7 @@ class Deployment:
         stale_lines = len(log) - process.fresh_lines
         violation = crash_violation(member.id.machine, status, log, name, stale_lines)
         process.tail.clear()
-        process.tail.extend(tail_with_the_error(log, status))
+        process.tail.extend(line[:SHORTENED_LINE] for line in tail_with_the_error(log, status))
         if "crash" in self.target.check.invariants:
             self.crash = self.crash or violation
             self._crashed.append(member.id)

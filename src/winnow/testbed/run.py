@@ -50,6 +50,10 @@ _CRASHED_WHEN_PROBED = (
     "the crash came after the switches had sent the ECHO_REQUEST that looks for a deadlock, which "
     "is not among the trace's events"
 )
+_LETS_DATAGRAMS_THROUGH = (
+    "the controller's processes also talk over UDP, which goes on during a partition "
+    "(see docs/faults.md)"
+)
 _ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
     "`crash` was judged at its end"
@@ -88,6 +92,7 @@ class Run:
         self._checked_after: dict[str, int] = {}
         self._has_seemed_deadlocked = False
         self._failed_inputs: list[int] = []
+        self._uses_datagrams = False
         self._strain: Strain | None = None
         self._usage_before = Usage.so_far()
 
@@ -137,6 +142,7 @@ class Run:
         self.startup_s = self.testbed.now_s
         self.testbed.note_started()
         self.testbed.spin_watch.note_started()
+        self._uses_datagrams = self.testbed.proxy.is_bypassed()
 
     def begin_burst(self, inputs: Mapping[int, Line]) -> None:
         """Looks for a deadlock now, if one of the coming inputs would clear it or hide it, or if
@@ -198,13 +204,17 @@ class Run:
         recording.rewrite(position, Input(time_us, number, line, master, changed, took_us, leaders))
         # A command that failed because it crashed the controller has worked, so it does not count.
         if testbed.failed_commands > failed_before and not testbed.crash:
-            self._note_failed_command(number)
+            self._note_failed(number, f"the command of input {number} failed")
+        if line.do == "partition" and changed and self._uses_datagrams:
+            recording.warn(_LETS_DATAGRAMS_THROUGH)
+            if not testbed.proxy.has_been_called:
+                self._note_failed(number, f"the partition of input {number} cannot cut UDP")
 
-    def _note_failed_command(self, number: int) -> None:
+    def _note_failed(self, number: int, what: str) -> None:
         self._failed_inputs.append(number)
         may_fail = self.testbed.options.may_fail
         if may_fail is not None and number not in may_fail and not self._unjudged:
-            self._unjudged = f"the command of input {number} failed, so that input never happened"
+            self._unjudged = f"{what}, so that input never happened"
 
     def settle(self, line: Line, *, is_last: bool = False) -> None:
         """Waits until the network is quiet, and checks the invariants. The last such wait of a run

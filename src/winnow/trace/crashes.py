@@ -40,6 +40,7 @@ from winnow.trace.events import Summary
 from winnow.trace.violation import LastWords, Violation, Witness, Words
 
 TAIL_LINES = 40  # how much of each process's log a trace's summary has
+SHORTENED_LINE = 4096  # and how much of each line
 RULES = 1  # the version of these rules, which a summary states
 
 _ENTRIES_SEARCHED = 12
@@ -422,8 +423,11 @@ def with_crash_read_anew(summary: Summary, rewords: bool = False) -> Summary:
         witness = replace(witness, last_words=folded.last_words)
     if summary.crash_rules < RULES and rewords and folded.error:
         witness = replace(witness, text=f"{who[0]} with {witness.kind}: {folded.error}")
-    before, words = _words_of(witness), _read_tail(log, witness.kind, process).last_words
-    if words.names not in ("", folded.last_words.names):
+    before, reading = _words_of(witness), _read_tail(log, witness.kind, process)
+    # A replay sees the whole of a line that was shortened here, and would name it otherwise.
+    last_lines = log[max(reading.at - _MOST_REPORTS, 0) :]
+    is_whole = all(len(line.encode(errors="replace")) < SHORTENED_LINE for line in last_lines)
+    if is_whole and reading.last_words.names not in ("", folded.last_words.names):
         stale_lines = _stale_lines_of(log, witness.kind, before)
         words = _read_tail(log, witness.kind, process, stale_lines).last_words
         words = _with_folded(replace(words, is_stale=before.is_stale), before)

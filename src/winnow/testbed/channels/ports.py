@@ -7,7 +7,7 @@ that claim when the run ends, however it ends.
 
 import secrets
 import socket
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
 from pathlib import Path
@@ -54,15 +54,26 @@ class Ports(ExitStack):
         raise StartError(f"no port is free from {_PORTS[0]} to {_PORTS[-1]}")
 
 
+def datagram_sockets_on(ports: Collection[int]) -> set[str]:
+    """The inodes of the UDP sockets that are bound to any of these ports."""
+    rows = _rows_of("udp", "udp6")
+    return {row[_INODE_COLUMN] for row in rows if int(row[1].partition(":")[2], 16) in ports}
+
+
+def _rows_of(*tables: str) -> list[list[str]]:
+    rows: list[list[str]] = []
+    for table in tables:
+        with suppress(OSError):
+            rows += map(str.split, Path("/proc/net", table).read_text().splitlines()[1:])
+    return rows
+
+
 def sockets_on(port: int) -> set[str]:
     """The inodes of the open sockets that would keep a server from listening on this port."""
     with suppress(OSError), socket.socket() as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         probe.bind((LOOPBACK, port))
         return set()
-    rows: list[list[str]] = []
-    for table in ("tcp", "tcp6"):
-        with suppress(OSError):
-            rows += map(str.split, Path("/proc/net", table).read_text().splitlines())
+    rows = _rows_of("tcp", "tcp6")
     # A socket that has been closed, as in TIME_WAIT, has the inode 0.
     return {row[_INODE_COLUMN] for row in rows if row[1].endswith(f":{port:04X}")} - {"0"}

@@ -2,12 +2,18 @@
 
 import mmap
 import os
+import re
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from itertools import groupby
 from pathlib import Path
+from re import _parser
 from typing import BinaryIO
 
-_MAX_LINE_BYTES = 4096
+from winnow.trace.crashes import SHORTENED_LINE
+
+# A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
+_MAX_LINE_BYTES = 64 << 10
 _READ_BYTES = 1 << 20
 
 
@@ -23,6 +29,32 @@ class LineReader:
         self.unfinished = rest[:_MAX_LINE_BYTES]
         for line in lines:
             self._on_line(line[:_MAX_LINE_BYTES].decode(errors="replace").rstrip("\r"))
+
+
+def is_cut(line: str) -> bool:
+    """Whether a `LineReader` may have dropped the end of this line."""
+    return len(line) > SHORTENED_LINE and len(line.encode()) >= _MAX_LINE_BYTES
+
+
+class LinePattern:
+    """A target's regular expression for the lines of a log."""
+
+    def __init__(self, pattern: str) -> None:
+        self._pattern = re.compile(pattern)
+        # A pattern such as ".*leader is" takes seconds to fail on a long line. So the plain text
+        # that every match must have is looked for first.
+        parts = () if self._pattern.flags & re.IGNORECASE else _parser.parse(pattern)
+        runs = groupby(parts, key=lambda part: part[0] is _parser.LITERAL)
+        self._texts = ["".join(chr(code) for _, code in run) for is_text, run in runs if is_text]
+
+    def search(self, line: str) -> re.Match[str] | None:
+        """Finds the pattern in a line, unless one of its groups runs into the line's lost end."""
+        if len(line) > SHORTENED_LINE and not all(text in line for text in self._texts):
+            return None
+        found = self._pattern.search(line)
+        if found and is_cut(line) and len(line) in map(found.end, self._pattern.groupindex):
+            return None
+        return found
 
 
 class _Tripwire:

@@ -3,7 +3,6 @@ stopped.
 """
 
 import os
-import re
 import signal
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -14,7 +13,7 @@ from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
-from winnow.testbed.processes.log_files import LogFile
+from winnow.testbed.processes.log_files import LinePattern, LogFile
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.trace.targets.placeholders import expand
@@ -68,7 +67,7 @@ class Member:
         env = {name: expand(text, placeholders) for name, text in (target.env | spec.env).items()}
         self._context = CommandContext(env, placeholders, here)
         self._patterns = [
-            (state.name, re.compile(state.pattern))
+            (state.name, LinePattern(state.pattern))
             for state in target.states
             if state.process in ("", spec.name)
         ]

@@ -18,10 +18,11 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe, are_stopped
 from winnow.testbed.processes.log_files import LineReader
-from winnow.trace.crashes import TAIL_LINES
+from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
 
 _LONGEST_STOPPING_S = 0.1
 _LOG_LINES = 5000  # enough for the longest stack that a crash is likely to print
+_WHOLE_LINES = 100  # the latest of those, which are not shortened
 _READ_BYTES = 1 << 16
 _REAPER_PATIENCE_S = 30.0
 
@@ -154,7 +155,9 @@ class Process:
         self._lines.feed(data)
 
     def keep_line(self, line: str) -> None:
-        self.tail.append(line)
+        self.tail.append(line[:SHORTENED_LINE])
+        if len(self.log) >= _WHOLE_LINES:
+            self.log[-_WHOLE_LINES] = self.log[-_WHOLE_LINES][:SHORTENED_LINE]
         self.log.append(line)
         self.fresh_lines += 1
 

@@ -2,12 +2,12 @@
 line in its log, a port that accepts connections, or a command that succeeds.
 """
 
-import re
 import shlex
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.processes.log_files import LinePattern
 from winnow.testbed.processes.process import Process
 from winnow.trace.targets.processes import Readiness
 
@@ -26,6 +26,7 @@ class ReadinessProbe:
         port = self.tests.port
         self._dial = Dial(int(self.placeholders[f"{port}_port"])) if port else None
         self._command: Process | None = None
+        self._pattern = LinePattern(self.tests.log)
         self._next_try_s = 0.0
         # The tests that have yet to pass since the last start, each with a complaint for the user.
         self.missing: dict[str, str] = {}
@@ -40,7 +41,7 @@ class ReadinessProbe:
         self.missing = {test: text for test, text in complaints.items() if getattr(tests, test)}
 
     def saw(self, line: str) -> None:
-        if "log" in self.missing and re.search(self.tests.log, line):
+        if "log" in self.missing and self._pattern.search(line):
             del self.missing["log"]
 
     def look(self, now_s: float) -> None:

@@ -1,0 +1,15 @@
+# Log lines were cut at 4,096 bytes before anything read them
+
+**How it showed.** Two replicas logged a table of 11 kB in one line. If the tables differed at the end, the run was clean. If they were equal, and the times in front had different widths, the replicas were blamed. Two crashes whose JSON lines quoted deep stacks were taken for one.
+
+**Found by.** An independent check of the running farm, by reading. A test then showed it.
+
+**Cause.** One limit served both what is kept of a log and what is searched in it.
+
+**Fix.** Patterns see 64 KiB of a line, and so does the reading of a crash for the last hundred lines. A value that runs into that limit is not taken for a state, and the run warns. A pattern is tried on a long line only if the line has the pattern's plain text, since one that begins with `.*` would take seconds to fail. An older trace's crash is compared as before if its last lines were cut.
+
+**Still open.** What lies past 64 KiB is not seen, so a replica's earlier value stays in force. Some limit is needed against a controller that never ends its line.
+
+**Test.** `tests/testbed/processes/test_long_lines.py`. There, `test_replicas_that_disagree_only_after_64_kib_disagree` is expected to fail.
+
+**Cost.** Up to 6 MiB more of memory for each process. A state whose value an older recording cut short no longer matches it in a replay, so record such a trace again.

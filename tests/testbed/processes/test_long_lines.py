@@ -1,0 +1,103 @@
+"""What a controller says far into one line of its log counts like the rest."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import astuple, replace
+
+from tests.testbed.toys import LINK_DOWN, run, toy
+from winnow.testbed.processes.crash import crash_violation
+from winnow.testbed.processes.log_files import LinePattern
+from winnow.trace.crashes import with_crash_read_anew
+from winnow.trace.events import Summary
+from winnow.trace.sameness import same_violation
+from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.targets.target import StatePattern, Target, TargetFile
+from winnow.trace.violation import LastWords, Violation
+
+ROUTES = "10.0.0.0/8 " * 1000
+
+
+def printing(target: Target, script: str, *lines: str) -> Target:
+    """Starts the toy by a script, in which $LINES is a file with the replica's one line."""
+    files = (TargetFile(f"line-{at}", f"{line}\n".encode()) for at, line in enumerate(lines))
+    env = target.env | {"LINES": "{here}/line-{replica}"}
+    command = ("sh", "-c", script, "sh", *target.command)
+    return replace(target, command=command, env=env, files=(*target.files, *files))
+
+
+def compared(folder: Path, pattern: str, *lines: str) -> Summary:
+    target = printing(toy(2, grace_s=0.5), 'cat "$LINES"; exec "$@"', *lines)
+    check = replace(target.check, declared=(DeclaredInvariant("agreed", state="table"),))
+    target = replace(target, states=(StatePattern("table", pattern),), check=check)
+    return run(folder, target, LINK_DOWN).summary
+
+
+@pytest.mark.parametrize("pattern", [r"table (?P<routes>.*)", r"table (?P<routes>.*) end"])
+def test_replicas_that_disagree_only_at_the_end_of_a_long_line_disagree(
+    tmp_path: Path, pattern: str
+) -> None:
+    violation = compared(
+        tmp_path, pattern, f"table {ROUTES}a end", f"table {ROUTES}b end"
+    ).violation
+    assert violation and violation.invariant == "agreed"
+
+
+def test_and_those_whose_long_lines_differ_only_in_the_time_agree(tmp_path: Path) -> None:
+    lines = (f"{time_s} table {ROUTES}" for time_s in ("9.5", "10.5"))
+    summary = compared(tmp_path, r"table (?P<routes>.*)", *lines)
+    assert not (summary.violation or summary.unjudged or summary.idle_invariants)
+
+
+def test_a_line_that_is_too_long_even_so_blames_nobody_and_is_warned_of(tmp_path: Path) -> None:
+    lines = (f"{time_s} table {ROUTES * 10}" for time_s in ("9.5", "10.5"))
+    summary = compared(tmp_path, r"table (?P<routes>.*)", *lines)
+    assert not summary.violation and summary.idle_invariants == ("agreed",)
+    assert any("64 KiB" in warning for warning in summary.warnings)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-long-log-lines-were-cut.md")
+def test_replicas_that_disagree_only_after_64_kib_disagree(tmp_path: Path) -> None:
+    lines = (f"table {ROUTES * 10}{last}" for last in "ab")
+    assert compared(tmp_path, r"table (?P<routes>.*)", *lines).violation
+
+
+def test_long_lines_that_are_no_state_cost_a_loose_pattern_little() -> None:
+    pattern, began_s = LinePattern(r".*leader is (?P<leader>\d+)"), time.process_time()
+    assert not any(pattern.search("x" * 60_000) for _ in range(20))
+    assert time.process_time() - began_s < 1
+
+
+@pytest.mark.parametrize("pattern", ["(?i)LEADER is", "nobody|leader", "leaders? is", "(?i:L)ead"])
+def test_and_no_pattern_is_passed_over_for_that(pattern: str) -> None:
+    assert LinePattern(pattern).search(f"{ROUTES} leader is 2")
+
+
+def test_two_crashes_are_told_apart_by_the_end_of_a_deep_stack_in_one_line(tmp_path: Path) -> None:
+    def crash_in(function: str, time_s: float) -> Summary:
+        frames = (f'  File "/app/main.py", line 7, in {it}' for it in [*["call"] * 200, function])
+        stack = "\n".join(["Traceback (most recent call last):", *frames, "KeyError: 7"])
+        line = json.dumps({"time": time_s, "level": "fatal", "msg": "stop", "exc_info": stack})
+        target = printing(toy(MODE="crash"), '"$@" 2>/dev/null; cat "$LINES"; exit 3', line)
+        (folder := tmp_path / f"{function}-{time_s}").mkdir()
+        return run(folder, target, LINK_DOWN).summary
+
+    first, again, other = (
+        crash_in(*each).violation for each in (("renew", 1), ("renew", 20.5), ("withdraw", 1))
+    )
+    assert first and again and other
+    assert same_violation(first, again) and not same_violation(first, other)
+
+
+def test_a_crash_whose_line_an_earlier_version_cut_still_comes_back() -> None:
+    frames = ['  File "/app/main.py", line 7, in call'] * 200
+    stack = "\n".join(["Traceback (most recent call last):", *frames, "KeyError: 7"])
+    line = json.dumps({"level": "fatal", "event": "cannot renew", "exc_info": stack})
+    (cut,) = crash_violation(0, 3, [line[:4096]]).witnesses
+    assert cut.last_words and cut.last_words.folded
+    then = replace(cut, last_words=LastWords(*astuple(cut.last_words.folded)))
+    summary = Summary(0, 0, 0, 0, 0, Violation("crash", (then,)), log_tails=(line[:4096],))
+    recorded = with_crash_read_anew(replace(summary, crash_rules=1)).violation
+    assert recorded and same_violation(recorded, crash_violation(0, 3, [line]))
