@@ -5,11 +5,14 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any, cast
 
 import pytest
 
 import winnow
-from winnow.farm.worker.sandbox import Sandbox, choose_sandbox
+from winnow.farm.config import WorkerConfig
+from winnow.farm.service import write_private
+from winnow.farm.worker.sandbox import Sandbox, choose_sandbox, sandbox_for
 from winnow.trace.errors import BadInputError
 
 
@@ -97,6 +100,29 @@ def test_a_controller_has_only_the_systems_files_and_those_declared(
         ran = subprocess.run(command, env=sandbox.environment(scratch), capture_output=True)
         assert ran.stdout == b"declared\n"
         assert not Path(temporary, "planted").exists()
+
+
+@pytest.mark.parametrize("hides_all", [False, True])
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
+def test_a_shown_folder_gives_away_no_key_even_once_the_configuration_is_written_anew(
+    kind: str, hides_all: bool, secret: Path, tmp_path: Path
+) -> None:
+    farm, names = secret.parent, "worker.json store.json machines/w2.key machines/w3.key"
+    for folder in ("machines", "lib"):
+        (farm / folder).mkdir()
+    (farm / "machines/w2.key").write_text("hunter2")
+    (farm / "lib/manual").write_text("declared\n")
+    (farm / "manual").symlink_to("lib/manual")
+    config = WorkerConfig(access=cast(Any, None), sandbox=kind, readable=(str(tmp_path),))
+    config.hide = (str(farm),) if hides_all else ()
+    sandbox = sandbox_for(config, secret, tmp_path / "worker")
+    scratch, script = sandbox.make_scratch(), f"echo; read _; cd {farm}; cat {names} manual"
+    command, pipe = sandbox.command(scratch, ["sh", "-c", script]), subprocess.PIPE
+    with subprocess.Popen(command, env=sandbox.environment(scratch), stdin=pipe, stdout=pipe) as it:
+        assert it.stdout and it.stdout.readline()
+        for name in ("worker.json", "store.json", "machines/w3.key"):
+            write_private(farm / name, b"hunter2")
+        assert it.communicate(b"\n")[0] == (b"" if hides_all else b"declared\n")
 
 
 def test_with_no_sandbox_a_worker_runs_only_if_its_operator_says_so(

@@ -29,6 +29,8 @@ _SETTINGS = """
 """
 _FOR_INSTALLS = ("etc/resolv.conf", "etc/pip.conf", "etc/npmrc", "etc/uv")
 _MOST_LINKS = 40  # in one path, as in the kernel
+# A folder with more entries than this is too large to be shown one entry at a time.
+_MOST_NEIGHBOURS = 500
 
 
 class Mounts:
@@ -39,6 +41,7 @@ class Mounts:
             Path(place): ["--bind", str(scratch)] for place in ("/tmp", SCRATCH_INSIDE, "/dev/shm")
         }
         self._shown: list[Path] = []
+        self._with_hidden_files: set[Path] = set()
 
     def show(self, path: Path, *, is_writable: bool = False) -> None:
         """Makes a path visible, along with any symbolic links that lead to it."""
@@ -58,6 +61,8 @@ class Mounts:
         """
         if path.exists() and self._is_shown(path):
             self._by_place[path] = ["--tmpfs"] if path.is_dir() else ["--ro-bind", os.devnull]
+            if not path.is_dir():
+                self._with_hidden_files.add(path.parent)
             # What was asked for by name stays, even inside a hidden folder.
             for inner in self._shown:
                 if path in inner.parents:
@@ -66,16 +71,39 @@ class Mounts:
     def words(self) -> list[str]:
         """The mounts as bubblewrap's arguments, each folder before those inside it."""
         # A link inside a folder that is shown is there already.
-        places = [
-            place
-            for place, (option, *_) in self._by_place.items()
-            if option != "--symlink" or not self._is_shown(place)
-        ]
-        places.sort(key=lambda place: len(place.parts))
-        return [word for place in places for word in (*self._by_place[place], str(place))]
+        by_place = {
+            place: words
+            for place, words in self._by_place.items()
+            if words[0] != "--symlink" or not self._is_shown(place)
+        }
+        for folder in sorted(self._with_hidden_files):
+            _show_entry_by_entry(folder, by_place)
+        places = sorted(by_place, key=lambda place: len(place.parts))
+        return [word for place in places for word in (*by_place[place], str(place))]
 
     def _is_shown(self, path: Path) -> bool:
         return any(path.is_relative_to(folder) for folder in self._shown)
+
+
+def _show_entry_by_entry(folder: Path, by_place: dict[Path, list[str]]) -> None:
+    """Puts an empty folder in place of a read-only one, and shows in it what that has now.
+
+    Linux drops a mount that covers a file once that file is replaced, as `winnow configure` does.
+    A sandbox that showed the folder itself would then show the new secrets.
+    """
+    around = next((by_place[it] for it in (folder, *folder.parents) if it in by_place), [""])
+    if around[0] != "--ro-bind":
+        return
+    try:
+        entries = [each for each in folder.iterdir() if each.suffix != ".draft"]
+    except OSError:  # it may be entered, and not listed
+        return
+    if len(entries) <= _MOST_NEIGHBOURS:
+        by_place[folder] = ["--tmpfs"]
+        for entry in entries:
+            is_link = entry.is_symlink()
+            words = ["--symlink", str(entry.readlink())] if is_link else ["--ro-bind", str(entry)]
+            by_place.setdefault(entry, words)
 
 
 def system_paths(*, for_an_install: bool) -> list[Path]:

@@ -24,7 +24,7 @@ LEAST_FREE_BYTES = 16 * 2**20
 # The kinds that hide the machine's files and its network.
 TIGHT = ("bubblewrap", "unshare")
 _TRIED_FOR = {"auto": TIGHT, "if-possible": (*TIGHT, "user:nobody", "none")}
-_OTHER_ROLES_FILES = ("coordinator.json", "store.json", "authority.key")
+_OTHER_ROLES_FILES = ("coordinator.json", "store.json", "authority.key", "machines")
 _PASSED_ON = ("PATH", "LANG", "LC_ALL", "TZ", "PYTHONPATH", "LD_LIBRARY_PATH", "WINNOW_REAL_TIME")
 
 
