@@ -22,7 +22,7 @@ from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.trace.removal import locked
+from winnow.trace.removal import locked, remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Check, Target, TargetFile
 from winnow.trace.topologies.topology_file import load_topology
@@ -194,3 +194,30 @@ def test_nothing_of_a_job_is_left_running_once_its_worker_has_stopped_it(
 
     left = asyncio.run(run_and_stop())
     assert not left, f"the job's process {left} still runs after its worker has stopped the job"
+
+
+@pytest.mark.parametrize("job", ["first", "second"])
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
+def test_a_job_runs_after_the_folder_of_installs_was_removed_to_free_its_room(
+    kind: str, job: str, tmp_path: Path
+) -> None:
+    """The sandboxes of the last job and of the spare child still show the old folder."""
+    (tmp_path / "dist").mkdir()
+    (tmp_path / "dist" / "tripwire.py").write_bytes(TRIPWIRE.content)
+    bundle = bundles.pack_bundle(tmp_path / "dist")
+    command = tuple(word.replace("{here}", "{bundle}") for word in COMMAND)
+    target = Target("bundled", command, env=NEVER_FAILS, check=Check(("crash",)), bundle=bundle)
+
+    async def story() -> list[Outcome]:
+        blobs = MemoryStorage().blobs
+        await blobs.put(bundles.archive_of(bundle))
+        worker = _worker(kind, blobs, tmp_path / "worker")
+        try:
+            before = await _fuzz(worker, blobs, "first", target, 120)
+            await asyncio.sleep(1)  # for the spare to start
+            remove_folder(bundles.installs_folder())
+            return [before, await _fuzz(worker, blobs, job, target, 120)]
+        finally:
+            await worker.close()
+
+    assert not [each for each in asyncio.run(story()) if isinstance(each, Failed)]

@@ -18,6 +18,7 @@ from winnow.farm.worker.limits import exceeded_limit
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.testbed.processes.reaper import descendants
 from winnow.trace.removal import remove_folder
+from winnow.trace.targets.bundles import installs_folder, locks_folder
 
 ABORT_PATIENCE_S = 1.0
 MEASURE_EVERY_S = 0.25
@@ -34,13 +35,25 @@ class ChildFailedError(Exception):
     """The child could not do its task: it died, hung, passed a limit or gave a bad answer."""
 
 
+def _inode_of_installs() -> int:
+    """Makes the folder of installs if need be, since a sandbox shows it, and hides the locks in it,
+    only if those exist when it starts. Gives 0 if there can be none.
+    """
+    with suppress(OSError):
+        locks_folder().mkdir(parents=True, exist_ok=True)
+    with suppress(OSError):
+        return installs_folder().stat().st_ino
+    return 0
+
+
 class ChildHandle:
     """One child process in its sandbox. It answers one request at a time."""
 
     def __init__(
-        self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path
+        self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path, installs: int
     ) -> None:
         self.is_alive = True
+        self._installs = installs
         self._process = process
         self._scratch = scratch
         self._tail = b""
@@ -52,7 +65,7 @@ class ChildHandle:
 
     @classmethod
     async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "ChildHandle":
-        scratch = sandbox.make_scratch()
+        scratch, installs = sandbox.make_scratch(), _inode_of_installs()
         pipe = asyncio.subprocess.PIPE
         process = await asyncio.create_subprocess_exec(
             *sandbox.command(scratch, child),
@@ -67,7 +80,15 @@ class ChildHandle:
         # When memory runs out, the kernel should take the replay and leave the worker.
         with suppress(OSError):
             Path(f"/proc/{process.pid}/oom_score_adj").write_text("1000")
-        return cls(process, sandbox, scratch)
+        return cls(process, sandbox, scratch, installs)
+
+    @property
+    def is_usable(self) -> bool:
+        """Whether it is alive, and sees the folder of installs.
+
+        An operator may remove that folder to free its room. A sandbox goes on showing the old one.
+        """
+        return self.is_alive and self._installs == _inode_of_installs()
 
     @property
     def pid(self) -> int | None:

@@ -30,14 +30,16 @@ class Spare:
             self._opening = asyncio.create_task(ChildHandle.open(self._sandbox))
 
     async def take(self) -> ChildHandle:
-        """Returns the child process that was started in advance, or a new one if that has died.
+        """Returns the child process that was started in advance, or a new one if that is of no use.
 
         It is tested first, so that no job is blamed for a child that was dead before the job began.
         """
         if child := await self._hand_over():
             with suppress(ChildFailedError, OSError):
                 await child.ask(child_requests.Greet(), READY_WITHIN_S)
-                return child
+                if child.is_usable:
+                    return child
+                await child.close()
         return await ChildHandle.open(self._sandbox)
 
     async def close(self) -> None:
