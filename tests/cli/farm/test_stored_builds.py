@@ -315,6 +315,20 @@ def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_p
     assert as_json("regress", second)["bugs"] == [], "nothing is demanded of a second controller"
 
 
+def test_a_night_under_a_new_name_replays_the_open_bugs_but_not_another_programs(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    bug = bug_found_in(compiled_build(tmp_path / "v1", "crash", "ctl-edge"), "v1")
+    report = night(compiled_build(tmp_path / "v2", "crash", "ctl-edge-2"), "v2", statuses=(1,))
+    assert [(it["bug"]["bug"], it["finding"]) for it in report["known"]] == [(bug, "still-there")]
+    assert as_json("bugs", bug)["bug"]["check"] is None
+    other = compiled_build(tmp_path / "core", "crash", "ctl-core")
+    (other / "toy.py").rename(other / "core.py")
+    target = other / "target.toml"
+    target.write_text(target.read_text().replace("toy.py", "core.py"))
+    assert night(other, "v1", statuses=(0,))["known"] == []
+
+
 def test_a_night_of_a_variant_with_more_replicas_passes_though_another_has_a_fixed_bug(
     farm: LocalFarm, tmp_path: Path
 ) -> None:

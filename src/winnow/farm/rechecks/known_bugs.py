@@ -11,6 +11,7 @@ finds its replays already made.
 """
 
 import math
+import re
 import time
 from collections.abc import Callable, Sequence
 from itertools import compress
@@ -29,7 +30,7 @@ from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.comparable import comparable_build, may_be_renamed
 from winnow.fixes.replaying import ReplayOrder, TracesOfBug
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
@@ -72,15 +73,17 @@ class KnownBugs:
         """Replays every known bug of this controller on the new build, and records which are fixed
         or back.
 
-        Under a name that has no bug yet, it replays those that were fixed under other names. It
-        records nothing of them, since the new name may be a branch's.
+        Under a name that has no bug yet, it replays those that this controller has had under other
+        names. It records nothing of them, since the new name may be a branch's.
         """
         listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
         bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
         if all(bug.state == "unsorted" for bug in listing.bugs):
-            fixed = [bug for bug in self._client.bugs().bugs if bug.state == "fixed"]
-            are_own = _for_each(fixed, self._is_of_this_controller, deadline_s)
-            bugs = [*compress(fixed, are_own)]
+            others = [
+                it for it in self._client.bugs().bugs if it.state not in ("unsorted", "muted")
+            ]
+            are_own = _for_each(others, self._is_of_this_controller, deadline_s)
+            bugs = [*compress(others, are_own)]
 
         def recheck(bug: Bug) -> Recheck:
             try:
@@ -147,7 +150,8 @@ class KnownBugs:
         traces = TracesOfBug(traces_of_bug(self._client, bug, with_original=False, other_shapes=0))
         try:
             return any(
-                comparable_build(it.cover.header.target, self._target) for it in traces.found
+                comparable_build(recorded, self._target) and _is_renamed(recorded, self._target)
+                for recorded in (it.cover.header.target for it in traces.found)
             )
         except BadInputError:  # another controller, or a variant such as one with more replicas
             return False
@@ -170,6 +174,12 @@ class KnownBugs:
                 self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
+        if bug.target != self._stored.target:
+            if verdict == "inconclusive":
+                return Recheck(bug, "inconclusive", reason)
+            if verdict == "fixed":
+                return Recheck(bug, "still-fixed" if was_fixed else "gone", reason)
+            return Recheck(bug, "back" if was_fixed else "still-there", reason)
         if not was_fixed and is_gone_by_its_own_road(report):
             try:
                 leftovers = sort_leftovers(self._client, bug, self._target, site)
@@ -182,8 +192,6 @@ class KnownBugs:
             reason = f"{reason}. {leftovers}".rstrip(". ")
         if was_fixed and verdict == "fixed":
             return Recheck(bug, "still-fixed", reason)
-        if bug.target != self._stored.target:
-            return Recheck(bug, "back" if verdict == "still-there" else "inconclusive", reason)
         build = self._stored.build
         check = FixCheck(verdict, build.label, reason[:1000], build.digest)
         # The same verdict is news again if another check has come in between.
@@ -194,6 +202,18 @@ class KnownBugs:
         if verdict == "fixed":
             return Recheck(bug, "gone" if bug.state == "fixed" else "still-there", reason)
         return Recheck(bug, "back" if was_fixed else "still-there", reason)
+
+
+def _is_renamed(recorded: Target, build: Target) -> bool:
+    """Whether two targets that can be compared are one controller, though no user has said so.
+
+    For compiled ones the first word of their names is not enough: "ovn-northd" is no build of
+    "ovn-controller". One name must begin with all the other's words, or both must run one command.
+    """
+    names = (re.findall(r"[^\W\d_]+", each.name.lower()) for each in (recorded, build))
+    is_one_name = all(word == other for word, other in zip(*names, strict=False))
+    is_one_program = (recorded.command, recorded.processes) == (build.command, build.processes)
+    return is_one_name or is_one_program or not may_be_renamed(recorded, build)
 
 
 def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:
