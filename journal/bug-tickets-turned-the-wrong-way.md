@@ -18,5 +18,5 @@
 
 **Test.** The last six tests of `tests/farm/tickets/test_keeping.py`, and `test_a_result_that_cannot_be_fetched_holds_up_no_other_bug`.
 
-**Cost.** A run makes two more calls for each bug. GitHub has no conditional write, so an edit between the reading and the writing, or during a pause for its rate limit, can still be lost.
+**Cost.** A run makes two more calls for each bug. GitHub has no conditional write, so an edit in the moment between the reading and the writing can still be lost. After a pause for its rate limit, the issue is read again: `test_what_a_person_writes_during_a_pause_for_the_rate_limit_is_kept`.
 Turns from before have no marker. So Winnow may repeat once a turn that a person had undone, and does not reopen an issue that it had closed for a merge.

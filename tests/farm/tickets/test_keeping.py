@@ -261,3 +261,23 @@ def test_what_a_person_writes_while_the_command_runs_is_kept(team: Team, state: 
     issue["body"] += "\nMy notes."
     keeper.keep(team.bugs["a"], True)
     assert all(it in issue["body"] for it in ("a shorter story", "My notes.", "And later."))
+
+
+@pytest.mark.parametrize("news", [{"failures": 7}, {"state": "fixed"}])
+def test_what_a_person_writes_during_a_pause_for_the_rate_limit_is_kept(
+    team: Team, monkeypatch: pytest.MonkeyPatch, news: dict[str, object]
+) -> None:
+    team.set("a")
+    team.run()
+    update, issue, notes = GitHub.update, team.github.issues[0], ["It is the cache, I think."]
+
+    def update_after_a_pause(self: GitHub, *arguments: Any, **fields: Any) -> None:
+        if notes:
+            team.github.rate_limited_calls, issue["body"] = 1, f"{notes.pop()}\n{issue['body']}"
+        update(self, *arguments, **fields)
+
+    monkeypatch.setattr(GitHub, "update", update_after_a_pause)
+    team.set("a", **news)
+    assert team.run() in (["updated"], ["closed"])
+    assert "It is the cache" in issue["body"]
+    assert "7 times" in issue["body"] or issue["state"] == "closed"

@@ -1,7 +1,7 @@
 """The few calls of GitHub's REST API that are needed to file, update and close an issue."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Any
 
@@ -18,6 +18,10 @@ _TRIES = 3
 
 class GitHubError(Exception):
     """GitHub refused a call, or could not be reached."""
+
+
+class EditedError(GitHubError):
+    """An issue is no longer as it was read, so a write would undo a person's change."""
 
 
 class GitHubUser(Struct, frozen=True):
@@ -63,7 +67,13 @@ class GitHub:
         return msgspec.convert(self._call("POST", self._issues_url, fields).json(), Issue)
 
     def update(self, issue: Issue, **fields: object) -> None:
-        self._call("PATCH", f"{self._issues_url}/{issue.number}", fields)
+        """Raises EditedError, and writes nothing, if a person changes the issue during a pause."""
+
+        def require_unchanged() -> None:
+            if self.issue(issue.number) != issue:
+                raise EditedError(f"issue #{issue.number} was edited while the rate limit held")
+
+        self._call("PATCH", f"{self._issues_url}/{issue.number}", fields, require_unchanged)
 
     def comment(self, issue: Issue, body: str) -> None:
         self._call("POST", f"{self._issues_url}/{issue.number}/comments", {"body": body})
@@ -76,7 +86,13 @@ class GitHub:
             yield from reply.json()
             url = reply.links.get("next", {}).get("url")
 
-    def _call(self, method: str, url: str, fields: object = None) -> httpx.Response:
+    def _call(
+        self,
+        method: str,
+        url: str,
+        fields: object = None,
+        after_pause: Callable[[], None] = lambda: None,
+    ) -> httpx.Response:
         """Repeats a call only if the rate limit refused it, since any other may have landed."""
         for _ in range(_TRIES):
             try:
@@ -89,4 +105,5 @@ class GitHub:
             if not pause.isdecimal() or int(pause) > _LONGEST_PAUSE_S:
                 break
             time.sleep(int(pause))
+            after_pause()
         raise GitHubError(f"{method} {url} was answered {reply.status_code}: {reply.text[:300]}")

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from winnow.farm.tickets.github import GitHub, Issue
+from winnow.farm.tickets.github import EditedError, GitHub, Issue
 from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.words import counted
 
@@ -124,7 +124,10 @@ class TicketKeeper:
         if issue.state == turn.state or turn.marker == _last_turn_of(issue):
             return False
         body = f"{_LAST_TURN.sub('', issue.body or '')}\n\n{turn.marker}"
-        self._github.update(issue, state=turn.state, state_reason=turn.reason, body=body)
+        try:
+            self._github.update(issue, state=turn.state, state_reason=turn.reason, body=body)
+        except EditedError:
+            return self._turn(self._github.issue(issue.number), turn)
         self._github.comment(issue, turn.comment)
         return True
 
@@ -154,7 +157,10 @@ class TicketKeeper:
         if bug.title and issue.title != _title_of(bug):
             fields["title"] = _title_of(bug)
         if fields:
-            self._github.update(issue, **fields)
+            try:
+                self._github.update(issue, **fields)
+            except EditedError:
+                return self._update(bug, issue, done)
             done += [] if done else ["updated"]
         return bug
 
