@@ -236,14 +236,25 @@ def test_a_failure_that_never_came_in_real_time_excuses_no_other(
     assert pile.is_by_skipping == is_by_skipping
 
 
-@pytest.mark.xfail(reason="a bug is summed up anew from all of its failures", strict=True)
-def test_one_more_duplicate_costs_no_more_for_a_bug_that_has_thousands(
-    monkeypatch: pytest.MonkeyPatch,
+@pytest.mark.parametrize(
+    "shape",
+    [
+        pytest.param(None, id="a duplicate"),
+        pytest.param(
+            "flap",
+            id="a result",
+            marks=pytest.mark.xfail(reason="the bug is then summed up anew", strict=True),
+        ),
+    ],
+)
+def test_one_more_failure_costs_no_more_for_a_bug_that_has_thousands(
+    monkeypatch: pytest.MonkeyPatch, shape: str | None
 ) -> None:
     """That work holds a coordinator's loop, and at some millions outlasts its lease."""
     sorter, looked_at, size_of = Sorter(), [], sorting._size_of
+    sorter.take_job(failure("first", "flap"))
     for number in range(2000):
-        sorter.take_job(failure(str(number), None, state="duplicate"))
+        sorter.take_job(failure(str(number), None, state="duplicate", duplicate_of="first"))
     sorter.bugs(0)
 
     def spy(each: Failure) -> object:
@@ -251,5 +262,7 @@ def test_one_more_duplicate_costs_no_more_for_a_bug_that_has_thousands(
         return size_of(each)
 
     monkeypatch.setattr(sorting, "_size_of", spy)
-    sorter.take_job(failure("last", None, state="duplicate"))
-    assert sorter.bugs(0)[0].failures == 2001 and len(looked_at) < 100
+    sorter.take_job(failure("last", None))
+    duplicate = failure("last", None, state="duplicate", duplicate_of="first")
+    sorter.take_job(failure("last", shape) if shape else duplicate)
+    assert sorter.bugs(0)[0].failures == 2002 and len(looked_at) < 100

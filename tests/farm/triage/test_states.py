@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from tests.farm.triage.failures import failure
 from tests.farm.triage.test_sorting import FLAP
@@ -171,3 +172,32 @@ def test_an_old_build_fixes_a_bug_once_a_night_has_gone_back_to_it() -> None:
     sorter.take_entry(begun(V1, 300, is_night=True))
     sorter.take_entry(checked("fixed", V1, 400))
     assert sorter.bug(FLAP, 0).state == "fixed"
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_summary_that_is_kept_up_is_the_same_as_one_that_is_made_anew(seed: int) -> None:
+    """Duplicates come late and out of order, between checks, nights and merges."""
+    chance, kept, anew = random.Random(seed), Sorter(), Sorter()
+    other = digest("dead-link", "crash")
+    steps: list[Job | Entry] = [seen(V1, 1), failure("crash", "crash", 2, build=V1)]
+    for now_s in range(100, 300):
+        build, submitted_s = chance.choice([V1, V2, V3]), now_s - chance.choice([0, 0, 3, 40])
+        check = FixCheck(chance.choice(["fixed", "still-there"]), build.label, "", build.digest)
+        decisions: list[Decision] = [
+            Checked(chance.choice([FLAP, other]), check, chance.choice([(), (f"j{now_s + 2}",)])),
+            Checked(FLAP, check),
+            Stored(StoredBuild("sample", build, "0" * 64), True),
+            Merged(other, FLAP) if now_s % 2 else Unmerged(FLAP),
+        ]
+        if chance.random() < 0.06:
+            steps.append(at(now_s, chance.choice(decisions)))
+        recorded_s = submitted_s - chance.choice([0, 5, 60])
+        queued = failure(f"j{now_s}", None, submitted_s, build=build, recorded_unix_s=recorded_s)
+        like = chance.choice(["v1-1", "crash"])
+        steps += [queued, replace(queued, state="duplicate", duplicate_of=like)][: now_s % 9 + 1]
+    for step in steps:
+        for sorter in (kept, anew):
+            sorter.take_job(step) if isinstance(step, Job) else sorter.take_entry(step)
+        anew._summaries.clear()
+        assert (kept.bugs(200), kept.news()) == (anew.bugs(200), anew.news())
+        assert kept.failures(FLAP) == anew.failures(FLAP)

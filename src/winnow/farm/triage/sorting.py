@@ -36,6 +36,8 @@ from winnow.farm.triage.states import BugStates
 
 _STATE_ORDER = get_args(BugState)
 _MOST_ROADS = 8
+# So many of the failures before a new one are searched for one that is like it.
+_LOOKED_BACK = 50
 
 
 class _Member(NamedTuple):
@@ -241,13 +243,44 @@ class Sorter:
         return min(piles) if len(set(map(self.resolve, piles))) == 1 else None
 
     def _move(self, job: str, pile: str) -> None:
-        before, self._pile_of[job] = self._pile_of.get(job, pile), pile
+        was_in = self._pile_of.get(job)
+        is_added = (was_in and self.resolve(was_in)) != self.resolve(pile) and self._add(job, pile)
+        before, self._pile_of[job] = was_in or pile, pile
         self._piles[before].discard(job)
         self._piles[pile].add(job)
         if not self._piles[before]:
             del self._piles[before]
-        for each in (before, pile):
+        for each in filter(None, (was_in, None if is_added else pile)):
             self._summaries.pop(self.resolve(each), None)
+
+    def _add(self, job: str, pile: str) -> bool:
+        """Counts a failure in the summary of a bug that lacks it, if only the counts can change.
+
+        Otherwise it returns False, and the bug must be summed up anew, which takes seconds for a
+        million failures. Nearly all of a night's duplicates have an earlier one that is just alike.
+        """
+        summary, failure = self._summaries.get(self.resolve(pile)), self._members[job].failure
+        if summary is None or failure.shape or failure.is_by_skipping or summary.bug.is_by_skipping:
+            return False
+        bug, failures = summary.bug, summary.failures
+        position = bisect_left(failures, _order_of(failure), key=_order_of)
+        if not any(
+            self._pile_of[earlier.job] == pile
+            and _size_of(earlier) <= _size_of(failure)
+            and self.states.adds_nothing(failure, earlier)
+            for earlier in reversed(failures[max(position - _LOOKED_BACK, 0) : position])
+        ):
+            return False
+        failures.insert(position, failure)
+        bug = replace(
+            bug,
+            failures=len(failures),
+            unexamined=bug.unexamined + failure.is_unexamined,
+            open_jobs=bug.open_jobs + (failure.state in OPEN_STATES),
+            last_unix_s=failures[-1].submitted_unix_s,
+        )
+        self._summaries[bug.bug] = summary._replace(bug=bug)
+        return True
 
     def _summary(self, asked: str) -> _Summary:
         bug = self.resolve(asked)
@@ -260,7 +293,7 @@ class Sorter:
         return self._summaries[bug]
 
     def _summarize(self, bug: str, merged: list[str], members: list[_Member]) -> _Summary:
-        members.sort(key=lambda each: (each.failure.submitted_unix_s, each.failure.job))
+        members.sort(key=lambda each: _order_of(each.failure))
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
         roads = Counter(each.shape for each in failures if each.shape)
@@ -354,6 +387,10 @@ def _are_by_skipping(members: list[_Member]) -> bool:
         and each.look_alikes in looks
         for each in others
     )
+
+
+def _order_of(failure: Failure) -> tuple[float, str]:
+    return failure.submitted_unix_s, failure.job
 
 
 def _size_of(failure: Failure) -> tuple[bool, bool, float, int]:

@@ -97,6 +97,7 @@ class BugStates:
         self.stored: list[records.StoredBuild] = []  # of campaigns and nights, oldest first
         self.told: set[str] = set()  # the keys of the news that the webhook has accepted
         self._notes: dict[str, _Notes] = defaultdict(_Notes)
+        self._decided_unix_s = 0.0  # the time of the latest check or merge
         self._reproduced_by: dict[str, _Checks] = {}  # by job
         self._appeared_unix_s: dict[Build, float] = {}
         self._last_night_unix_s: dict[Build, float] = {}
@@ -113,6 +114,8 @@ class BugStates:
         return self._note_build(job.build, job.recorded_unix_s or job.submitted_unix_s)
 
     def take_entry(self, entry: Entry) -> None:
+        if isinstance(entry.decision, records.Checked | records.Merged):
+            self._decided_unix_s = max(self._decided_unix_s, entry.unix_s)
         match entry.decision:
             case records.Checked(bug, check, jobs):
                 if jobs and check.verdict == "still-there":
@@ -203,6 +206,16 @@ class BugStates:
             returns=self._returns(failures, chain(notes.checks, *notes.checks_of_piles.values())),
         )
         return completed, news
+
+    def adds_nothing(self, failure: Failure, earlier: Failure) -> bool:
+        """Whether a failure with no result cannot change the state of a bug that has the `earlier`.
+
+        That is so if both are of one build, and the earlier came after every check and merge.
+        Whatever fix this one could undo, the earlier has then undone already.
+        """
+        is_recent = min(earlier.submitted_unix_s, earlier.recorded_unix_s) > self._decided_unix_s
+        is_unchecked = failure.job not in self._reproduced_by
+        return is_recent and is_unchecked and failure.build == earlier.build
 
     def _returns(
         self, failures: Sequence[Failure], checks: Iterable[tuple[FixCheck, float]]
