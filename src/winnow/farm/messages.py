@@ -263,6 +263,7 @@ class Fuzzed(_Tagged, frozen=True):
     unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
     log: BlobId | None = None  # the trace of a single run that was clean
     unjudged_runs: Annotated[int, Meta(ge=0, le=10**9)] = 0  # of a night's campaign
+    is_undelivered: bool = False  # a failing trace is still in its worker's outbox
 
     @property
     def is_clean(self) -> bool:

@@ -173,7 +173,6 @@ def test_a_job_does_not_stand_still_to_pay_for_the_turns_that_it_had_after_a_los
     assert longest_wait_of_a_slow_job_s(6.0, monkeypatch) <= 30
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-costly-job-waits-over-30-s-for-its-turn.md")
 def test_a_job_with_costly_replays_starts_one_every_30_s_for_as_long_as_a_loss_lasts(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -5,9 +5,12 @@ from collections.abc import Callable
 
 import pytest
 
-from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer
+from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
+from winnow.farm.coordinator import assignments, census
+from winnow.farm.coordinator.job_runs import campaign_run
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker.node import Permit
@@ -142,3 +145,77 @@ def test_a_held_run_outlasts_its_coordinator(
 
     _spoil(monkeypatch, spoilt)
     assert [job.state for job in world.run(story())] == ["done" if is_sick else "failed"]
+
+
+def test_a_campaign_that_needs_another_machine_says_so() -> None:
+    world = World(seed=1)
+    world.trusts_one_machine = False
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "aa")
+        await world.start(coordinators=1, workers=0)
+        (job,) = await _start(world, range(1))
+        await world.until(lambda: "another machine" in world.job(job).reason, within_s=60)
+        world.workers.append(world.new_worker("b"))
+        assert (await _ended(world, [job], within_s=30))[0].state == "done"
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("does_arrive", [True, False])
+def test_a_campaign_waits_without_a_worker_for_a_trace_that_the_farm_has_no_room_for(
+    monkeypatch: pytest.MonkeyPatch, does_arrive: bool
+) -> None:
+    """If the trace is lost with its worker's disk, the run is made again."""
+    monkeypatch.setattr(campaign_run, "_UNDELIVERED_FOR_S", 200)
+    world, seeds = World(seed=1), list[int]()
+
+    def spoilt(work: Fuzz) -> Outcome | None:
+        seeds.append(work.campaign.seed)
+        return Fuzzed(7, unjudged="no room", is_undelivered=True) if seeds == [0] else None
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        (job,) = await _start(world, range(1))
+        await world.until(lambda: seeds, within_s=30)
+        await _ended(world, await _start(world, range(1, 2)), within_s=30)
+        await asyncio.sleep(100)
+        assert seeds == [0, 1] and "short of room" in world.job(job).reason
+        found = None
+        if does_arrive:
+            trace = standin_trace(PLANTED, "look", "run")
+            blob = await world.ask(lambda each: each.storage.blobs.put(trace))
+            found = (await world.ask(lambda each: each.frontend.take_finding(job, blob))).job
+        (ended,) = await _ended(world, [job], within_s=5 if does_arrive else 120)
+        assert (ended.state, ended.found_job) == ("done", found)
+        assert seeds.count(0) == (1 if does_arrive else 2)
+
+    _spoil(monkeypatch, spoilt)
+    world.run(story())
+
+
+@pytest.mark.parametrize("is_workers_fault", [True, False])
+def test_other_jobs_avoid_a_worker_that_hangs_but_not_one_whose_job_hung(
+    monkeypatch: pytest.MonkeyPatch, is_workers_fault: bool
+) -> None:
+    deadline = property(lambda assignment: assignment.began_s + 160)
+    monkeypatch.setattr(assignments.Assignment, "deadline_s", deadline)
+    monkeypatch.setattr(census, "_HANG_IN_DOUBT_S", 10, raising=False)
+    world, honest, machines = World(seed=1), StandinPerformer.perform, list[object]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Fuzz):
+            machines.append(current_machine())
+            if machines[-1] is machines[0] if is_workers_fault else task.work.campaign.seed == 0:
+                await asyncio.Event().wait()
+        return await honest(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        await _start(world, range(1))
+        await asyncio.sleep(190)
+        await _ended(world, await _start(world, range(1, 9)), within_s=60)
+        assert (machines.count(machines[0]) == 1) == is_workers_fault
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())

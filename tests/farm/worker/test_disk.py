@@ -1,8 +1,6 @@
 import asyncio
 from pathlib import Path
 
-import pytest
-
 from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
@@ -38,7 +36,6 @@ def test_a_failing_trace_outlives_a_restart_until_it_is_acknowledged(tmp_path: P
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-finding-holds-its-worker-on-full-stores.md")
 def test_a_finding_that_the_farm_has_no_room_for_does_not_hold_its_worker(tmp_path: Path) -> None:
     async def leave_unanswered(campaign: str, trace: str) -> None:
         """As a coordinator does while the stores are nearly full."""

@@ -13,6 +13,9 @@ from winnow.farm.messages import Call, Replay, Task
 SAFE_FOR_S = (2.0, 10.0)
 # After a machine has failed, a job that has started no replay for this long goes first.
 OVERDUE_S = 10.0
+# Later, while workers are still missing, it goes first after this long. That leaves it 12 of the
+# 30 s that are promised, which is enough unless the farm is crowded (docs/guarantees.md).
+LONG_OVERDUE_S, CROWDED_ROUND_S = 18.0, 12.0
 # A task's own limit covers one request to the worker's sandbox, of which it may need two. This is
 # for all else, such as fetching and installing a build. After that the task is taken to hang.
 PREPARATION_S = 1200.0
@@ -85,6 +88,7 @@ class HeldJob:
     # When it lost a coordinator or a worker, if none of its replays has started since.
     interrupted_s: float | None = None
     is_blocked: bool = False  # its status says that no worker that is there may do its tasks
+    barred: frozenset[str] = frozenset()  # from a campaign's next task
     served_s: float = 0.0  # when it last had a task out, or wanted none
 
     def interrupt(self, now_s: float) -> None:

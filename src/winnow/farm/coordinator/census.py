@@ -21,6 +21,10 @@ TRUSTED_FOR_S = 600.0
 # How many workers a bulletin names. No rule needs more than three, but a job may distrust a few.
 _TOLD_OF = 6
 MACHINES_TO_CERTIFY = 3
+# All jobs avoid a worker for this long after a hang that may have been its job's fault. Once it is
+# known to be the worker's, they do for as long as it lasted, and twice as long each further time.
+_HANG_IN_DOUBT_S = 300.0
+_LONGEST_BENCHED_S = 86_400.0
 
 
 def sample_of(places: Iterable[Place]) -> list[Place]:
@@ -36,6 +40,8 @@ class Census:
         self.revoked: Collection[str] = ()  # machines, by an operator
         self._seen_s: dict[Place, float] = {}
         self._passed_s: dict[Place, float] = {}
+        self._hung_until_s: dict[str, float] = {}  # these two by worker
+        self._hangs_in_a_row: Counter[str] = Counter()
         self._now_s = 0.0
         self._callers: Sequence[Sequence[str]] = ()
         self._calling: set[str] | None = None  # their machines, once somebody has asked
@@ -49,6 +55,24 @@ class Census:
 
     def note_audit(self, maker: Place, *, has_passed: bool) -> None:
         self._passed_s[maker] = self._now_s if has_passed else -math.inf
+
+    @property
+    def hung(self) -> set[str]:
+        """The workers that jobs should do without, if they can, since a task has hung there."""
+        return {worker for worker, until_s in self._hung_until_s.items() if self._now_s < until_s}
+
+    def doubt_for_a_hang(self, place: Place) -> None:
+        until_s = self._hung_until_s.get(place.worker, -math.inf)
+        self._hung_until_s[place.worker] = max(until_s, self._now_s + _HANG_IN_DOUBT_S)
+
+    def blame_for_a_hang(self, place: Place, hung_s: float) -> None:
+        benched_s = hung_s * 2 ** min(self._hangs_in_a_row[place.worker], 20)
+        self._hung_until_s[place.worker] = self._now_s + min(benched_s, _LONGEST_BENCHED_S)
+        self._hangs_in_a_row[place.worker] += 1
+
+    def note_success(self, place: Place) -> None:
+        self._hung_until_s.pop(place.worker, None)
+        self._hangs_in_a_row.pop(place.worker, None)
 
     def note(self, places: Iterable[Place], now_s: float) -> None:
         """Notes that these workers are alive now, and forgets any not seen for REMEMBERED_S."""

@@ -24,7 +24,14 @@ from itertools import islice
 from statistics import median_high
 
 from winnow.farm import messages
-from winnow.farm.coordinator.assignments import OVERDUE_S, Assignment, HeldJob, KnownWorker
+from winnow.farm.coordinator.assignments import (
+    CROWDED_ROUND_S,
+    LONG_OVERDUE_S,
+    OVERDUE_S,
+    Assignment,
+    HeldJob,
+    KnownWorker,
+)
 from winnow.farm.coordinator.census import sample_of
 from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
@@ -47,6 +54,8 @@ OVERHEAD_S = 1.5
 # For this long after any machine has failed, jobs that have waited long go first, whatever their
 # shares. That cannot hold at all times, or a flood of jobs would get a turn for each of them.
 RECOVERY_S = 60.0
+# A farm that has had fewer workers for this long is taken to have become smaller for good.
+MISSED_FOR_S = 3600.0
 # A free worker is offered to this many of the oldest campaigns. Each may turn it down, since a
 # worker may not check its own clean run. If all do, the worker goes to another job, so that the
 # checks of old runs do not wait behind ever more new runs.
@@ -87,6 +96,9 @@ class Dispatcher:
         self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
         self._throttle = PlanThrottle(stopwatch)
         self._recovering_until_s = self._loss_seen_s = -math.inf
+        self._most_workers = (0, -math.inf)  # that the farm has had lately, and when it last had
+        self._misses_workers = self._is_crowded = False
+        self._has_hurried = False  # whether any job has gone first for that
         self._has_new_tasks = False  # since the idle workers were last looked at
 
     def adopt(
@@ -224,17 +236,16 @@ class Dispatcher:
     def _note_standstill(self, held_job: HeldJob, now_s: float) -> None:
         """Notes whether a job wants workers and has none, and whether any would do."""
         claim = held_job.claim
-        if claim.group == CAMPAIGNS:
-            return
-        is_waiting = bool(claim.waiting) and not held_job.assignments
-        held_job.served_s = held_job.served_s if is_waiting else now_s
-        claim.stands_still = now_s - held_job.served_s > OVERDUE_S
-        is_barring = is_waiting and bool(claim.barred)
-        has_nobody = is_barring and not self.scheduler.census.has_others_than(claim.barred)
-        is_blocked = held_job.run.note_blocked(has_nobody)
+        is_waiting = bool(held_job.counted[0]) and not held_job.assignments
+        if claim.group != CAMPAIGNS:
+            held_job.served_s = held_job.served_s if is_waiting else now_s
+            claim.stands_still = now_s - held_job.served_s > OVERDUE_S
+        barred = held_job.barred if claim.group == CAMPAIGNS else claim.barred
+        has_nobody = is_waiting and barred and not self.scheduler.census.has_others_than(barred)
+        is_blocked = held_job.run.note_blocked(bool(has_nobody))
         if is_blocked != held_job.is_blocked:
             held_job.is_blocked = is_blocked
-            self.changed.add(claim.key)
+            self.changed.add(held_job.run.job.job)
 
     def _head_count(self) -> HeadCount:
         calls = [worker.call for worker in self.workers.values() if not worker.call.resting]
@@ -255,6 +266,7 @@ class Dispatcher:
             self.scheduler.forget_debts()
             self._recovering_until_s = -math.inf
         self.scheduler.reckon(self._head_count(), now_s)
+        self._count_missing_workers(now_s)
         # After a loss the jobs with large shares are owed much. They may not stop tasks for that,
         # or they would take nearly all workers from those that have had no replay since the loss.
         is_any_overdue = any(each.overdue_s and each.waiting for each in self.scheduler.claims)
@@ -268,6 +280,31 @@ class Dispatcher:
                 interrupted_s = self._held_jobs[claim.key].interrupted_s
                 if interrupted_s is not None and now_s - interrupted_s > STARVING_S:
                     claim.urgent = max(claim.urgent, 1)
+
+    def _count_missing_workers(self, now_s: float) -> None:
+        workers, (most, had_s) = self.scheduler.count_by_name(), self._most_workers
+        misses_workers = workers < most and now_s - had_s < MISSED_FOR_S
+        if misses_workers:
+            jobs = (it for it in self.scheduler.claims if it.demand and it.group != CAMPAIGNS)
+            # Only a search knows what its replays cost. Any other job may need a whole worker.
+            round_s = sum(each.cost_s or CROWDED_ROUND_S for each in jobs)
+            self._is_crowded = round_s > CROWDED_ROUND_S * self.scheduler.workers
+        else:
+            self._most_workers = workers, now_s
+            if self._misses_workers and self._has_hurried:
+                self.scheduler.forget_debts()
+            self._has_hurried = False
+        self._misses_workers = misses_workers
+
+    def _overdue_s(self, held_job: HeldJob, now_s: float) -> float:
+        """For how long a job has started no replay, if a loss makes it go first for that."""
+        if now_s < self._recovering_until_s:
+            return held_job.overdue_s(now_s)
+        if not self._misses_workers or self._is_crowded:
+            return 0
+        overdue_s = held_job.overdue_s(now_s)
+        self._has_hurried |= overdue_s > LONG_OVERDUE_S
+        return overdue_s if overdue_s > LONG_OVERDUE_S else 0
 
     def _hear_of(self, assignment: Assignment, call: Call, now_s: float) -> None:
         """Handles what a worker says of its task: that it has started, has ended, or was
@@ -421,9 +458,7 @@ class Dispatcher:
         with run.taking_the_blame():
             run.tell_time(now_s)
         held_job.claim.is_resuming = held_job.is_resuming
-        held_job.claim.overdue_s = (
-            held_job.overdue_s(now_s) if now_s < self._recovering_until_s else 0
-        )
+        held_job.claim.overdue_s = self._overdue_s(held_job, now_s)
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(held_job.claim)
             with run.taking_the_blame():
@@ -450,6 +485,8 @@ class Dispatcher:
         wants, barred, shunned = (0, 0), frozenset[str](), frozenset[str]()
         with held_job.run.taking_the_blame():
             wants, (barred, shunned) = held_job.run.wants(), held_job.run.barred()
+        if held_job.claim.group == CAMPAIGNS:  # they share a claim, so no one's bars hold for it
+            held_job.barred, barred, shunned = barred, frozenset(), frozenset()
         held_job.claim.waiting += wants[0] - held_job.counted[0]
         held_job.claim.spare_waiting += wants[1] - held_job.counted[1]
         self._has_new_tasks |= sum(wants) > sum(held_job.counted) or barred != held_job.claim.barred

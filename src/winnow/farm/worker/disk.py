@@ -25,6 +25,8 @@ RETRY_S = 1.0
 HUNG_AFTER_S = 8
 # A trace that was refused is sent again after this long, and then after twice as long each time.
 FIRST_QUARANTINE_S = 60.0
+# A task waits this long for its trace's receipt. After that its campaign waits, without a worker.
+RECEIPT_PATIENCE_S = 60.0
 
 
 async def watch_disk(folder: Path, report: Callable[[bool], None]) -> None:
@@ -115,19 +117,22 @@ class Outbox:
         for refused in [*folder.glob("*.refused")]:
             self._end_quarantine(refused.with_suffix(".trace"))
 
-    async def send(self, campaign: str, trace: bytes) -> Receipt:
+    async def send(self, campaign: str, trace: bytes) -> Receipt | None:
         """Saves a failing trace on this worker's disk, and returns once the farm has acknowledged
-        it.
+        it. Gives None if that takes long, as it does while the stores are nearly full.
 
-        It is delivered even if this is cancelled.
+        It is delivered all the same, and even if this is cancelled.
         """
         path = self._folder / f"{campaign}.{time.time_ns()}.trace"
         self._answers[path] = asyncio.get_running_loop().create_future()
         try:
             await asyncio.shield(self._keep(path, trace))
-            taken = await self._answers[path]
+            await asyncio.wait([self._answers[path]], timeout=RECEIPT_PATIENCE_S)
         finally:
-            del self._answers[path]
+            answer = self._answers.pop(path)
+        if not answer.done():
+            return None
+        taken = answer.result()
         if taken.complaint:
             raise OSError(f"its trace was refused: {taken.complaint}")
         return taken.receipt

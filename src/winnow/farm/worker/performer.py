@@ -64,6 +64,7 @@ MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
 HAND_IN_PATIENCE_S = 3.0
+_UNDELIVERED = "it found a failure, whose trace the farm has not yet taken from its worker"
 _HIDDEN_FILES_ADVICE = (
     "(Workers show a controller only its own files and the system's. "
     "List others in the target's `files`, or under `readable` in worker.json.)"
@@ -281,6 +282,8 @@ class SandboxedPerformer:
                 if answer.file is not None:  # it cannot be made again, so nothing may stop this
                     failure = await asyncio.shield(self._hand_in(task, answer.file, 0, ""))
                     first_failure = first_failure or failure
+                    if failure.is_undelivered:
+                        break
                 if not answer.has_more_runs:
                     break
                 answer = await self._ask(task, child_requests.NextRun())
@@ -317,6 +320,8 @@ class SandboxedPerformer:
         if violation is None:
             raise ChildFailedError("its failing trace has no violation")
         receipt = await self._outbox.send(task.job, trace)
+        if receipt is None:
+            return Fuzzed(events, unjudged=_UNDELIVERED, is_undelivered=True)
         return Fuzzed(events, violation.invariant[:MAX_REASON_LENGTH], receipt)
 
     async def _save(self, data: bytes) -> str:
@@ -339,7 +344,7 @@ class SandboxedPerformer:
         After a restore, a job can have the id of one that was dropped, and another `subject`.
         """
         is_same_job = self._job == task.job and len({self._subject, subject} - {None}) < 2
-        if not is_same_job or self._child is None or not self._child.is_alive:
+        if not is_same_job or self._child is None or not self._child.is_usable:
             child, self._child = self._child, None
             if child is not None:
                 await child.close()

@@ -178,7 +178,9 @@ class JobRun(ABC):
         self._census = census
         self._places: dict[str, Place] = {}  # the worker of each task that is held, by its id
         self._benched: frozenset[str] = frozenset()
+        self._hangs: dict[Place, tuple[Kind, float]] = {}  # since a success, with their lengths
         self._hung_until_s: dict[str, float] = {}  # by worker
+        self._needs_the_hung = False  # it has stood still without such workers
         self._now_s = 0.0
         self._blocked_since_s = math.inf  # since when only barred workers have been there
         self._stalls: list[Place] = []  # in a row
@@ -285,7 +287,7 @@ class JobRun(ABC):
     def is_for_others(self, place: Place) -> bool:
         """Whether a campaign's next run must be made on another machine than that of `place`.
 
-        Campaigns share one claim on the workers, so `barred` cannot say that for each of them.
+        `barred` cannot say that a run needs one certain machine, since not all others are known.
         """
         return False
 
@@ -362,11 +364,15 @@ class JobRun(ABC):
     def note_hang(self, task: Task, began_s: float, now_s: float) -> None:
         """Notes that a task has outlasted its deadline, and that its worker was told to stop.
 
-        To try that worker again could cost as much time, so it is benched for just as long.
+        To try that worker again could cost as much time, so it is benched for just as long. Other
+        jobs avoid it for so long only once such a task has succeeded elsewhere. Until then the job
+        may be at fault, and must not take one worker after another from the farm.
         """
-        self._hung_until_s[self._places[task.id].worker] = now_s + (now_s - began_s)
-        kind, hang = _KINDS[type(task.work)], Failed("they hang", "worker")
-        self._note_setback(kind, self._places[task.id], hang, now_s, now_s)
+        kind, place, hung_s = _KINDS[type(task.work)], self._places[task.id], now_s - began_s
+        self._hung_until_s[place.worker], self._needs_the_hung = now_s + hung_s, False
+        self._hangs[place] = kind, hung_s
+        self._census.doubt_for_a_hang(place)
+        self._note_setback(kind, place, Failed("they hang", "worker"), now_s, now_s)
 
     def _note_setback(
         self, kind: Kind, place: Place, setback: Failed | None, began_s: float, now_s: float
@@ -375,6 +381,9 @@ class JobRun(ABC):
         if setback is None:
             self._setbacks.note_success(kind, place)
             self._stalls.clear()
+            for hung in [it for it, (its_kind, _) in self._hangs.items() if its_kind == kind]:
+                self._census.blame_for_a_hang(hung, self._hangs.pop(hung)[1])
+            self._census.note_success(place)
             return
         self._setbacks.note_setback(kind, place, now_s)
         # Tasks that were under way together probably failed for one cause, so they count once.
@@ -416,10 +425,11 @@ class JobRun(ABC):
         """Ends the pauses that have lasted their time: the job's own, and those of its workers."""
         self._now_s = now_s
         if now_s - self._blocked_since_s > BENCHED_FOR_S:
-            self._hung_until_s.clear()  # the job cannot do without them
+            self._needs_the_hung = True
         self._benched = self._setbacks.benched(now_s)
         hung = {worker for worker, until_s in self._hung_until_s.items() if now_s < until_s}
-        if hung and self._census.can_do_without(hung):
+        hung |= self._census.hung
+        if hung and not self._needs_the_hung and self._census.can_do_without(hung):
             self._benched |= hung
         self._is_resting = now_s < self._struck_s + self._rest_s or (
             self._is_stalled and now_s < self._last_stall[0] + STALLED_REST_S

@@ -30,7 +30,7 @@ from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.coordinator.job_runs.replay_run import RETRY_WITHIN_S
 from winnow.farm.coordinator.setbacks import IN_A_ROW, MOST_SICK_MACHINES
-from winnow.farm.jobs import HeldRun, Job
+from winnow.farm.jobs import HELD_UP, HeldRun, Job
 from winnow.farm.messages import (
     Audit,
     Audited,
@@ -54,6 +54,8 @@ _LEAST_SHARE_OF_A_SHIFT = 0.9
 _MOST_REJECTED_RUNS = 3
 # A campaign pre-empts nobody, so it waits this long for a machine that is there but has other work.
 _BUSY_FOR_S = 3600.0
+# A trace that was not handed in may be lost with its worker's disk, so after this it is found anew.
+_UNDELIVERED_FOR_S = 3600.0
 
 
 class CampaignRun(JobRun):
@@ -78,6 +80,8 @@ class CampaignRun(JobRun):
         self._rejected_runs = 0
         self._took_s = 0.0  # by the latest task
         self._outcome: Fuzzed | None = None
+        self._undelivered: Fuzzed | None = None  # an answer that counts once its trace has a job
+        self._looked_s = -math.inf  # for that job
         self._held = {run.machine: run for run in job.held_runs}
         # When the job last had a task, and when the machine that it waits for was last there.
         self._worked_s = self._seen_s = math.inf
@@ -102,8 +106,15 @@ class CampaignRun(JobRun):
         retrial = self._retrial
         return place.machine != retrial.machine if retrial else place.machine in self._held
 
+    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
+        shunned = self._audits.shunned | self._benched
+        sick = frozenset() if self._retrial else frozenset(self._held)
+        bars = [] if self._audits.waiting else [sick]
+        return self._audits.barred_from_all(bars) | shunned, shunned
+
     def _wants(self) -> tuple[int, int]:
-        return int(not self.tasks and not self.is_over and self._may_try("plan")), 0
+        is_busy = self.tasks or self._undelivered
+        return int(not is_busy and not self.is_over and self._may_try("plan")), 0
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         if self._audits.waiting:
@@ -132,6 +143,8 @@ class CampaignRun(JobRun):
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
+            case Fuzz(), Fuzzed(is_undelivered=True):
+                self._undelivered = outcome
             case Fuzz(book=None) | Fuzz(is_one_run=True), Fuzzed(receipt=None) if (
                 outcome.unjudged.startswith(AT_THE_START)
             ):
@@ -180,10 +193,31 @@ class CampaignRun(JobRun):
         self._outcome = replace(answer, unjudged_runs=held.unjudged_runs)
 
     def tell_time(self, now_s: float) -> None:
-        """A held answer counts once the machines that could refute it have stayed away too long."""
         super().tell_time(now_s)
-        if not self._held or self.is_over:
+        if self._undelivered:
+            self._look_for_the_finding(now_s)
+        elif self._held and not self.is_over:
+            self._wait_for_machines(now_s)
+
+    def _look_for_the_finding(self, now_s: float) -> None:
+        if now_s - self._looked_s < 1:
             return
+        self._looked_s = now_s
+        if self._catalog.count_found_by(self.job.job):
+            self._outcome, self._undelivered = self._undelivered, None
+        elif now_s - self._worked_s > _UNDELIVERED_FOR_S:
+            self._undelivered = None
+
+    def _why_it_waits(self) -> str:
+        if self._undelivered and self._maker:
+            return (
+                f"{HELD_UP}: a failing trace waits on {self._maker.worker} until the farm takes it"
+                " (the stores may be short of room)"
+            )
+        return super()._why_it_waits()
+
+    def _wait_for_machines(self, now_s: float) -> None:
+        """A held answer counts once the machines that could refute it have stayed away too long."""
         self._worked_s = now_s if self.tasks else min(self._worked_s, now_s)
         if retrial := self._retrial:
             is_patient = now_s - self._worked_s < _BUSY_FOR_S
@@ -231,7 +265,12 @@ class CampaignRun(JobRun):
         # An earlier worker may have handed a failure in, and died before it could answer.
         earlier = self._catalog.jobs(submitted_by=f"campaign {self.job.job}")
         if outcome.receipt is None and (found := next(earlier, None)):
-            reason = f"{found.invariant} was violated before the job had to be begun again"
+            when = (
+                f"after {outcome.events} events"
+                if outcome.is_undelivered
+                else "before the job had to be begun again"
+            )
+            reason = f"{found.invariant} was violated {when}"
             return ended(
                 "done", reason, trace=found.trace, invariant=found.invariant, found_job=found.job
             )
