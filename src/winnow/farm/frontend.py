@@ -374,6 +374,7 @@ def _minimization(
         first_guess=first_guess_in(cover.attachments),
         trace=trace,
         original_inputs=cover.summary.inputs,
+        was_frozen=bool(cover.summary.frozen_s and cover.summary.doubt),
         submitted_by=by,
         submitted_unix_s=now_unix_s,
     )

@@ -175,6 +175,7 @@ class Job(Struct, frozen=True, kw_only=True):
     # It is not certified: it came back while idle time was skipped, and never in real time.
     is_by_skipping: bool = False
     guessed_by: str = ""  # the machine that made `first_guess`, until another has confirmed that
+    was_frozen: bool = False  # its machine stood still while its trace was recorded
     fuzzed_on: str = ""  # the machine whose report ended a campaign
     held_runs: tuple[HeldRun, ...] = ()  # of a campaign, at most one for each machine
 

@@ -21,6 +21,7 @@ from winnow.farm.jobs import Job
 from winnow.farm.operate.local import LocalFarm
 from winnow.farm.store.client import connect
 from winnow.farm.triage.records import FixCheck
+from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target_file import load_target
 
@@ -194,3 +195,30 @@ def test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night(
         said = _night(target, "--count", "1", "--fail-on", fail_on, status=3)
         assert [each["is_by_skipping"] for each in said["bugs"]] == [True]
         assert "never in real time" in said["complaints"][0]
+
+
+def test_a_failure_that_only_a_pause_of_its_machine_brought_about_fails_no_night(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """The trace is of a sound build, and has a crash that no input can bring back."""
+    target = toy_target(tmp_path / "sound")
+    crashed = record_cuts(toy_target(tmp_path / "old", "crash"), tmp_path / "a.trace", (1, 2))
+    trace = parse_trace(crashed.read_bytes())
+    header = replace(trace.header, target=load_target(target))
+    summary = replace(trace.summary, frozen_s=3.0, doubt="Winnow was frozen for 3.0 s")
+    crashed.write_bytes(encode_trace(replace(trace, header=header, summary=summary)))
+    job_id = as_json("submit", crashed)["job"]
+    wait_until(lambda: not _jobs("minimize")[0].is_open, 600)
+    (searched,) = _jobs("minimize")
+    assert (searched.job, searched.state) == (job_id, "not-certified")
+
+    async def put(job: Job) -> None:
+        async with connect(farm.config().coordinator.access, farm.folder.parent) as storage:
+            await save(storage.ledger, job)
+
+    # The night has ended when it is given the failure, and the same command reports it again.
+    night = _night(target, *NO_FUZZING)["job"]
+    for name, state, status in (("one", "not-certified", 0), ("two", "cancelled", 3)):
+        asyncio.run(put(replace(searched, job=name, state=state, part_of=night, owner=None)))
+        said = _night(target, *NO_FUZZING, status=status)
+        assert [each["freeze"] for each in said["bugs"]] == ["suspected" if status else "blamed"]

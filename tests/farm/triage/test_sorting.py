@@ -25,6 +25,7 @@ from winnow.farm.triage.records import (
     Unmerged,
 )
 from winnow.farm.triage.sorting import Sorter
+from winnow.minimize.entries import Rate, SearchProgress
 
 FLAP, CRASH = digest("dead-link", "flap"), digest("dead-link", "crash")
 FIXED = FixCheck("fixed", "build 2", "it was clean")
@@ -234,6 +235,27 @@ def test_a_failure_that_never_came_in_real_time_excuses_no_other(
     first = failure("a", None, state="not-certified", tenure=1, is_by_skipping=True)
     (pile,) = sorted_from(first, failure("b", None, **other)).bugs(0)
     assert pile.is_by_skipping == is_by_skipping
+
+
+@pytest.mark.parametrize(
+    ("other", "freeze"),
+    [
+        ({"state": "not-certified"}, "blamed"),  # it was left out for looking like the first
+        ({"state": "not-certified", "first_guess": Diagnosis("blackhole", "other")}, "suspected"),
+        ({"state": "not-certified", "tenure": 1, "reason": "all was inconclusive"}, "suspected"),
+        ({"state": "queued"}, "suspected"),
+        ({"state": "running", "lead": SearchProgress("", 1, 0, Rate(1, 9))}, ""),
+        ({"state": "duplicate"}, ""),
+        ({"state": "not-certified", "was_frozen": False}, ""),
+    ],
+)
+def test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other(
+    other: dict[str, Any], freeze: str
+) -> None:
+    reason = "the whole trace missed 8 times, and no part of it reproduced"
+    first = failure("a", None, state="not-certified", tenure=1, reason=reason, was_frozen=True)
+    (pile,) = sorted_from(first, failure("b", None, **{"was_frozen": True} | other)).bugs(0)
+    assert pile.freeze == freeze
 
 
 @pytest.mark.parametrize(

@@ -201,3 +201,11 @@ def test_a_summary_that_is_kept_up_is_the_same_as_one_that_is_made_anew(seed: in
         anew._summaries.clear()
         assert (kept.bugs(200), kept.news()) == (anew.bugs(200), anew.news())
         assert kept.failures(FLAP) == anew.failures(FLAP)
+
+
+def test_a_duplicate_reopens_a_bug_though_its_build_had_one_before_the_fix() -> None:
+    early, late = (
+        failure(f"at-{at_s}", None, at_s, state="duplicate", duplicate_of="v1-100", build=V1)
+        for at_s in (200, 700)
+    )
+    assert after(early, begun(V1, 600, is_night=True), late).bug(FLAP, 0).state == "came-back"

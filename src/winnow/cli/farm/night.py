@@ -144,6 +144,14 @@ def night(
         if each.finding == "inconclusive" and each.bug.bug not in fuzzed
         if fails_a_night(each.bug, every, only_news) and not (only_news and each.bug.state == "new")
     ]
+    # A pause of a worker's machine can make a sound controller fail, so only a replay can tell.
+    complaints += [
+        f"The failures under {bug.bug} were all recorded while their machines stood still, and "
+        "their searches have not shown whether they come back."
+        for bug, _ in bugs
+        if bug.freeze == "suspected" and bug.bug in alarms
+    ]
+    alarms -= {bug.bug for bug, _ in bugs if bug.freeze}
     outcome = _Night(report, bugs, rechecks, origins, alarms, complaints)
 
     seconds = time.monotonic() - began_s

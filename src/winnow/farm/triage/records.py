@@ -25,6 +25,12 @@ BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Words = Annotated[str, Meta(max_length=1000)]
 
 
+# A pause of a machine can make a sound controller fail, as by letting its lease run out. That is
+# "suspected" of a failure that was recorded across a pause and has not come back in any replay. The
+# pause is "blamed" once a search has tried the whole trace in vain.
+Freeze = Literal["", "suspected", "blamed"]
+
+
 class Failure(Struct, frozen=True, gc=False):
     """One failing run as the list of bugs shows it: a few fields of its minimization job."""
 
@@ -40,6 +46,7 @@ class Failure(Struct, frozen=True, gc=False):
     is_unexamined: bool = False  # it ended with no replay, on its first diagnosis alone
     ended_unix_s: float = 0.0  # while its job is open, the time of its submission
     is_by_skipping: bool = False  # it came back while idle time was skipped, and never in real time
+    freeze: Freeze = ""
 
 
 class Road(Struct, frozen=True):
@@ -112,6 +119,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     returns: tuple[str, ...] = ()  # the job of the first result that undid each of its fixes
     # It is unsorted, and its failures came back only while idle time was skipped.
     is_by_skipping: bool = False
+    freeze: Freeze = ""  # only if it is unsorted, and that holds of all its failures
 
     @property
     def name(self) -> str:

@@ -31,7 +31,7 @@ from winnow.diagnosis.record import digest
 from winnow.farm.jobs import OPEN_STATES, Job, NotFoundError
 from winnow.farm.triage import records
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
-from winnow.farm.triage.records import Bug, BugState, Entry, Failure, News
+from winnow.farm.triage.records import Bug, BugState, Entry, Failure, Freeze, News
 from winnow.farm.triage.states import BugStates
 
 _STATE_ORDER = get_args(BugState)
@@ -260,9 +260,11 @@ class Sorter:
         million failures. Nearly all of a night's duplicates have an earlier one that is just alike.
         """
         summary, failure = self._summaries.get(self.resolve(pile)), self._members[job].failure
-        if summary is None or failure.shape or failure.is_by_skipping or summary.bug.is_by_skipping:
+        if summary is None or failure.shape or failure.is_by_skipping:
             return False
         bug, failures = summary.bug, summary.failures
+        if bug.is_by_skipping or bug.freeze:
+            return False
         position = bisect_left(failures, _order_of(failure), key=_order_of)
         if not any(
             self._pile_of[earlier.job] == pile
@@ -321,6 +323,7 @@ class Sorter:
             doubt=best.doubt,
             listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
             is_by_skipping=bug == best.group and _are_by_skipping(members),
+            freeze=_freeze_of_all(members) if bug == best.group else "",
         )
         summary, news = self.states.complete(summary, failures, self._pile_of)
         best_of_parts = cache(lambda: set() if bug == best.group else self._best_of_parts(members))
@@ -367,6 +370,7 @@ def _member_of(job: Job) -> _Member:
         is_unexamined=job.state in ("duplicate", "not-certified") and not job.was_searched,
         ended_unix_s=job.ended_unix_s or job.submitted_unix_s,
         is_by_skipping=job.is_by_skipping,
+        freeze=_freeze_of(job),
     )
     has_stack = bool(job.first_guess and job.first_guess.stack)
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
@@ -387,6 +391,23 @@ def _are_by_skipping(members: list[_Member]) -> bool:
         and each.look_alikes in looks
         for each in others
     )
+
+
+def _freeze_of(job: Job) -> Freeze:
+    if not job.was_frozen or job.lead or job.result or job.state == "duplicate":
+        return ""
+    is_refuted = job.state == "not-certified" and "no part of it reproduced" in job.reason
+    return "blamed" if is_refuted else "suspected"
+
+
+def _freeze_of_all(members: list[_Member]) -> Freeze:
+    """One that was never replayed is blamed on its pause if it was left out for one that is."""
+    if not all(each.failure.freeze for each in members):
+        return ""
+    looks = {each.look_alikes for each in members if each.failure.freeze == "blamed"}
+    others = (each for each in members if each.failure.freeze != "blamed")
+    are_alike = all(each.failure.is_unexamined and each.look_alikes in looks for each in others)
+    return "blamed" if are_alike else "suspected"
 
 
 def _order_of(failure: Failure) -> tuple[float, str]:
