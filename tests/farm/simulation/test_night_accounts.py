@@ -305,3 +305,34 @@ def test_a_timed_night_does_not_hold_the_runs_of_a_sick_machine_against_the_cont
     report = world.run(story())
     assert bool(complaints_about(report)) != is_excused
     assert any(world.workers[0].machine.name in it for it in remarks_on(report)) == is_excused
+
+
+@pytest.mark.parametrize("hung_runs", [0, 1])
+def test_workers_that_are_restarted_politely_fail_no_shift_and_hide_no_run_that_hung(
+    world: World, monkeypatch: pytest.MonkeyPatch, hung_runs: int
+) -> None:
+    """As on SIGTERM, each stops its shift, reports the runs so far, and leaves."""
+    honest = StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        try:
+            return await honest(self, task, permit)
+        except asyncio.CancelledError:
+            counts = replace(ShiftCounts.of_unjudged(hung_runs, "it hung"), name=task.job, runs=1)
+            lesson = await self._blobs.put(pack(counts))
+            return Fuzzed(0, lesson=lesson, clean_runs=1, unjudged_runs=hung_runs)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start(world, replace(REQUEST, seconds=200))
+        for _ in range(6):
+            await asyncio.sleep(5)
+            for worker in world.workers:
+                worker.serving.cancel()
+            world.workers = [world.new_worker() for _ in range(3)]
+        complaints = complaints_about(await _ended(world, night))
+        assert not [job.reason for job in _jobs(world, "campaign") if job.state == "failed"]
+        assert ["it hung" in each for each in complaints] == [True] * hung_runs
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())

@@ -318,6 +318,8 @@ class Dispatcher:
                 self._lose(assignment, assignment.stop_reason or "its worker let go of it", now_s)
         elif call.outcome is not None:
             outcome = messages.checked(call.outcome, assignment.task.limit_s)
+            if call.resting:
+                assignment.run.left_task = assignment.task.id
             self._refund(assignment, _earned_s(outcome), now_s)
             held_job = self._release(assignment, now_s)
             # A broken worker fails every task, so while sound ones exist, it takes the blame.

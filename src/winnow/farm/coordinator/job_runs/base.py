@@ -166,6 +166,7 @@ class JobRun(ABC):
         self.saved = 0  # how many of those are in the ledger
         self.worker_s = job.worker_s
         self.stopped_task: str | None = None  # the latest whose worker was told to stop
+        self.left_task: str | None = None  # the latest whose worker took no more work after it
         self.tasks = 0  # that workers hold
         self.are_workers_silent = False  # whether most of those workers have stopped calling
         self.failure: str | None = None  # why the job has failed, if it has

@@ -136,10 +136,26 @@ class CampaignRun(JobRun):
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         # A shift that we stopped ourselves has lasted as long as it could.
         self._took_s = math.inf if task.id == self.stopped_task else now_s - began_s
+        work = task.work
+        if task.id == self.left_task and isinstance(work, Fuzz) and isinstance(outcome, Fuzzed):
+            outcome = self._of_a_worker_that_leaves(work, outcome)
         self._now_s = self._worked_s = self._seen_s = now_s
         if self._retrial and isinstance(outcome, Failed) and outcome.blame != "blob":
             self._count_retry(self._retrial)
         super().finish(task, outcome, began_s, now_s)
+
+    def _of_a_worker_that_leaves(self, work: Fuzz, answer: Fuzzed) -> Outcome:
+        """A worker ends its shift early if it is shut down, or cut off from the stores.
+
+        That is no sign of a fault. But any worker could say so, so the shift is made again as if
+        it had been lost, unless it has a run that may speak against the controller.
+        """
+        if work.is_one_run or self._took_s >= _LEAST_SHARE_OF_A_SHIFT * work.seconds:
+            return answer
+        if answer.is_clean and not answer.unjudged_runs:
+            return Failed("its worker had to stop it", "worker")
+        self._took_s = math.inf
+        return answer
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
