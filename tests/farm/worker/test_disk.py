@@ -1,6 +1,8 @@
 import asyncio
 from pathlib import Path
 
+import pytest
+
 from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
