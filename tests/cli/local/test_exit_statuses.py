@@ -208,7 +208,7 @@ def test_even_if_a_second_signal_comes_while_it_waits_for_that_process(tmp_path:
     """
     target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
     words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
-    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=60)
+    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=10)
     assert done.returncode == 130
 
 
