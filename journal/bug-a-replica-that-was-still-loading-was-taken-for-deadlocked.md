@@ -17,7 +17,7 @@
 **How it showed.** With an invariant such as `one-master`, the same toy was reported for a violation, `grace` after it listened.
 
 **Fix.** `grace` does not run while a restarted replica listens but has not spoken to a switch, for `startup` at most. An invariant's command is not run meanwhile.
-A standby is not waited for unless it was the last to serve the switches, since it may never speak, and would buy the leader time.
+A standby is not waited for, since it may never speak, and would buy the leader time. The exception is the [last one to have served the switches](bug-a-restarted-leader-excused-a-slow-takeover.md), if the others are too few to take over.
 
 **Test.** `test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading`, `test_nor_is_one_that_a_command_checks` and `test_a_restarted_standby_buys_a_slow_leader_no_time`.
 

@@ -12,4 +12,6 @@ And `grace` left out the time in which the controller waited for a core, but not
 
 **Test.** `test_each_run_of_a_command_may_take_all_of_grace` and `test_a_command_that_is_short_of_cpu_is_not_taken_to_hang`, in `tests/testbed/test_declared.py`.
 
+The fix at first knew a hung command by its witness, "no answer", so one that printed those very words was not tried again. An independent check of the fix found that. `test_a_command_that_says_no_answer_is_tried_again_like_any_other` shows it.
+
 **Cost.** A command that hangs is reported up to half of `grace` later, and one that waits for the controller gives it that much longer.

@@ -37,6 +37,22 @@ while True:
 """
 
 
+TICKING = """
+import contextlib, select, socket, struct, sys, time
+listener, connections = socket.create_server(("127.0.0.1", int(sys.argv[1])), backlog=1024), []
+listener.setblocking(False)
+while True:
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            connections.append(listener.accept()[0])
+            connections[-1].sendall(struct.pack("!BBHI", 4, 0, 8, 1))
+    for connection in select.select(connections, [], [], 0)[0]:
+        with contextlib.suppress(OSError):
+            connection.recv(65536)
+    time.sleep(0.2)
+"""
+
+
 @pytest.fixture
 def calm_machine(monkeypatch: pytest.MonkeyPatch) -> None:
     """On a busy machine a replay with no violation is rightly inconclusive, whatever the controller
@@ -268,6 +284,49 @@ def test_a_restarted_standby_buys_a_slow_leader_no_time(tmp_path: Path) -> None:
     assert (status, "after input 2" in errors) == (1, True), errors
 
 
+TAKING_TURNS = """
+import fcntl
+me, lock = int(sys.argv[2]), open("lock", "w")
+is_later = os.path.exists("led")
+time.sleep(3600 * (me == 2))
+while me == 1 and not os.path.exists("led"):
+    time.sleep(0.05)
+"""
+
+
+def taking_turns(folder: Path, code: str) -> Path:
+    """Replica 0 leads first. A standby listens, and accepts no switch until `code` has ended."""
+    claim = f"def on_connect(connection):\n    {CLAIM}"
+    target = make_target(folder, claim, '"one-master"', top="replicas = 3")
+    settings = target / "target.toml"
+    settings.write_text(settings.read_text().replace('port}"', 'port}", "{replica}"'))
+    put_before(target, "selector = sel", f"{TAKING_TURNS}{code}\nopen('led', 'w').close()")
+    return target
+
+
+@pytest.mark.parametrize(("takeover_s", "expected"), [(10, 1), (0, 0)])
+def test_nor_does_the_old_leader_buy_a_slow_takeover_any_by_coming_back_as_a_standby(
+    tmp_path: Path, takeover_s: int, expected: int
+) -> None:
+    code = "time.sleep(3600 * (is_later and not me))\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
+    target = taking_turns(tmp_path / "toy", f"{code}time.sleep({takeover_s} * me)")
+    status, errors = record(tmp_path, target, *RESTART)
+    assert status == expected, errors
+
+
+@pytest.mark.parametrize(
+    "others",
+    [[RESTART[0] | {"replica": 2}], [it | {"replica": 1} for it in RESTART]],
+    ids=["one is down", "one was restarted with it"],
+)
+def test_but_it_may_load_for_long_if_the_others_are_too_few_to_take_over(
+    tmp_path: Path, others: list[object]
+) -> None:
+    target = taking_turns(tmp_path / "toy", "time.sleep(3600 * me + 10 * is_later)")
+    status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
+    assert status == 0, errors
+
+
 @pytest.mark.xfail(reason="it looks like a replica that has loaded, and is wrong", strict=True)
 def test_nor_against_one_that_greets_its_switches_before_it_has_loaded(tmp_path: Path) -> None:
     code = f"def on_connect(connection):\n    time.sleep(3 * is_restarted)\n    {CLAIM}"
@@ -300,6 +359,17 @@ def test_a_restart_does_not_hide_the_deadlock_of_one_switchs_thread(tmp_path: Pa
     scenario.write_text("\n".join(map(json.dumps, lines)))
     status, _, errors = winnow("record", target, "-t", "ring:40", "-s", scenario)
     assert (status, "had stopped reading" in errors) == (4, True), errors
+
+
+def test_a_replica_that_reads_only_at_each_tick_is_not_deadlocked_on_a_large_network(
+    tmp_path: Path,
+) -> None:
+    """It reads each batch of probes in well under `grace`, but not all the batches."""
+    target, scenario = make_target(tmp_path / "toy", ""), tmp_path / "scenario.jsonl"
+    (target / "controller.py").write_text(TICKING)
+    scenario.write_text("\n".join(map(json.dumps, RESTART)))
+    status, _, errors = winnow("record", target, "-t", "ring:200", "-s", scenario)
+    assert status == 0, errors
 
 
 def test_a_probe_that_ran_out_of_cpu_is_not_the_controllers_doing(

@@ -70,6 +70,11 @@ def test_the_folder_of_a_run_is_no_part_of_what_tells_faults_apart(
     assert violation and violation.witnesses[0].place == "#/topology.json"
 
 
+def test_a_command_that_says_no_answer_is_tried_again_like_any_other(tmp_path: Path) -> None:
+    fails_once = in_shell("! rm {state_dir}/red 2>/dev/null || (echo no answer; false)")
+    assert verdict(tmp_path, declaring(MARKING, fails_once), MARK) is None
+
+
 def test_a_command_runs_where_it_is_declared_to(tmp_path: Path) -> None:
     everywhere = replace(NO_RED, on="every-replica")
     target = declaring(replace(MARKING, on="replica"), everywhere, replicas=3)

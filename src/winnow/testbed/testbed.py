@@ -122,12 +122,22 @@ class Testbed(Deployment):
         for port in self.control_ports:
             if not (port.may_be_loading and self.is_reachable(port.replica)):
                 continue
-            if port.may_stand_by and not self._served_last(port):
+            if port.may_stand_by and not self._is_needed_to_lead(port):
                 port.loading_left_s = 0.0
             elif self.is_majority(self.is_reachable):  # or else it may be waiting for the others
                 port.loading_left_s -= passed_s
                 self.is_loading = True
         self.loading_s += passed_s if self.is_loading else 0.0
+
+    def _is_needed_to_lead(self, port: ControlPort) -> bool:
+        """Whether a replica was the last to serve the switches, and those that have been running
+        since then are too few to take over without it.
+        """
+        if not self._served_last(port):
+            return False
+        until_s = port.served_until_s
+        heirs = {it.number for it in self.replicas if it.main.started_s < until_s} - {port.replica}
+        return not self.is_majority(lambda number: number in heirs and self.is_reachable(number))
 
     def _set_speeds(self) -> None:
         orders, everyone = self.policy.orders.timers, [it.id for it in self.supervisor.members]

@@ -143,6 +143,10 @@ class ControlPort:
             if connection.is_open and not self.is_standing_by:
                 connection.write_probe()
 
+    @property
+    def probes_to_send(self) -> int:
+        return len(self._unprobed)
+
     def has_read_probe(self) -> bool:
         while self._probed and not self._probed[-1].is_unread:
             self._probed.pop()

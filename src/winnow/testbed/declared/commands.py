@@ -68,10 +68,11 @@ def check_commands(
             began_s = elapsed_s()
             testbed.commands_tried.add(invariant.name)
             with judge.folder_shared():
-                witness = _try_everywhere(testbed, invariant, judge, elapsed_s, deadline_s)
-            if witness is None:
+                failure = _try_everywhere(testbed, invariant, judge, elapsed_s, deadline_s)
+            if failure is None:
                 break
-            if not invariant.retry or began_s >= deadline_s or witness.place == _NO_ANSWER:
+            witness, has_hung = failure
+            if not invariant.retry or began_s >= deadline_s or has_hung:
                 return testbed.crash or Violation(invariant.name, (witness,))
             testbed.run_until(lambda: False, own_grace_s / _TRIES_PER_GRACE)
     return testbed.crash
@@ -83,7 +84,8 @@ def _try_everywhere(
     judge: Judge,
     elapsed_s: Callable[[], float],
     deadline_s: float,
-) -> Witness | None:
+) -> tuple[Witness, bool] | None:
+    """The first failure of an invariant's command, if any, and whether the command hung."""
     machines = list(filter(testbed.is_in_service, machines_for(invariant.on, testbed.target)))
     for machine in machines[:1] if invariant.on == ONCE else machines:
         # However late it begins, a command that takes less than `grace` is not taken to hang.
@@ -103,7 +105,7 @@ def _try_everywhere(
         where = "" if invariant.on == ONCE else f" at replica {machine}"
         text = f"Its command {process.ending}{where}: {said or 'no output'}"
         place = _NO_ANSWER if process.exit_status is None else _NUMBERED.sub("#", said)
-        return Witness("command", place, text)
+        return Witness("command", place, text), process.exit_status is None
     return None
 
 

@@ -178,8 +178,14 @@ def look_for_deadlock(testbed: Testbed) -> Settled:
     patience_s += testbed.startup_left_s
     clock = GraceClock(testbed, 2 * patience_s)
     probed = testbed.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
+    to_send = sum(port.probes_to_send for port in probed)
     while (why := testbed.why_unread(probed)) and not testbed.crash:
-        if clock.elapsed_s() >= patience_s:
+        is_late, left = clock.elapsed_s() >= patience_s, sum(it.probes_to_send for it in probed)
+        # The probes go in batches, each after the last was read. That may take many ticks.
+        if left < to_send and (is_late or clock.is_exhausted()):
+            to_send, clock = left, GraceClock(testbed, 2 * patience_s)
+            continue
+        if is_late:
             return Settled(None, unjudged=why)
         if clock.is_exhausted():
             return Settled(None, was_starved=True, unjudged=_STARVED)
