@@ -18,6 +18,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Settle, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import Selector
+from winnow.trace.targets.target import TargetFile
 from winnow.trace.targets.target_file import load_target
 
 KESTREL = load_target(Path(__file__).parents[2] / "targets" / "kestrel" / "target.toml")
@@ -50,6 +51,34 @@ def test_a_scenario_names_the_winner_of_each_election(tmp_path: Path, real_time:
     trace = run(tmp_path, KESTREL, first, *lines, options=Options(real_time=real_time))
     assert elected(trace) == winners and trace.summary.violation is None
     assert bool(trace.summary.skipped_s) != real_time
+
+
+@pytest.mark.parametrize("winner", [0, 2])
+def test_it_names_the_first_winner_though_the_replicas_take_long_to_start(
+    tmp_path: Path, winner: int
+) -> None:
+    """They are busy for 1.5 s, and start together. Left alone, replica 1 would win."""
+    code = b"""
+import fcntl, os, socket, sys, time
+replica, port = map(int, sys.argv[1:])
+open("began", "a").close()
+while time.time() < os.stat("began").st_mtime + 1.5:
+    pass
+listener = socket.create_server(("127.0.0.1", port))
+time.sleep(0.4 if replica == 1 else 0.8)
+fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX)
+print(f"replica {replica} is serving")
+listener.accept()[0].sendall(bytes((4, 0, 0, 8, 0, 0, 0, 0)))
+time.sleep(3600)
+"""
+    target = replace(
+        KESTREL,
+        command=("{python}", "-S", "{here}/slow.py", "{replica}", "{openflow_port}"),
+        files=(TargetFile("slow.py", code),),
+        check=replace(KESTREL.check, invariants=("crash",)),
+    )
+    trace = run(tmp_path, target, SETTLE | {"order": [winning(winner, since=1)]})
+    assert elected(trace) == [winner]
 
 
 def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Path) -> None:

@@ -265,6 +265,18 @@ def test_one_that_loads_for_long_is_not_taken_to_write_without_end(tmp_path: Pat
     assert (status, "never stops" in errors) == (0, False), errors
 
 
+@pytest.mark.parametrize(
+    "before", ["listener = ", "selector = sel"], ids=["first", "once it listens"]
+)
+def test_a_restart_that_takes_much_cpu_is_not_taken_for_spinning(
+    tmp_path: Path, before: str
+) -> None:
+    target = make_target(tmp_path / "toy", "")
+    put_before(target, before, LIVES + "while time.process_time() < 1.5 * is_restarted: pass")
+    status, errors = record(tmp_path, target, *RESTART)
+    assert (status, "spin" in errors) == (0, False), errors
+
+
 def test_a_restarted_standby_buys_a_slow_leader_no_time(tmp_path: Path) -> None:
     """The leader gives its switches up for four times `grace`, while the standby is silent."""
     code = f"""

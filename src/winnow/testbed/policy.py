@@ -59,6 +59,7 @@ class Orders:
     timers: list[TimerOrder] = field(default_factory=list)  # all that are in force just now
     # The processes, by name, whose leader is cut off. Their winners cannot be hurried.
     unhurried: set[str] = field(default_factory=set)
+    is_starting_up: bool = False  # the run has just begun, and some process is not up yet
 
 
 @dataclass(slots=True)

@@ -144,6 +144,7 @@ class Testbed(Deployment):
         self.policy.orders.unhurried = {
             it.name for it in everyone if self._leads(it) and not self.is_in_service(it.machine)
         }
+        self.policy.orders.is_starting_up = not self.has_started and self._is_any_starting()
         if not orders:
             self._gained_s.clear()
         self._write_off_lost_time(everyone)
@@ -221,13 +222,23 @@ class Testbed(Deployment):
             self.run_once(deadline_s - self.now_s)
         return True
 
+    def _is_any_starting(self) -> bool:
+        """Whether a process has yet to get ready, listen or load, and still has time for that."""
+        since_s = self.now_s - self.target.check.startup_s
+        unheard = (it.replica for it in self.control_ports if not it.has_been_reached)
+        starting = (*self.supervisor.unready(), *(self.replicas[it].main for it in unheard))
+        return self.is_loading or any(
+            each.started_s > since_s and not self._is_hindered(each.id.machine) for each in starting
+        )
+
     def _is_idle(self) -> bool:
         def is_idle(number: int) -> bool:
             machine = self.machines[number]
             heard = max(self.exchange.latest_at(~number, name) for name in machine.members)
             return machine.is_idle(heard)
 
-        progress = (self.network.changes, self.inputs)
+        # To start is work too, however much CPU it takes.
+        progress = (self.network.changes, self.inputs, self._is_any_starting() and self.now_s)
         return self.spin_watch.are_idle(range(len(self.machines)), is_idle, progress, self.now_s)
 
     def tend(self, *, flushes: bool = True) -> bool:

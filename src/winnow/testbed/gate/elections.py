@@ -77,6 +77,8 @@ class Elections:
                 continue
             election.order = election.order._replace(is_due=True)
             election.due_since = election.due_since or now
+            if self._orders.is_starting_up:  # however long that takes, only idle time counts
+                election.due_since = Moment(now.now_s, election.due_since.idle_s)
             if not election.victory or has_lapsed(
                 self._within_s(election), election.due_since, now
             ):

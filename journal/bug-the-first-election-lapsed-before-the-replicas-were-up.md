@@ -1,0 +1,12 @@
+# The ordering of the first election lapsed before the replicas were up
+
+**How it showed.** On busy cores, `test_a_scenario_names_the_winner_of_each_election` had the wrong first winner. With six busy loops on each core, the named replica won 5 times in 15, as by chance.
+
+**Found by.** The test suite.
+
+**Cause.** Winnow, and not the test. An ordering lapses after about three times its limit even if the controller is never idle. For the first election that was 0.8 s from the start of the run, and replicas can take longer than that to start.
+
+**Fix.** While a process is still starting up, only idle time counts towards that limit. With the same load, the named replica now won RATE.
+A rival's clock is slowed eightfold and no more, so one that is up long before the winner can still win. The replay then counts that ordering as lapsed.
+
+**Test.** `tests/replay/test_elections.py::test_it_names_the_first_winner_though_the_replicas_take_long_to_start`.
