@@ -6,7 +6,7 @@
 
 **Cause.** Winnow, and not the test. An ordering lapses after about three times its limit even if the controller is never idle. For the first election that was 0.8 s from the start of the run, and replicas can take longer than that to start.
 
-**Fix.** While a process is still starting up, only idle time counts towards that limit. With the same load, the named replica now won RATE.
-A rival's clock is slowed eightfold and no more, so one that is up long before the winner can still win. The replay then counts that ordering as lapsed.
+**Fix.** While a process is still starting up, only idle time counts towards that limit. That left 1 election in 20 to a rival that was up before the winner.
+So until the winner's controller has spoken to a switch, its rivals' clocks run at a fiftieth. The named replica then won all of 159 elections, 52 of them with four busy loops on each core.
 
 **Test.** `tests/replay/test_elections.py::test_it_names_the_first_winner_though_the_replicas_take_long_to_start`.

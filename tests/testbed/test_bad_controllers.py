@@ -174,6 +174,17 @@ def test_a_restart_does_not_wipe_out_a_deadlock(mode: str, tmp_path: Path) -> No
     assert ("had read nothing" in summary.unjudged) if mode else not summary.unjudged
 
 
+@pytest.mark.parametrize("faults", [["crash"], ["pause", "crash"]], ids=["at once", "paused first"])
+def test_nor_one_that_lasted_for_long_between_two_settles(
+    tmp_path: Path, faults: list[str]
+) -> None:
+    target = toy(3, MODE="hang", grace_s=1)
+    target = replace(target, check=replace(target.check, invariants=("crash",)))
+    lines = [PEER_OUT, LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}]
+    lines += [{"do": f"controller-{do}", "replica": 0, "wait": 10} for do in faults]
+    assert "had read nothing" in run(tmp_path, target, *lines, options=WATCHED).summary.unjudged
+
+
 def test_nor_one_that_has_lasted_for_less_than_grace(tmp_path: Path) -> None:
     lines = [LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE]
     lines += [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]

@@ -66,6 +66,8 @@ class Testbed(Deployment):
         self._harmless_stalls = Stalls()
         self._wait_s = _FIRST_LOOK_S
         self._asleep_at_s = 0.0  # when the timekeeper last found every thread asleep
+        self._next_watch_s = 0.0
+        self._hidden_deadlock = ""
         self._changes = 0
         # The invariant of each violation that the run has carried on past, by its kind and place.
         self._overlooked: dict[tuple[str, str], str] = {}
@@ -110,6 +112,8 @@ class Testbed(Deployment):
             self.tend()
             self.recording.check_for_flood()
             self.stir()
+        if self.is_still and self.options.watches_out_grace and self.now_s >= self._next_watch_s:
+            self._watch_for_deadlock()
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
             self._set_speeds()
@@ -148,7 +152,9 @@ class Testbed(Deployment):
         if not orders:
             self._gained_s.clear()
         self._write_off_lost_time(everyone)
-        state = self.is_still, self.is_in_service, self._gained_s
+        silent = (it for it in self.control_ports if not (self.has_started or it.has_spoken))
+        not_up = {ProcessId(it.replica, self.layout.controller) for it in silent}
+        state = self.is_still, self.is_in_service, self._gained_s, not_up
         self.clock.set_speeds(speeds_for(orders, everyone, self._leads, *state))
 
     def _write_off_lost_time(self, everyone: list[ProcessId]) -> None:
@@ -323,13 +329,18 @@ class Testbed(Deployment):
 
     def why_deadlock_is_hidden(self) -> str:
         """Names a replica that seemed deadlocked until it lost its connections, or returns ""."""
-        for port in self.control_ports:
-            if port.has_lost_unread(self.target.check.grace_s, self._may_read(port.replica)):
-                return (
+        self._watch_for_deadlock()
+        return self._hidden_deadlock
+
+    def _watch_for_deadlock(self) -> None:
+        grace_s = self.target.check.grace_s
+        self._next_watch_s = self.now_s + grace_s / 2
+        for port in self.control_ports if self.has_started else ():
+            if port.has_lost_unread(grace_s, self._may_read(port.replica)):
+                self._hidden_deadlock = (
                     f"replica {port.replica} had read nothing from a switch for all of `grace` "
                     "when it lost its connections, so it may have been deadlocked"
                 )
-        return ""
 
     @property
     def startup_left_s(self) -> float:

@@ -158,11 +158,15 @@ class ControlPort:
         """Whether the replica had left its messages unread for `grace_s`, and they are now gone.
 
         A restart ends a deadlock, which the probe at the end of the run then cannot find. So this
-        is asked after each settle. `may_read` says that no fault hinders the replica.
+        is asked after each settle, and now and then in between. `may_read` says that no fault
+        hinders the replica.
         """
         now_s, earlier = self.poller.now_s, self._unread_since_s
-        if self._longest_unread_s >= grace_s and not any(each.is_open for each in earlier):
-            return True
+        if self._longest_unread_s >= grace_s:
+            if not any(each.is_open for each in earlier):
+                return True
+            if not may_read:  # a later fault does not excuse it
+                return False
         unread = [each for each in earlier if may_read and each.is_unread]
         if may_read and now_s >= self._next_look_s:  # to ask of every connection takes a while
             self._next_look_s = now_s + grace_s / 2

@@ -6,6 +6,8 @@ Say that the leader, replica 0, has crashed, and replica 1 is to win the electio
     replica 1     two thirds of normal     eight times as fast as replica 2
     replica 2     two thirds of normal     normal, or an eighth of that while any process is busy
 
+In a run's first election, the rivals' clocks all but stand still until the winner is up.
+
 An election's timeout is drawn from a range, so at the lower speed hardly any runs out sooner than
 the winner's did in the recording. To go slower still would delay the election, since a member of
 Raft gives no vote until its own clock says that the old leader has been silent for long enough.
@@ -25,7 +27,7 @@ than it did in the recording. Every clock is then slowed alike, a leader's too, 
 process is busy. To the controller that looks like a faster processor.
 """
 
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
 from types import MappingProxyType
 
 from winnow.testbed.channels.addresses import ProcessId
@@ -35,6 +37,8 @@ from winnow.trace.scenarios.lines import ALL_PROCESSES
 _WAITING_SPEED = 2 / 3
 _SPEED_WITHOUT_ELECTION = 1 / 2
 _WINNERS_ADVANTAGE = 8
+# On a busy machine, a rival can be up a second before the winner of the first election.
+_SPEED_DURING_START_UP = 1 / 50
 # The speeds are set anew after each step of the loop, so steps are short while a clock is fast.
 LONGEST_HURRIED_STEP_S = 0.002
 _MOST_GAINED_IN_A_STEP_S = _WINNERS_ADVANTAGE * LONGEST_HURRIED_STEP_S
@@ -47,13 +51,15 @@ def speeds_for(
     is_idle: bool,
     is_in_service: Callable[[int], bool] = lambda _machine: False,
     gained_s: Mapping[Hashable, float] = MappingProxyType({}),
+    not_up: Container[Hashable] = (),
 ) -> dict[Hashable, float]:
     """How many times as fast as normal each process's clock must run, so that timers fire in the
     order that the scenario asks for. Processes at normal speed are left out.
 
     `leads` says whether a process is a leader. If two of the `orders` apply to one process, the
     later one counts. `gained_s` is how far each clock has got ahead since they came into force,
-    without the time that it lost while its leader could be heard.
+    without the time that it lost while its leader could be heard. `not_up` has the
+    controllers that have not yet spoken to a switch, while the run starts.
     """
     everyone = list(processes)
     leaders = list(filter(leads, everyone))
@@ -75,6 +81,8 @@ def speeds_for(
             if order.process == process.name and order.replica in (None, process.machine):
                 waiting_speed = _SPEED_WITHOUT_ELECTION if order.winner is None else _WAITING_SPEED
                 speed = others_speed if order.is_due else waiting_speed
+                if order.is_due and (order.winner, order.process) in not_up:
+                    speed = _SPEED_DURING_START_UP
             if order.is_due and (order.winner, order.process) == process:
                 speed = _WINNERS_ADVANTAGE * others_speed
         speeds[process] = min(speed, others_speed) if is_overdue and not is_idle else speed
