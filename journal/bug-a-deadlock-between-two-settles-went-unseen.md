@@ -7,6 +7,7 @@
 **Cause.** Winnow, and not the test. It [looked for unread messages](bug-a-restart-wiped-out-a-deadlock.md) only after a settle, and only if half of `grace` had passed since the last look. A look that it left out was not made up during the wait that followed, however long that was.
 
 **Fix.** It also looks between settles, twice in each `grace`, while the controller is idle. A pause or a partition no longer wipes out what has lasted for all of `grace`.
+Before each input, a replica that has caught up since the last look is cleared. The replays of an older trace look only after a settle, as they did.
 
 **Test.** `tests/testbed/test_bad_controllers.py::test_nor_one_that_lasted_for_long_between_two_settles`.
 

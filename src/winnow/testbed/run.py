@@ -141,6 +141,9 @@ class Run:
         self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
         self.startup_s = self.testbed.now_s
         self.testbed.note_started()
+        # The bug of an older trace may need a replica to be killed in the middle of a long sleep.
+        is_watched = self.header.probes_before_faults and self.testbed.options.watches_out_grace
+        self.testbed.watches_between_settles = is_watched
         self.testbed.spin_watch.note_started()
         self._uses_datagrams = self.testbed.proxy.is_bypassed()
 
@@ -178,6 +181,8 @@ class Run:
         # The record must precede all that the input causes. It is completed once the input is done.
         position = recording.add(Input(time_us, number, line, master, changed=True))
         recording.events += 1
+        for port in testbed.control_ports:
+            port.forget_what_was_read()
         changed = inputs.act(testbed, line)
         testbed.exchange.send_from_switches(position)
         if changed:

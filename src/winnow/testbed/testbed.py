@@ -66,6 +66,7 @@ class Testbed(Deployment):
         self._harmless_stalls = Stalls()
         self._wait_s = _FIRST_LOOK_S
         self._asleep_at_s = 0.0  # when the timekeeper last found every thread asleep
+        self.watches_between_settles = False  # for messages that a replica leaves unread
         self._next_watch_s = 0.0
         self._hidden_deadlock = ""
         self._changes = 0
@@ -112,7 +113,7 @@ class Testbed(Deployment):
             self.tend()
             self.recording.check_for_flood()
             self.stir()
-        if self.is_still and self.options.watches_out_grace and self.now_s >= self._next_watch_s:
+        if self.is_still and self.watches_between_settles and self.now_s >= self._next_watch_s:
             self._watch_for_deadlock()
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
@@ -335,7 +336,7 @@ class Testbed(Deployment):
     def _watch_for_deadlock(self) -> None:
         grace_s = self.target.check.grace_s
         self._next_watch_s = self.now_s + grace_s / 2
-        for port in self.control_ports if self.has_started else ():
+        for port in self.control_ports:
             if port.has_lost_unread(grace_s, self._may_read(port.replica)):
                 self._hidden_deadlock = (
                     f"replica {port.replica} had read nothing from a switch for all of `grace` "

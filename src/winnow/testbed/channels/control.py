@@ -175,6 +175,14 @@ class ControlPort:
         self._longest_unread_s = now_s - min(self._unread_since_s.values(), default=now_s)
         return False
 
+    def forget_what_was_read(self) -> None:
+        """Clears a replica that has read everything since the last look. Once it has been killed,
+        that can no longer be found out.
+        """
+        earlier = self._unread_since_s
+        if any(each.is_open for each in earlier) and not any(each.is_unread for each in earlier):
+            self._unread_since_s, self._longest_unread_s = {}, 0.0
+
     def is_connected(self, switch: int) -> bool:
         return switch in self._connections
 
