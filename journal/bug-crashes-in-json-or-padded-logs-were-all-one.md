@@ -13,7 +13,7 @@ An older trace is read anew from the end of its log. Its certificate holds what 
 
 The first version of this fix let a quoted stack stand in for the line's message, and hide the complaint before it. And it did not read a trace anew if that had `new_lines`. An independent check of the fix found both.
 
-**What is left.** Of an older trace only the reports are read anew, and not the plain lines. A padded line with no level is still passed over, and a line is cut at 4,096 bytes, which may take the error off a quoted traceback. Such logs [do not tell their crashes apart](bug-a-complaint-was-hidden-by-the-lines-round-it.md).
+**What is left.** Of an older trace only the reports are read anew, and the lines that it had noted as new. A padded line with no level is still passed over, and a line is cut at 4,096 bytes, which may take the error off a quoted traceback. Such logs [do not tell their crashes apart](bug-a-complaint-was-hidden-by-the-lines-round-it.md).
 
 **Test.** `test_crashes_are_told_apart_in_a_log_of_json_or_with_padded_lines` and those after it, in `tests/testbed/processes/test_crash.py`.
 

@@ -30,9 +30,12 @@ another has died of. And if such a line ends the recording, a replay must at lea
 
 import re
 import zlib
+from bisect import bisect
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import accumulate, chain
+from os.path import commonprefix
 
 from msgspec.structs import astuple, replace
 
@@ -45,7 +48,8 @@ RULES = 1  # the version of these rules, which a summary states
 
 _ENTRIES_SEARCHED = 12
 _MOST_REPORTS = 3
-_MOST_LINES_REMEMBERED = 64
+_LEAST_LINES_REMEMBERED, _MOST_LINES_REMEMBERED = 64, 512
+_BUFFER_BYTES = 8192  # of `stdout`, in C, Python and Java, unless the program asks for more
 _LONGEST_LINE = 1000
 _LONGEST_ERROR = 200
 
@@ -56,7 +60,7 @@ _FATAL = re.compile(
 _ERROR = re.compile(r"error|(?<!de)fault", re.IGNORECASE)
 _LOW_LEVEL = re.compile(r"""\b(?:INFO|DEBUG|TRACE)\b|\blevel"?[=:] ?"?(?:info|debug)|^I\d{4} """)
 _WARNING = re.compile(r"""\bWARN(?:ING)?\b|\blevel"?[=:] ?"?warn|^W\d{4} """)
-_PATH = re.compile(r"/\w+/[\w:./-]*")
+_PATH = re.compile(r"(?<=[ =])/\w+/[\w:./-]*")
 # What `mkstemp` and its like put after the stem of a name, as in "dump-qhzkwa" or "tmpqhzkwa".
 _RANDOM_PART = re.compile(r"(?:(?<=tmp)|(?<=\w[-._]))[A-Za-z_]{6,}")
 _ABORTED = "signal 6"
@@ -106,6 +110,7 @@ class _LogEntry:
     is_own: bool = False  # that function is the program's, and no library's
     is_wrapper: bool = False  # its exception was raised because of the one before it
     message: str = ""  # what its line says, if that is structured
+    quoted: tuple["_LogEntry", ...] = ()  # the reports of any stacks that such a line quotes
 
     @property
     def is_report(self) -> bool:
@@ -117,7 +122,8 @@ class _LogEntry:
         error, count = _VALUE.sub("#", error), 1
         while count:  # from the innermost list outwards
             error, count = _LIST.subn("#", error)
-        return error.strip()[:_LONGEST_ERROR] + (f" in {self.function}" if self.function else "")
+        own = error.strip()[:_LONGEST_ERROR] + (f" in {self.function}" if self.function else "")
+        return ": ".join([own, *(each.name for each in self.quoted)])
 
 
 @dataclass(frozen=True)
@@ -168,9 +174,10 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
     """
     names = [each.name for each in entries]
     times_said = Counter(reversed(names))  # the latest first
+    remembered = _remembered(list(times_said))
     # With no report to go by, the complaint may lie deep, since C flushes `stdout` only after it.
-    depth = _ENTRIES_SEARCHED if _has_fresh_report(words) else _MOST_LINES_REMEMBERED
-    near_the_end = set(list(times_said)[:depth])
+    depth = _ENTRIES_SEARCHED if _has_fresh_report(words) else len(remembered)
+    near_the_end = set(remembered[:depth])
     new_lines: dict[str, str] = {}  # each as it was printed, by its name
     for entry, name in zip(reversed(entries), reversed(names), strict=True):
         if entry.at < stale_lines or entry.function or name not in near_the_end:
@@ -179,18 +186,26 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
         if times_said[name] == 1 and not (new_lines and _LOW_LEVEL.search(entry.line)):
             new_lines[name] = entry.line
     # It is never empty, so that silence can be told from an older trace, which did not note it.
-    said = " ".join(map(_digest, list(times_said)[:_MOST_LINES_REMEMBERED] or [""]))
+    said = " ".join(map(_digest, remembered or [""]))
     if not new_lines:
         return replace(words, said=said)
-    loose = tuple(_loose_among(new_lines, _has_fresh_report(words)))
+    has_company = len(new_lines.keys() & remembered[:_ENTRIES_SEARCHED]) > 1
+    loose = tuple(_loose_among(new_lines, _has_fresh_report(words) or has_company))
     return replace(words, new_lines=tuple(new_lines), loose_lines=loose, said=said)
 
 
-def _loose_among(new_lines: Mapping[str, str], has_report: bool) -> Iterator[str]:
+def _remembered(names: list[str]) -> list[str]:
+    """The first of these different lines: enough to fill a buffer, and one more."""
+    sizes = (len(each.encode(errors="replace")) + 1 for each in names[:_MOST_LINES_REMEMBERED])
+    count = bisect(list(accumulate(sizes)), _BUFFER_BYTES) + 1
+    return names[: max(count, _LEAST_LINES_REMEMBERED)]
+
+
+def _loose_among(new_lines: Mapping[str, str], has_another_cause: bool) -> Iterator[str]:
     """The new lines that look harmless. Each may hold a random name, which no mask finds."""
     (last_name, last_line), *earlier = new_lines.items()
     # The last line is most likely the complaint, and surely so if there is nothing else.
-    if _LOW_LEVEL.search(last_line) and (has_report or earlier):
+    if _LOW_LEVEL.search(last_line) and has_another_cause:
         yield last_name
     yield from (name for name, line in earlier if _WARNING.search(line) or not _sounds_grave(name))
 
@@ -236,7 +251,7 @@ def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
         elif is_padded or (line.strip() and not line[0].isspace()):
             above.at, above.line = at, line
             if unfolds and not above.function and _STRUCTURED.match(line):
-                above.message = _message_of(log[at])
+                above.message, above.quoted = _unfolded(log[at])
             above.is_wrapper |= line.startswith("Caused by: ")
             if rust := _RUST_PANIC.match(line):
                 above.function, above.is_own = rust["file"], True
@@ -248,22 +263,22 @@ def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
     return entries
 
 
-def _message_of(line: str) -> str:
-    """What a structured line says, with the function and the error of any stack that it quotes."""
+def _unfolded(line: str) -> tuple[str, tuple[_LogEntry, ...]]:
+    """What a structured line says, and the reports of any stacks that it quotes."""
     fields = [(key, double or single) for key, double, single in _FIELD.findall(line)]
-    causes = {value: cause for _, value in fields if (cause := _cause_quoted_in(value))}
-    fields = [(key, value) for key, value in fields if value not in causes]
+    stacks = {value: reports for _, value in fields if (reports := _reports_quoted_in(value))}
+    fields = [(key, value) for key, value in fields if value not in stacks]
     messages = [value for key, value in fields if _MESSAGE_KEY.fullmatch(key)]
     sentences = [value for _, value in fields if " " in value]
-    functions = [each.function for each in causes.values()]
-    errors = [each.line for each in causes.values()]
-    return ": ".join([*functions, *(messages or sentences), *errors])[:_LONGEST_LINE]
+    # A bare mask keeps the raw text of a stack, with its lines of source, out of the line's name.
+    message = ": ".join(messages or sentences)[:_LONGEST_LINE] or ("#" if stacks else "")
+    return message, tuple(chain.from_iterable(stacks.values()))
 
 
-def _cause_quoted_in(value: str) -> _LogEntry | None:
+def _reports_quoted_in(value: str) -> list[_LogEntry]:
     lines = value.replace('\\"', '"').replace("\\t", "\t").split("\\n")
     reports = _last_reports(_entries_of(lines, unfolds=False)) if len(lines) > 1 else []
-    return next((each for each in reports if each.function), None)
+    return reports if any(each.function for each in reports) else []
 
 
 def _note_frame_below(entry: _LogEntry, function: str) -> None:
@@ -299,16 +314,25 @@ def is_same_crash(recorded: Witness, seen: Witness) -> bool:
     if not (recorded.last_words and seen.last_words) and recorded.place == seen.place:
         return True  # all that is known of a crash that an older Winnow named
     then, now = _words_of(recorded), _words_of(seen)
+    folded = _folded(then), _folded(now)
     if not (then.is_unfolded and now.is_unfolded):
-        return _are_alike(_folded(then), _folded(now))
-    # A trace that was read anew has its new lines only as they were first read.
+        return not _lacks_the_complaint(*folded) and _are_alike(*folded)
+    # A trace that was read anew may have its new lines only as they were first read.
     was_read_anew = any(_folded(each).said and not each.said for each in (then, now))
-    return _are_alike(then, now) and (not was_read_anew or _are_alike(_folded(then), _folded(now)))
+    if _lacks_the_complaint(*(folded if was_read_anew else (then, now))):
+        return False
+    # Unfolding reads more of some lines and less of others, so the crashes must agree either way.
+    # But a line may be padded in one log, and fill its column in the other.
+    forms = {_ending(each) == _ending(_folded(each)) for each in (then, now)}
+    is_padded_in_one = len(forms) > 1 and _ending(then) == _ending(now) and not was_read_anew
+    return _are_alike(then, now) and (is_padded_in_one or _are_alike(*folded))
+
+
+def _ending(words: Words) -> tuple[str, tuple[str, ...]]:
+    return words.names, words.new_lines[:1]
 
 
 def _are_alike(then: Words, now: Words) -> bool:
-    if _lacks_the_complaint(then, now):
-        return False
     less, more = sorted((then, now), key=lambda each: len(_bare(each)))
     if less.process != more.process:
         return False
@@ -363,7 +387,7 @@ def _differ_in_a_temporary_file(one: str, other: str) -> bool:
     def masked(path: re.Match[str]) -> str:  # as it is anyway, if it happens to have a digit
         return "#" if _RANDOM_PART.search(path[0]) else path[0]
 
-    return (
+    return _differ_in_a_word(one, other) and (
         _PATH.sub(blanked, one) == _PATH.sub(blanked, other)
         or _PATH.sub(masked, one) == other
         or _PATH.sub(masked, other) == one
@@ -423,24 +447,54 @@ def with_crash_read_anew(summary: Summary, rewords: bool = False) -> Summary:
         witness = replace(witness, last_words=folded.last_words)
     if summary.crash_rules < RULES and rewords and folded.error:
         witness = replace(witness, text=f"{who[0]} with {witness.kind}: {folded.error}")
-    before, reading = _words_of(witness), _read_tail(log, witness.kind, process)
-    # A replay sees the whole of a line that was shortened here, and would name it otherwise.
-    last_lines = log[max(reading.at - _MOST_REPORTS, 0) :]
-    is_whole = all(len(line.encode(errors="replace")) < SHORTENED_LINE for line in last_lines)
-    if is_whole and reading.last_words.names not in ("", folded.last_words.names):
-        stale_lines = _stale_lines_of(log, witness.kind, before)
-        words = _read_tail(log, witness.kind, process, stale_lines).last_words
-        words = _with_folded(replace(words, is_stale=before.is_stale), before)
+    if words := _read_unfolded(log, witness.kind, _words_of(witness), folded.last_words.names):
         witness = replace(witness, last_words=words)
     witnesses = (witness, *violation.witnesses[1:])
     return replace(summary, violation=replace(violation, witnesses=witnesses))
 
 
-def _stale_lines_of(log: Sequence[str], kind: str, folded: Words) -> int:
-    """How many of these lines must have been stale, for an earlier version to have read them so."""
+def _read_unfolded(
+    log: Sequence[str], kind: str, before: LastWords, folded_names: str
+) -> LastWords | None:
+    """What unfolding finds in an older trace's log, or None if that adds nothing to be trusted."""
+    reading, words = _read_tail(log, kind, before.process), before
+    # A replay sees the whole of a line that was shortened here, and would name it otherwise.
+    is_whole = [len(line.encode(errors="replace")) < SHORTENED_LINE for line in log]
+    if reading.last_words.names != folded_names:
+        if not (reading.last_words.names and all(is_whole[max(reading.at - _MOST_REPORTS, 0) :])):
+            return None
+        words = _reports_unfolded(log, kind, before)
+    if all(is_whole):
+        words = _with_new_lines_unfolded(words, before, log)
+    return None if words == before else _with_folded(words, before)
+
+
+def _with_new_lines_unfolded(words: LastWords, folded: Words, log: Sequence[str]) -> LastWords:
+    """Adds the lines that an earlier version has noted as new, if they now have fuller names."""
+    entries = {each.at: each.name for each in _entries_of(log)}
+    names = {each.name: entries.get(each.at) for each in _entries_of(log, unfolds=False)}
+    renamed = {old: new for old, new in names.items() if new and new != old}
+    if renamed.keys().isdisjoint(folded.new_lines):
+        return words
+    new_lines, loose_lines = (
+        tuple(renamed.get(each, each) for each in lines)
+        for lines in (folded.new_lines, folded.loose_lines)
+    )
+    said = dict.fromkeys([*map(_digest, reversed(entries.values())), *folded.said.split()])
+    return replace(words, new_lines=new_lines, loose_lines=loose_lines, said=" ".join(said))
+
+
+def _reports_unfolded(log: Sequence[str], kind: str, folded: Words) -> LastWords:
+    """Reads the reports anew. A summary does not say how many of its lines were stale, so this
+    tries each count that explains the earlier reading, and keeps the ending that they all share.
+    """
     entries = _entries_of(log, unfolds=False)
-    names = (_read(entries, len(log), kind, count).last_words.names for count in range(len(log)))
-    return next((count for count, each in enumerate(names) if each == folded.names), 0)
+    readings = (_read(entries, len(log), kind, count).last_words for count in range(len(log)))
+    counts = [count for count, each in enumerate(readings) if each.names == folded.names] or [0]
+    choices = [_read_tail(log, kind, folded.process, count).last_words for count in counts]
+    shared = commonprefix([each.names[::-1] for each in choices])[::-1]  # noqa: RUF071
+    is_cut = any(each.is_cut or each.names != shared for each in choices)
+    return LastWords(shared, folded.process, folded.is_stale, is_cut)
 
 
 def _read_tail(

@@ -1,6 +1,7 @@
 import json
 import string
 import subprocess
+from itertools import islice, product
 from pathlib import Path
 
 import pytest
@@ -419,3 +420,88 @@ def test_a_trace_that_has_folded_new_lines_is_read_anew_too(log: str) -> None:
     read = with_crash_read_anew(summary).violation
     assert read and same_violation(read, same) and not same_violation(read, other)
     assert same_violation(stored, read), "its certificate must still verify"
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        as_json(level="ERROR", message="unhandled", exc_info=python("WORD_l2", "KeyError: 3")),
+        as_json(level="ERROR", message="unhandled", stack_trace=java("of13.WORD", depth=3)),
+        as_json(level="ERROR", message="so " * 400, exc_info=python("f", "OSError: cannot WORD")),
+        as_json(level="ERROR", message="can't", exc_info=python("WORD", "KeyError: 'port'")),
+    ],
+    ids=["a digit in the function", "or in its package", "a long message", "an apostrophe"],
+)
+def test_no_mask_hides_a_quoted_stack(log: str) -> None:
+    assert not is_one_crash(log, "withdraw", "renew")
+
+
+def as_stored_folded(log: list[str], stale_lines: int = 0) -> Violation:
+    """The crash as it is read from a trace of the version that could not unfold its lines."""
+    (witness,) = crash_violation(0, 1, log, stale_lines=stale_lines).witnesses
+    assert witness.last_words and witness.last_words.folded
+    folded = LastWords(*astuple(witness.last_words.folded))
+    stored = Violation("crash", (replace(witness, last_words=folded),))
+    summary = Summary(0, 0, 0, 0, 0, stored, log_tails=("\n".join(log),), crash_rules=1)
+    read = with_crash_read_anew(summary).violation
+    assert read and same_violation(stored, read), "its certificate must still verify"
+    return read
+
+
+def test_and_so_is_a_trace_whose_quoted_stack_is_followed_by_a_farewell() -> None:
+    def log_of(function: str, *before: str) -> list[str]:
+        error = as_json(level="ERROR", message="unhandled", exc_info=python(function, "KeyError"))
+        return [*before, error, as_json(level="INFO", message="shutting down")]
+
+    old = as_stored_folded(log_of("withdraw", "started"), stale_lines=1)
+    assert not same_violation(old, crash_violation(0, 1, log_of("renew")))
+    assert same_violation(old, crash_violation(0, 1, log_of("withdraw")))
+    assert same_violation(old, crash_violation(0, 1, log_of("withdraw", "heard from a peer")))
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        'level=error event="exit" why=cannot_WORD',
+        '{main} CRITICAL name="the controller" cannot WORD',
+        as_json(level="CRITICAL", event="so " * 100, msg="cannot WORD"),
+        python("f", "OSError") + "\ncannot copy /etc/ctl/old-WORD to /etc/ctl/new-WORD",
+        "link fault\n" + BUFFERED.replace("loaded", "INFO") + "\nINFO cannot load WORD",
+    ],
+)
+def test_what_an_earlier_version_told_apart_is_still_told_apart(log: str) -> None:
+    assert not is_one_crash(log, "routes", "leases")
+
+
+def test_a_line_before_a_padded_complaint_need_not_come_back() -> None:
+    complaint = "   412 CRITICAL no route"
+    assert same_violation(crash(f"heard from a peer\n{complaint}"), crash(complaint))
+
+
+@pytest.mark.parametrize("form", [as_json(level="CRITICAL", event="WORD"), "   412 CRITICAL WORD"])
+def test_an_older_trace_comes_back_though_it_does_not_say_which_reports_were_stale(
+    form: str,
+) -> None:
+    log, other = ([form.replace("WORD", it) for it in ("no metrics", why)] for why in "AB")
+    for stale_lines in (0, 1):
+        old = as_stored_folded(log, stale_lines)
+        assert same_violation(old, crash_violation(0, 1, log, stale_lines=stale_lines))
+        assert not same_violation(old, crash_violation(0, 1, other, stale_lines=stale_lines))
+
+
+def loaded(count: int) -> str:
+    names = islice(product(string.ascii_lowercase, repeat=3), count)
+    return "\n".join(f"loaded module {''.join(name)}" for name in names)
+
+
+@pytest.mark.parametrize(
+    "count",
+    [
+        64,
+        450,
+        pytest.param(500, marks=pytest.mark.xfail(reason="over 8 KiB follow it", strict=True)),
+    ],
+)
+def test_a_complaint_counts_under_a_full_buffer_of_different_lines(count: int) -> None:
+    assert is_one_crash(f"no route\nWORD\n{loaded(count)}", "link fault", "")
+    assert not is_one_crash(f"WORD\n{loaded(count)}", "no route", "the lease went backwards")
