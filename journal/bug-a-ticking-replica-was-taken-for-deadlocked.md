@@ -11,3 +11,7 @@
 **Test.** `tests/testbed/test_deadlocks.py::test_a_replica_that_reads_only_at_each_tick_is_not_deadlocked_on_a_large_network`.
 
 **Cost.** On more than sixteen switches, a deadlock may be waited for twice as long, once in a run.
+
+## So it was under a stream of inputs
+
+With a link that flapped faster than it ticked, and then a restart, the same toy "had read nothing for all of `grace`". [Each look](bug-a-deadlock-between-two-settles-went-unseen.md) asked only whether something was unread. It now asks whether what was unread at the first look still is. `test_nor_if_there_is_always_something_new_for_it_to_read` shows it.

@@ -306,22 +306,23 @@ while me == 1 and not os.path.exists("led"):
 """
 
 
-def taking_turns(folder: Path, code: str) -> Path:
+def taking_turns(folder: Path, code: str, replicas: int = 3) -> Path:
     """Replica 0 leads first. A standby listens, and accepts no switch until `code` has ended."""
     claim = f"def on_connect(connection):\n    {CLAIM}"
-    target = make_target(folder, claim, '"one-master"', top="replicas = 3")
+    target = make_target(folder, claim, '"one-master"', top=f"replicas = {replicas}")
     settings = target / "target.toml"
     settings.write_text(settings.read_text().replace('port}"', 'port}", "{replica}"'))
     put_before(target, "selector = sel", f"{TAKING_TURNS}{code}\nopen('led', 'w').close()")
     return target
 
 
+@pytest.mark.parametrize("replicas", [2, 3])
 @pytest.mark.parametrize(("takeover_s", "expected"), [(10, 1), (0, 0)])
 def test_nor_does_the_old_leader_buy_a_slow_takeover_any_by_coming_back_as_a_standby(
-    tmp_path: Path, takeover_s: int, expected: int
+    tmp_path: Path, takeover_s: int, expected: int, replicas: int
 ) -> None:
     code = "time.sleep(3600 * (is_later and not me))\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
-    target = taking_turns(tmp_path / "toy", f"{code}time.sleep({takeover_s} * me)")
+    target = taking_turns(tmp_path / "toy", f"{code}time.sleep({takeover_s} * me)", replicas)
     status, errors = record(tmp_path, target, *RESTART)
     assert status == expected, errors
 
@@ -381,6 +382,14 @@ def test_a_replica_that_reads_only_at_each_tick_is_not_deadlocked_on_a_large_net
     (target / "controller.py").write_text(TICKING)
     scenario.write_text("\n".join(map(json.dumps, RESTART)))
     status, _, errors = winnow("record", target, "-t", "ring:200", "-s", scenario)
+    assert status == 0, errors
+
+
+def test_nor_if_there_is_always_something_new_for_it_to_read(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "")
+    (target / "controller.py").write_text(TICKING)
+    flaps = [LINK_DOWN | {"do": do, "wait": 0.01} for do in ("link-down", "link-up") * 100]
+    status, errors = record(tmp_path, target, *flaps, *RESTART)
     assert status == 0, errors
 
 

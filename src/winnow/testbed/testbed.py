@@ -142,7 +142,9 @@ class Testbed(Deployment):
             return False
         until_s = port.served_until_s
         heirs = {it.number for it in self.replicas if it.main.started_s < until_s} - {port.replica}
-        return not self.is_majority(lambda number: number in heirs and self.is_reachable(number))
+        heirs = set(filter(self.is_reachable, heirs))
+        # A standby in a pair can only be meant to take over alone.
+        return not (heirs if len(self.replicas) == 2 else self.is_majority(heirs.__contains__))
 
     def _set_speeds(self) -> None:
         orders, everyone = self.policy.orders.timers, [it.id for it in self.supervisor.members]

@@ -167,11 +167,15 @@ class ControlPort:
                 return True
             if not may_read:  # a later fault does not excuse it
                 return False
-        unread = [each for each in earlier if may_read and each.is_unread]
+        watched = (each for each in earlier if may_read and each.is_open and self._is_in_use(each))
+        stuck = {each: earlier[each] for each in watched if each.is_still_unread}
         if may_read and now_s >= self._next_look_s:  # to ask of every connection takes a while
             self._next_look_s = now_s + grace_s / 2
-            unread = [each for each in self._in_use() if each.is_unread]
-        self._unread_since_s = {each: earlier.get(each, now_s) for each in unread}
+            for each in self._in_use():
+                if each not in stuck and each.is_unread:
+                    each.mark()
+                    stuck[each] = now_s
+        self._unread_since_s = stuck
         self._longest_unread_s = now_s - min(self._unread_since_s.values(), default=now_s)
         return False
 
@@ -180,7 +184,7 @@ class ControlPort:
         that can no longer be found out.
         """
         earlier = self._unread_since_s
-        if any(each.is_open for each in earlier) and not any(each.is_unread for each in earlier):
+        if any(it.is_open for it in earlier) and not any(it.is_still_unread for it in earlier):
             self._unread_since_s, self._longest_unread_s = {}, 0.0
 
     def is_connected(self, switch: int) -> bool:
@@ -242,6 +246,7 @@ class _Connection:
         self._unframed = b""
         self.is_open = True
         self.has_spoken = False
+        self._marked_bytes = 0
         self._wire = port.open_wire(connection, self._read, lambda: port.hang_up(switch))
         self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
         to_controller = Channel(switch, ~port.replica, self._wire.write)
@@ -253,6 +258,14 @@ class _Connection:
     @property
     def is_unread(self) -> bool:
         return self.is_open and self._wire.is_unread
+
+    def mark(self) -> None:
+        self._marked_bytes = self._wire.sent_bytes
+
+    @property
+    def is_still_unread(self) -> bool:
+        """Whether something from before `mark` is unread. A busy replica always has newer ones."""
+        return self.is_open and self._wire.has_left_unread(self._marked_bytes)
 
     @property
     def was_never_read(self) -> bool:

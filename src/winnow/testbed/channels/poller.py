@@ -164,7 +164,7 @@ class Wire:
         self._on_data = on_data
         self._on_end = on_end
         self._unsent = bytearray()
-        self._sent_bytes = 0
+        self.sent_bytes = 0
         self._waits_for_room = False
         self._is_reading = True
         self.is_open = True
@@ -182,7 +182,7 @@ class Wire:
         try:
             sent_bytes = self._socket.send(self._unsent)
             del self._unsent[:sent_bytes]
-            self._sent_bytes += sent_bytes
+            self.sent_bytes += sent_bytes
         except BlockingIOError:
             pass
         except OSError:
@@ -233,9 +233,13 @@ class Wire:
         """Whether the other end has yet to read some of what was written."""
         return self.has_unsent or far_unread_bytes(self._socket) > 0
 
+    def has_left_unread(self, first_bytes: int) -> bool:
+        """Whether the other end has yet to read some of the first bytes, up to that number."""
+        return self.has_unsent or self.sent_bytes - far_unread_bytes(self._socket) < first_bytes
+
     @property
     def was_never_read(self) -> bool:
-        return 0 < self._sent_bytes <= far_unread_bytes(self._socket)
+        return 0 < self.sent_bytes <= far_unread_bytes(self._socket)
 
     def end_writing(self) -> None:
         with suppress(OSError):
