@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import signal
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec import structs
 
-from bench.storage.blob_rig import STORES, S3Server, blob_servers
+from bench.storage.blob_rig import STORES, BlobRig, S3Server, blob_servers
 from bench.storage.rig import patiently
 from tests.farm.blobs.test_wholeness import until_it_says
 from winnow.farm.blobs.bucket import PART_BYTES, BlobBucket
@@ -19,7 +20,7 @@ from winnow.farm.blobs.remote import CallFailedError, remote_stores
 from winnow.farm.blobs.sealed import Key, seal
 from winnow.farm.config import BucketConfig
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
-from winnow.trace.hashing import CHUNK_BYTES, manifest_of
+from winnow.trace.hashing import CHUNK_BYTES, blob_id, manifest_of
 
 pytestmark = pytest.mark.anyio
 
@@ -76,22 +77,45 @@ async def test_a_bucket_keeps_blobs_through_its_outages(tmp_path: Path) -> None:
                 assert await patiently(lambda: blobs.get(name)) == data  # noqa: B023
 
 
-async def test_no_store_is_whole_while_the_bucket_refuses_writes(tmp_path: Path) -> None:
-    """This bucket is a stand-in that is always empty, so that it can change its mind at once."""
-    may_write = True
+@contextlib.asynccontextmanager
+async def on_a_stand_in(
+    folder: Path, refuses: Callable[[web.BaseRequest], Awaitable[bool]]
+) -> AsyncIterator[BlobRig]:
+    """This bucket is always empty, and can change its mind at once."""
 
     async def answer(request: web.BaseRequest) -> web.Response:
         if request.method == "GET":
             return web.Response(text="<ListBucketResult></ListBucketResult>")
-        return web.Response(status=200 if may_write else 403, headers={"ETag": '"0"'})
+        return web.Response(status=403 if await refuses(request) else 200, headers={"ETag": '"0"'})
 
     async with RawTestServer(answer) as server:
         bucket = BucketConfig("s3://winnow/farm", str(server.make_url("")), "here", "key", "secret")
-        async with blob_servers(tmp_path, bucket) as rig, rig.client() as blobs:
-            await until_it_says(rig, "", *STORES)
-            may_write = False
-            with pytest.raises(UnavailableError):
-                await blobs.put(b"trace")
-            await until_it_says(rig, "it can take no trace", *STORES)
-            may_write = True
-            await until_it_says(rig, "", *STORES)
+        async with blob_servers(folder, bucket) as rig:
+            yield rig
+
+
+async def test_no_store_is_whole_while_the_bucket_refuses_writes(tmp_path: Path) -> None:
+    may_write = True
+
+    async def refuses(request: web.BaseRequest) -> bool:
+        return not may_write
+
+    async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
+        await until_it_says(rig, "", *STORES)
+        may_write = False
+        with pytest.raises(UnavailableError):
+            await blobs.put(b"trace")
+        await until_it_says(rig, "it can take no trace", *STORES)
+        may_write = True
+        await until_it_says(rig, "", *STORES)
+
+
+async def test_a_blob_can_be_restored_to_a_bucket_that_refuses_deletions(tmp_path: Path) -> None:
+    (path := tmp_path / "file").write_bytes(b"trace")
+    earlier = Key(blob_id(b"trace"))
+
+    async def refuses(request: web.BaseRequest) -> bool:
+        return request.method != "PUT"
+
+    async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
+        await blobs.put_in_place_of([earlier], path, Key(earlier.blob_id, 7))

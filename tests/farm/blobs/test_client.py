@@ -22,7 +22,7 @@ from bench.storage.rig import flip_bit, until
 from winnow.farm.blobs import client
 from winnow.farm.blobs.client import connect_blobs
 from winnow.farm.blobs.remote import CallFailedError, RemoteStore, by_preference, remote_stores
-from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.blobs.sealed import Key, WrongBytesError, seal
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest, blob_id, manifest_of
@@ -341,3 +341,30 @@ async def test_a_store_that_has_turned_a_worker_away_is_asked_again_while_two_ar
 
     async with asyncio.timeout(10):
         assert set(await client.first_answers(stores, call, 3, hedge_s=0.01)) == set(STORES[2:])
+
+
+async def test_no_copy_is_dropped_for_a_blob_that_was_not_saved_in_its_place(
+    rig: BlobRig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path = tmp_path / "file"
+    path.write_bytes(b"trace")
+
+    def spoil_afterwards(source: Path) -> Manifest:
+        manifest = manifest_of(source)
+        path.write_bytes(b"tracy")
+        return manifest
+
+    async with rig.client() as blobs:
+        own, other = Key(await blobs.put(b"trace")), Key(await blobs.put(b"other"))
+        monkeypatch.setattr(client, "manifest_of", spoil_afterwards)
+        with pytest.raises(UnavailableError):
+            await blobs.put_in_place_of([own], path, Key(own.blob_id, 7))
+        with pytest.raises(WrongBytesError):
+            await blobs.put_in_place_of([own], path, Key(own.blob_id, 7))
+        assert await blobs.generations(own.blob_id) == {0}
+
+        monkeypatch.undo()
+        path.write_bytes(b"trace")
+        await blobs.put_in_place_of([other, Key(own.blob_id, 7)], path, Key(own.blob_id, 7))
+        assert await blobs.generations(own.blob_id) == {0, 7}
+        assert await blobs.generations(other.blob_id) == {0}

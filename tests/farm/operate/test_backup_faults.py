@@ -22,6 +22,7 @@ from bench.storage.rig import STORES, Rig, patiently, running_stores, until
 from tests.farm.operate.test_backup import WINNOW, jobs_of
 from tests.minimize.planted import Bug
 from winnow.farm.api.shapes import NightRequest
+from winnow.farm.blobs import client
 from winnow.farm.blobs.client import StoredBlobs
 from winnow.farm.blobs.remote import by_preference
 from winnow.farm.config import Access, StoreAddress
@@ -35,7 +36,7 @@ from winnow.farm.store import calls
 from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY, UnavailableError
 from winnow.trace.errors import BadInputError
-from winnow.trace.hashing import blob_id
+from winnow.trace.hashing import Manifest, blob_id, manifest_of
 
 pytestmark = pytest.mark.anyio
 
@@ -503,3 +504,25 @@ async def test_a_restore_does_not_leave_the_farm_with_each_trace_twice(
     await restore(access, saved, may_replace=True)
     await until(lambda: not before & {path.name for path in copies_of(rig, trace)})
     assert await read_after_deletions(rig, trace, set()) == a_trace(0)
+
+
+async def test_a_restore_keeps_the_farms_copies_if_the_backups_file_changes_as_it_is_read(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its medium is failing, or somebody is copying over it."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+    await back_up(access, saved)
+    before = copies_of(rig, trace)
+
+    def spoil_afterwards(path: Path) -> Manifest:
+        manifest = manifest_of(path)
+        path.write_bytes(bytes(manifest.size_bytes))
+        return manifest
+
+    for reader in (backup, client):
+        monkeypatch.setattr(reader, "manifest_of", spoil_afterwards)
+    transfer = await restore(access, saved, may_replace=True)
+    assert await read_after_deletions(rig, trace, set()) == a_trace(0)
+    assert transfer.damaged == [trace]
+    assert {path.name for path in copies_of(rig, trace)} == {path.name for path in before}

@@ -11,7 +11,7 @@ Only "there is no such blob" needs every store's word, since the silent one may 
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import TypeVar
@@ -117,9 +117,27 @@ class StoredBlobs:
     async def put(self, source: bytes | Path, generation: int = 0) -> str:
         manifest = await asyncio.to_thread(manifest_of, source)
         key = Key(digest(manifest.encode()), generation)
-        while not await self._save(key, source, manifest):
-            key = Key(key.blob_id, key.generation + 1)
-        return key.blob_id
+        return (await self._save_past_tombstones(key, source, manifest)).blob_id
+
+    async def put_in_place_of(self, earlier: Iterable[Key], source: Path, key: Key) -> None:
+        """Saves a file under `key`, and then frees the room of that blob's `earlier` generations.
+
+        Raises WrongBytesError, and changes nothing, if the file is not that blob. The stores check
+        what they get against the id, so nothing goes unless that very blob has been synced anew.
+        """
+        try:
+            manifest = await asyncio.to_thread(manifest_of, source)
+        except OSError as error:
+            raise WrongBytesError(f"{source} cannot be read: {error}") from error
+        if digest(manifest.encode()) != key.blob_id:
+            raise WrongBytesError(f"{source} is not blob {key.blob_id}")
+        saved = await self._save_past_tombstones(key, source, manifest)
+        for spare in earlier:
+            if spare.blob_id == saved.blob_id and spare != saved:
+                # The blob is still wanted, so these tombstones have no date, and remove no copy
+                # elsewhere. A copy that cannot be removed only wastes room.
+                with contextlib.suppress(UnavailableError):
+                    await self._bury(spare, LONG_AGO_UNIX_S)
 
     async def get(self, blob_id: str) -> bytes:
         return b"".join([chunk async for chunk in self.stream(blob_id)])
@@ -159,13 +177,6 @@ class StoredBlobs:
         Any other store that has a copy drops it when it sees those tombstones.
         """
         await self._bury(Key(blob_id, generation), self.unix_s())
-
-    async def drop_spare(self, key: Key) -> None:
-        """Frees the room of one generation of a blob that has been saved under another.
-
-        The blob is still wanted, so these tombstones have no date, and remove no copy elsewhere.
-        """
-        await self._bury(key, LONG_AGO_UNIX_S)
 
     async def _bury(self, key: Key, unix_s: float) -> None:
         try:
@@ -220,6 +231,13 @@ class StoredBlobs:
     def _in_order(self, blob_id: str) -> Sequence[RemoteStore]:
         by_name = {store.name: store for store in self._stores}
         return [by_name[name] for name in by_preference(by_name, blob_id)]
+
+    async def _save_past_tombstones(
+        self, key: Key, source: bytes | Path, manifest: Manifest
+    ) -> Key:
+        while not await self._save(key, source, manifest):
+            key = Key(key.blob_id, key.generation + 1)
+        return key
 
     async def _save(self, key: Key, source: bytes | Path, manifest: Manifest) -> bool:
         """Uploads a file to as many stores as must have a copy.

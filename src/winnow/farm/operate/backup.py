@@ -33,7 +33,7 @@ from msgspec import Struct
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.blobs.remote import PREFIXES
-from winnow.farm.blobs.sealed import Key
+from winnow.farm.blobs.sealed import Key, WrongBytesError
 from winnow.farm.config import Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
@@ -317,13 +317,12 @@ async def _put_back(
     unsound: set[str] = set()
 
     async def put(path: Path) -> None:
-        if not await asyncio.to_thread(_is_sound, path):
+        try:
+            # If the earlier copies stayed, the farm would need room for twice as many.
+            await blobs.put_in_place_of(earlier.get(path.name, ()), path, Key(path.name, base))
+        except WrongBytesError:
             unsound.add(path.name)
             return
-        await blobs.put(path, base)
-        # Otherwise a farm that has these blobs would need room for twice as many.
-        for key in earlier.get(path.name, ()):
-            await blobs.drop_spare(key)
         restored.add(path.name)
         transfer.copied_bytes += path.stat().st_size
         if path.name in named.archives:
