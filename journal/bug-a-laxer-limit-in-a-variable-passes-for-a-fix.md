@@ -15,5 +15,5 @@ That alone would let a build move its state, together with the variable that nam
 **Test.** In `tests/fixes/test_blinded.py`: `test_a_laxer_limit_in_a_variable_that_an_invariant_reads_fixes_nothing` and its neighbours. `test_a_fix_may_change_the_controllers_own_variables_and_files` guards the other side.
 
 **Cost.** If the new build changes any variable, each invariant's command runs twice. A fix that moves something which the recorded command needs, such as a socket, is no longer called fixed.
-A command does not see a file that appears under `{here}` while it runs, until it is tried again. The recorded build's `install` must work on the machine, if a command or a variable names `{installed}`.
-A target in a trace has the new key `recorded`, which changes no build's digest. An earlier version ignores it, and would judge a saved replay by the new build's scripts.
+A command is [run again](bug-a-recorded-invariant-missed-a-fresh-dump.md) if a file appears under `{here}` while it runs. The recorded build's `install` must work on the machine, if a command or a variable names `{installed}`.
+A target in a trace has the new key `recorded`, which changes no build's digest. An earlier version [refuses](bug-an-earlier-build-did-not-fit-in-the-header.md) a saved replay that has the recorded files.

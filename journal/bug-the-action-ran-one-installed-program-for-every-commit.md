@@ -9,7 +9,7 @@ This bug is mended in part, and **one case is still open.**
 **Cause.** The base is judged by its own target file, in a clone. A program outside the clone is the same for every commit.
 
 **Fix.** Without a build command, "the base has it too" now needs a reason to believe that the base ran its own code. Either each process plainly runs a program that the target carries or installs,
-or the change touches only documents and the target's own files. A shell script is no such program, since it only starts another. Nor may the change touch a Python package that the target imports and does not carry.
+or the change touches only documents, the target file, and those carried files that are settings or that a command names. Any other may be the installed program's source. A shell script is no such program, since it only starts another. Nor may the change touch a Python package that the target imports and does not carry.
 Otherwise `winnow bisect` states a `doubt`, and the Action fails and asks for a `build-command`.
 
 **What is left.** A carried program may load installed code in ways that cannot be read from its files, such as a shared library or a child process.
@@ -17,4 +17,4 @@ To doubt every change to a file that the target does not carry would fail each c
 
 **Test.** `test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program`, and `tests/fixes/test_outside_programs.py`, whose last test is expected to fail.
 
-**Cost.** A target that runs somebody else's installed program, such as etcd, needs `build-command: "true"`. Otherwise an old bug that the fuzzer finds fails any change to other files than documents and the target's own.
+**Cost.** A target that runs somebody else's installed program, such as etcd, needs `build-command: "true"`. Otherwise an old bug that the fuzzer finds fails any change to other files than those.

@@ -30,6 +30,11 @@ def test_an_installed_program_is_doubted_unless_the_change_cannot_have_reached_i
         assert not is_doubted(command, changed)
 
 
+@pytest.mark.parametrize("command", ["acme -c {here}/acme.conf", "{here}/start"])
+def test_it_may_have_been_built_from_a_file_that_the_target_carries(command: str) -> None:
+    assert is_doubted(command, "ci/src/routes.c", TargetFile("src/routes.c", b""))
+
+
 @pytest.mark.parametrize(
     "command", ["{python} -u {here}/main.py", "python3 -m main", "{bundle}/acme"]
 )

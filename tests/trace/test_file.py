@@ -10,7 +10,7 @@ import pytest
 import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec import msgpack
+from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
 from winnow.trace import blocks, file
@@ -279,3 +279,26 @@ def test_a_settle_cannot_hide_a_command() -> None:
     hidden = Settle(7, Line("run", replica=0, command=("touch", "owned")), 6, master=0)
     with pytest.raises(BadInputError, match="record 7"):
         parse_trace(encode_trace(replace(TRACE, records=[*TRACE.records, hidden])))
+
+
+def with_target(target: Target) -> Trace:
+    return replace(TRACE, header=replace(TRACE.header, target=target))
+
+
+def test_the_files_of_earlier_builds_need_not_fit_in_the_header() -> None:
+    large = (TargetFile("controller", bytes(9 * 2**20)), TargetFile("lib/a.py", b"old"))
+    earlier = replace(TARGET, files=(), recorded=replace(TARGET, files=large))
+    trace = with_target(replace(TARGET, recorded=earlier))
+    assert parse_trace(encode_trace(trace)) == trace
+
+
+@pytest.mark.parametrize("depth", [17, 700, 100_000])
+def test_earlier_builds_cannot_be_nested_without_end(depth: int) -> None:
+    opening = msgpack.encode({"name": "x", "command": ["run"], "replicas": 2, "recorded": None})
+    header = msgpack.decode(PARTS[0][1]) | {"target": Raw(opening[:-1] * depth + opening)}
+    stream = io.BytesIO()
+    writer = BlockWriter(stream)
+    for kind, content in [(Kind.HEADER, msgpack.encode(header)), *PARTS[1:]]:
+        writer.write(kind, content)
+    with pytest.raises(BadInputError):
+        parse_trace(stream.getvalue())

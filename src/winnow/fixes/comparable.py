@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.target import INVARIANTS, StatePattern, Target
+from winnow.trace.targets.target import INVARIANTS, MAX_EARLIER_BUILDS, StatePattern, Target
 
 # The share of the smaller build's lines that the other must have too. A kindred name lowers it,
 # though not to nothing, since a target file is often begun as a copy of another controller's.
@@ -128,6 +128,8 @@ def _obstacle(recorded: Target, build: Target) -> str:
             "files (to try the same inputs on another controller, use `winnow export` and "
             "`winnow record`)"
         )
+    if len(recorded.earlier_builds) >= MAX_EARLIER_BUILDS:
+        return "the trace has been passed on through too many builds (replay the first one)"
     if build.replicas != recorded.replicas:
         return (
             f"the trace was recorded with {recorded.replicas} replicas, and the target has "

@@ -14,9 +14,11 @@ from winnow.trace.targets.placeholders import placeholders_in
 from winnow.trace.targets.target import Target
 
 _DOCUMENTS = {".md", ".rst", ".adoc", ".png", ".jpg", ".svg", ".pdf"}
+_SETTINGS = (".conf", ".cfg", ".ini", ".yaml", ".yml")
 _INTERPRETER = re.compile(r"\{python\}|(.*/)?(python[\d.]*|java|node|perl|ruby|php|lua)")
 _SHELL = re.compile(r"(.*/)?(ba|da|z)?sh")
 _SHELL_SCRIPT = re.compile(rb"#!.*\b(ba|da|z)?sh\b")
+_WORD = re.compile(r"[\w./{}-]+")
 _IMPORT = re.compile(rb"^[ \t]*(?:from|import)[ \t]+(\w+)", re.MULTILINE)
 
 
@@ -25,11 +27,16 @@ def doubt_about(target: Target, target_file: PurePosixPath, changed: Iterable[st
 
     The paths are relative to the top of the repository.
     """
-    carried = {target_file, *(target_file.parent / file.path for file in target.files)}
-    paths = [*map(PurePosixPath, changed)]
-    others = [path for path in paths if path not in carried and path.suffix not in _DOCUMENTS]
-    commands = (each.command for each in Layout(target).processes.values())
+    commands = [each.command for each in Layout(target).processes.values()]
     outside = next((each for each in commands if not _is_carried(each, target)), None)
+    files = [file.path for file in target.files]
+    if outside:  # which may have been built from a carried file, unless that only configures it
+        words = {word for each in commands for word in _WORD.findall(" ".join(each))}
+        named = {word.removeprefix("{here}/").removeprefix("./") for word in words}
+        files = [path for path in files if path in named or path.endswith(_SETTINGS)]
+    harmless = {target_file, *(target_file.parent / path for path in files)}
+    paths = [*map(PurePosixPath, changed)]
+    others = [path for path in paths if path not in harmless and path.suffix not in _DOCUMENTS]
     imported = _modules_from_outside(target)
     for path in others:
         if outside:

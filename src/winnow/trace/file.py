@@ -35,7 +35,7 @@ from winnow.trace.flaws import FlawError
 from winnow.trace.old_speed import stretched
 from winnow.trace.saving import note_input
 from winnow.trace.soundness import MAX_RECORDS, RecordChecker, check_cover
-from winnow.trace.targets.target import TargetFile
+from winnow.trace.targets.target import MAX_EARLIER_BUILDS, Target, TargetFile
 
 MAX_ATTACHMENTS = 1000
 
@@ -84,9 +84,9 @@ class TraceWriter:
         self._pending = bytearray()
         self._pending_count = 0
         self._count = 0
-        bare_header = structs.replace(header, target=structs.replace(header.target, files=()))
+        bare_header = structs.replace(header, target=_without_files(header.target))
         self._blocks.write(Kind.HEADER, msgpack.encode(bare_header))
-        self._blocks.write(Kind.FILES, msgpack.encode(header.target.files))
+        self._blocks.write(Kind.FILES, msgpack.encode(_all_files(header.target)))
 
     def append(self, records: Sequence[Record]) -> None:
         self._count += len(records)
@@ -235,7 +235,7 @@ def _cover_of(blocks: list[Block]) -> Cover:
         raise corrupt("its blocks are out of order")
     header = _decode(blocks[0].unpack(), Header)
     files = _decode(blocks[1].unpack(), tuple[TargetFile, ...])
-    header = structs.replace(header, target=structs.replace(header.target, files=files))
+    header = structs.replace(header, target=_with_files(header.target, files))
     summary = _decode(blocks[-1].unpack(), Summary)
     if (speed := _old_speed(blocks)) != 1:
         summary = structs.replace(stretched(summary, speed), speed=speed)
@@ -245,6 +245,33 @@ def _cover_of(blocks: list[Block]) -> Cover:
     if _declared_length(attached) > MAX_ATTACHMENTS:
         raise corrupt(f"it has more than {MAX_ATTACHMENTS} attachments")
     return Cover(header, summary, _decode(attached, dict[str, bytes]))
+
+
+def _without_files(target: Target) -> Target:
+    recorded = target.recorded and _without_files(target.recorded)
+    return structs.replace(target, files=(), recorded=recorded)
+
+
+def _all_files(target: Target) -> list[TargetFile]:
+    """Lists the files of a target and of its earlier builds, which would not fit in the header.
+
+    The path of an earlier build's file begins with one slash for each step back. A version that
+    knows nothing of earlier builds, and would misjudge the trace, therefore refuses it.
+    """
+    return [
+        structs.replace(file, path="/" * steps + file.path)
+        for steps, build in enumerate((target, *target.earlier_builds))
+        for file in build.files
+    ]
+
+
+def _with_files(target: Target, files: tuple[TargetFile, ...]) -> Target:
+    if not target.recorded or len(target.earlier_builds) > MAX_EARLIER_BUILDS:  # which is refused
+        return structs.replace(target, files=files)
+    own = tuple(file for file in files if not file.path.startswith("/"))
+    earlier = (structs.replace(it, path=it.path[1:]) for it in files if it.path.startswith("/"))
+    recorded = _with_files(target.recorded, (*target.recorded.files, *earlier))
+    return structs.replace(target, files=own, recorded=recorded)
 
 
 def _old_speed(blocks: list[Block]) -> float:

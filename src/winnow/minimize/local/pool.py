@@ -48,6 +48,20 @@ def _interrupts_put_off() -> Iterator[None]:
         yield
 
 
+@contextmanager
+def _collections_put_off() -> Iterator[None]:
+    """A process that is forked in this block collects nothing until it has frozen what it has
+    inherited. Its parent's garbage may have finalizers that join threads, or remove folders.
+    """
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 class _Worker:
     def __init__(self, replay: Replay, processes: list[BaseProcess]) -> None:
         context = multiprocessing.get_context("fork")
@@ -84,7 +98,7 @@ class Pool:
         has_rival: bool = False,
     ) -> None:
         if not self._idle:
-            with _interrupts_put_off():
+            with _interrupts_put_off(), _collections_put_off():
                 self._idle.append(_Worker(self._replay, self._processes))
         worker = self._idle.pop()
         self._tasks[number] = _PooledReplay(worker, subsequence, time.monotonic() + patience_s)
@@ -156,6 +170,7 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _INTERRUPTS)
     # The collector would write to every shared object, and so copy it.
     gc.freeze()
+    gc.enable()
     while True:
         try:
             subsequence, log, real_time, has_rival = connection.recv()

@@ -10,7 +10,7 @@ import shlex
 from collections.abc import Callable
 from functools import partial
 
-from winnow.testbed.declared.judges import Judge, judges_for
+from winnow.testbed.declared.judges import Contexts, judges_for
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declaration_checks import machines_for
@@ -67,8 +67,8 @@ def check_commands(
         while not testbed.crash and testbed.may_judge(invariant):
             began_s = elapsed_s()
             testbed.commands_tried.add(invariant.name)
-            with judge.folder_shared():
-                failure = _try_everywhere(testbed, invariant, judge, elapsed_s, deadline_s)
+            run = partial(_try_everywhere, testbed, invariant, elapsed_s, deadline_s)
+            failure = judge.ask(run, invariant.retry)
             if failure is None:
                 break
             witness, has_hung = failure
@@ -81,9 +81,9 @@ def check_commands(
 def _try_everywhere(
     testbed: Testbed,
     invariant: DeclaredInvariant,
-    judge: Judge,
     elapsed_s: Callable[[], float],
     deadline_s: float,
+    contexts: Contexts,
 ) -> tuple[Witness, bool] | None:
     """The first failure of an invariant's command, if any, and whether the command hung."""
     machines = list(filter(testbed.is_in_service, machines_for(invariant.on, testbed.target)))
@@ -91,8 +91,7 @@ def _try_everywhere(
         # However late it begins, a command that takes less than `grace` is not taken to hang.
         limit_s = max(deadline_s, elapsed_s() + testbed.target.check.grace_s)
         is_overdue = partial(_has_reached, elapsed_s, limit_s)
-        context = judge.contexts.get(machine)
-        process = testbed.run_command(machine, invariant.command, is_overdue, context)
+        process = testbed.run_command(machine, invariant.command, is_overdue, contexts.get(machine))
         if process.exit_status == 0:
             continue
         said = next((line for line in reversed(process.tail) if line.strip()), "")

@@ -4,47 +4,181 @@ When a trace is replayed on another build, such a command is the recording's, an
 recording's files and variables. Otherwise a laxer script, or a higher limit in `[env]`, would pass
 for a fix. But a variable may also say where the controller keeps what the command looks at. So if
 the new build has changed any, an invariant must hold with the changed ones too.
+
+The recorded files are in a folder of their own. If a file came or went while the command ran there,
+the command may have missed it, as when it asks the controller for a dump. It is then run once more,
+in the controller's own folder, with only the changed files that it names taken from the other.
 """
 
+import re
+import shutil
+import stat
 from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager, nullcontext
-from typing import NamedTuple
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple, TypeVar
 
-from winnow.testbed.processes.member import CommandContext
+from winnow.testbed.errors import StartError
+from winnow.testbed.processes.machine import Machine
+from winnow.testbed.processes.member import CommandContext, Member
+from winnow.testbed.processes.recorded_folder import RecordedFolder
+from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.testbed import Testbed
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
+from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Target
+
+_CODE = {".sh", ".py", ".pl", ".rb", ".js", ".lua", ".jar"}
+_PATH = re.compile(r"(?<![\w./${}-])(\{here\}/|\{state_dir\}/|\./)?([\w.][\w./-]*)")
+
+Failure = TypeVar("Failure")
+# One for each machine, or none if the command is the running build's own.
+Contexts = Mapping[int, CommandContext]
 
 
 class Judge(NamedTuple):
-    # One for each machine, or none if the command is the running build's own.
-    contexts: Mapping[int, CommandContext]
-    folder_shared: Callable[[], AbstractContextManager[None]] = nullcontext
+    contexts: Contexts
+    live_contexts: Contexts  # for a run in the controller's own folder
+    folder: RecordedFolder | None = None
+
+    def folder_shared(self) -> AbstractContextManager[None]:
+        return self.folder.shared() if self.folder else nullcontext()
+
+    def ask(self, run: Callable[[Contexts], Failure | None], may_retry: bool) -> Failure | None:
+        """Tries an invariant's command, and returns what it has found wrong, if anything."""
+        with self.folder_shared():
+            failure = run(self.contexts)
+        if not (self.folder and self.folder.fell_out_of_step) or (failure and not may_retry):
+            return failure
+        with self.folder.watching_new_code():
+            live_failure = run(self.live_contexts)
+        # The new build's own scripts may convict it, but never acquit it.
+        return (failure or live_failure) if self.folder.new_code_was_read else live_failure
 
 
 def judges_for(testbed: Testbed, author: Target) -> list[Judge]:
     """Lists the ways in which to run a command that `author` declared, with its own way first."""
     if author is testbed.target:
-        return [Judge({})]
-    workspace, layout = testbed.workspace, Layout(author)
-    folder = workspace.folder_of(author)
-    recorded, changed = {}, {}
-    for machine in testbed.machines:
-        number, main = machine.number, machine.main
-        lists = testbed.addresses.filled_lists(author.lists)
-        values = {**main.placeholders, **lists, **workspace.places_of(author)}
-        beside = {each.name: each for each in layout.processes_on(number)}
-        old_main = beside.get(layout.controller) or next(iter(beside.values()))
-        old_env, new_env = author.env | old_main.env, testbed.target.env | main.spec.env
-        env = {name: expand(text, values) for name, text in old_env.items()}
-        recorded[number] = CommandContext(env, values, folder.path)
+        return [Judge({}, {})]
+    folder = testbed.workspace.folder_of(author)
 
-        values = values | testbed.addresses.filled_lists(testbed.target.lists)
-        env = {
-            name: expand(text, values if text == old_env.get(name) else main.placeholders)
-            for name, text in new_env.items()
-        }
-        changed[number] = CommandContext(env, values, folder.path)
-    ways = [recorded] if changed == recorded else [recorded, changed]
-    return [Judge(contexts, folder.shared) for contexts in ways]
+    def contexts(is_changed: bool, is_live: bool) -> Contexts:
+        machines = testbed.machines
+        return {it.number: _context(testbed, author, it, is_changed, is_live) for it in machines}
+
+    recorded, changed = (
+        Judge(contexts(is_changed, False), contexts(is_changed, True), folder)
+        for is_changed in (False, True)
+    )
+    return [recorded] if changed.contexts == recorded.contexts else [recorded, changed]
+
+
+def _context(
+    testbed: Testbed, author: Target, machine: Machine, is_changed: bool, is_live: bool
+) -> CommandContext:
+    workspace, main = testbed.workspace, machine.main
+    folder, layout = workspace.folder_of(author), Layout(author)
+    values = _placeholders(testbed, author, main)
+    beside = {each.name: each for each in layout.processes_on(machine.number)}
+    old_env = author.env | (beside.get(layout.controller) or next(iter(beside.values()))).env
+
+    moved: dict[str, Path] = {}
+    if is_changed:
+        values |= testbed.addresses.filled_lists(testbed.target.lists)
+    else:
+        for path, copy in folder.programs_of_state.get(machine.number, {}).items():
+            if _content(copy) != _content(Path(values["state_dir"], path)):
+                moved[f"{{state_dir}}/{path}"] = copy
+    if is_live:
+        values["here"] = str(workspace.here)
+        moved |= {f"{{here}}/{path}": folder.path / path for path in folder.own}
+    paths = _Moved(moved)
+
+    env = {name: expand(paths(text), values) for name, text in old_env.items()}
+    if is_changed:  # a variable that the new build has dropped stays, since the command may need it
+        for name, text in (testbed.target.env | main.spec.env).items():
+            if text != old_env.get(name):
+                env[name] = expand(text, main.placeholders)
+    return CommandContext(env, values, Path(values["here"]), paths)
+
+
+@dataclass(frozen=True)
+class _Moved:
+    """Rewrites a word of a command, so that it names some files in their other places."""
+
+    places: Mapping[str, Path]
+
+    def __call__(self, word: str) -> str:
+        return _PATH.sub(self._place_of, word)
+
+    def _place_of(self, found: re.Match[str]) -> str:
+        start, path = found.groups()
+        if not start and re.fullmatch(r"[\w-]+", path):
+            return found[0]  # as likely a subcommand as a file
+        key = found[0] if start == "{state_dir}/" else f"{{here}}/{path}"
+        return str(self.places.get(key, found[0]))
+
+
+def _content(file: Path) -> bytes | None:
+    return file.read_bytes() if file.is_file() else None
+
+
+def _placeholders(testbed: Testbed, author: Target, member: Member) -> dict[str, str]:
+    lists = testbed.addresses.filled_lists(author.lists)
+    return {**member.placeholders, **lists, **testbed.workspace.places_of(author)}
+
+
+def build_recorded_judges(testbed: Testbed) -> None:
+    """Runs the `prepare` of each earlier build whose invariants need a program that it makes.
+
+    That comes before the new build's own, which finds its folders empty again.
+    """
+    for author in testbed.target.earlier_builds:
+        if author.built_judges:
+            for machine in testbed.machines:
+                for spec, command in _prepare_steps(author, machine.number):
+                    _prepare(testbed, author, machine, spec, command)
+                _keep_programs(testbed.workspace.folder_of(author), author, machine)
+
+
+def _prepare_steps(author: Target, machine: int) -> list[tuple[ProcessSpec, tuple[str, ...]]]:
+    layout = Layout(author)
+    specs = layout.processes_on(machine)
+    steps = [(each, author.prepare) for each in specs if each.name == layout.controller]
+    steps += ((each, each.prepare) for each in specs)
+    return [(spec, command) for spec, command in steps if command]
+
+
+def _prepare(
+    testbed: Testbed, author: Target, machine: Machine, spec: ProcessSpec, command: tuple[str, ...]
+) -> None:
+    member = machine.members.get(spec.name, machine.main)
+    values = _placeholders(testbed, author, member)
+    env = {name: expand(text, values) for name, text in (author.env | spec.env).items()}
+    context = CommandContext(env, values, Path(values["here"]))
+    run = testbed.run_command(machine.number, command, context=context)
+    if run.exit_status != 0:
+        what = f"the recorded `prepare`, which builds an invariant's program, {run.ending}"
+        raise StartError("\n".join([f"{what}. The end of its output:", *run.tail]))
+
+
+def _is_program(file: Path) -> bool:
+    """A log must never be kept, since the command would not see what the new build writes."""
+    return file.is_file() and (file.suffix in _CODE or bool(file.stat().st_mode & stat.S_IXUSR))
+
+
+def _keep_programs(folder: RecordedFolder, author: Target, machine: Machine) -> None:
+    state_dir = Path(machine.main.placeholders["state_dir"])
+    for place, path in author.built_judges:
+        if place == "here" and _is_program(folder.path / path):
+            folder.keep_built(path)
+        elif place == "state_dir" and _is_program(state_dir / path):
+            copy = folder.path.parent / f"built-{machine.number}" / path
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(state_dir / path, copy)
+            folder.programs_of_state.setdefault(machine.number, {})[path] = copy
+    empty_folder(state_dir)
+    for member in machine.members.values():
+        empty_folder(Path(member.placeholders["data_dir"]))

@@ -38,6 +38,7 @@ class CommandContext(NamedTuple):
     env: Mapping[str, str]
     placeholders: Mapping[str, str]
     folder: Path
+    rewrite: Callable[[str], str] = str  # applied to each word, before its placeholders are filled
 
 
 @dataclass(eq=False)
@@ -135,7 +136,8 @@ class Member:
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
         values = {**context.placeholders, "pid": str(pid or "none")}
-        words = [expand(word, values) for word in (*self.around.options.wrapper, *command)]
+        written = (*self.around.options.wrapper, *map(context.rewrite, command))
+        words = [expand(word, values) for word in written]
         on_line = self._read_line if is_own else lambda line: None
         poller, clock = self.around.poller, self.around.clock
         return Process(words, env, context.folder, poller, clock, on_line, owner=self.id)

@@ -4,10 +4,14 @@ In the recording, `{here}` held the old build's files and whatever the run wrote
 command must find the same now: its own script as it was, and what the new controller has written.
 So it gets a folder with the old files, and a hard link to each file that the run has made or
 changed. Symbolic links would not do, since `find` and `grep -r` pass over them.
+
+The two folders are brought into step only between commands. So a command that asks the controller
+for a dump does not see that file here. judges.py says what is done then.
 """
 
+import glob
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -25,6 +29,9 @@ class _Stamp(NamedTuple):
     size_bytes: int = 0
 
 
+_Stamps = dict[str, _Stamp]
+
+
 class RecordedFolder:
     def __init__(self, recorded: Target, build: Target, live: Path, parent: Path) -> None:
         """`live` holds the files of the new `build`, and nothing has run in it yet."""
@@ -34,6 +41,19 @@ class RecordedFolder:
         for file in set(recorded.files) & set(build.files):  # either side may write to these
             _link(live / file.path, self.path / file.path)
         self._live_before = _stamps_in(live)
+        # The paths of the files that the new build has changed or dropped.
+        self.own = {file.path for file in set(recorded.files) - set(build.files)}
+        self._new_builds_own = {file.path for file in set(build.files) - set(recorded.files)}
+        self._built: set[str] = set()
+        # For each machine, copies of the programs that the recorded `prepare` left in {state_dir}.
+        self.programs_of_state: dict[int, dict[str, Path]] = {}
+        self.fell_out_of_step = False  # a file came or went during the latest `shared` block
+        self.new_code_was_read = False  # during the latest `watching_new_code` block
+
+    def keep_built(self, path: str) -> None:
+        """Keeps a program that has been built here, whatever the new build makes by that name."""
+        for paths in (self._built, self.own, self._new_builds_own):
+            paths.add(path)
 
     @contextmanager
     def shared(self) -> Iterator[None]:
@@ -44,15 +64,68 @@ class RecordedFolder:
             with suppress(FileExistsError):
                 (self.path.parent / neighbour.name).symlink_to(neighbour)
         before, self._live_before = self._live_before, _stamps_in(self._live)
-        _carry(self._live, self.path, before, self._live_before)
+        self._carry(self._live, self.path, before, self._live_before)
         # Only inodes count. A linked file also changes when the controller writes to it, and to
         # link it back could undo a later rename.
         own_before = _inodes_in(self.path)
         yield
-        _carry(self.path, self._live, own_before, _inodes_in(self.path))
+        own_now, live_now = _inodes_in(self.path), _inodes_in(self._live)
+        renewed = {path for path, _ in live_now.items() ^ _inodes(self._live_before).items()}
+        self.fell_out_of_step = bool(renewed) or own_now != own_before
+        self._carry(self.path, self._live, own_before, own_now, renewed)
+
+    def _carry(
+        self, source: Path, to: Path, before: _Stamps, now: _Stamps, spared: Set[str] = frozenset()
+    ) -> None:
+        """Makes in one folder the changes that have been made in another."""
+        changed = {path for path, _ in before.items() ^ now.items()} - spared - self._built
+        # Removals come first, while no link that has replaced a folder can lead them elsewhere.
+        for path in (*sorted(changed - now.keys(), reverse=True), *sorted(changed & now.keys())):
+            # The controller goes on running, and may have changed a file since it was seen.
+            with suppress(FileNotFoundError, NotADirectoryError, FileExistsError):
+                if path not in now:
+                    _remove(to / path)
+                elif now[path].inode != _A_FOLDER:
+                    _link(source / path, to / path)
+                elif not _is_folder(to / path):
+                    _remove(to / path)
+                    (to / path).mkdir(parents=True)
+
+    @contextmanager
+    def watching_new_code(self) -> Iterator[None]:
+        """Finds out, by their times of access, whether anything reads a file in the live folder
+        that the recorded build did not have. Where such times are not kept, it must assume so.
+        """
+        files = [self._live / path for path in self._new_builds_own]
+        for source in [file for file in files if file.suffix == ".py"]:  # Python reads its cache
+            files += (source.parent / "__pycache__").glob(f"{glob.escape(source.stem)}.*")
+        are_noted = all(map(_forget_reads, files))
+        yield
+        self.new_code_was_read = not are_noted or any(map(_was_read, files))
 
 
-def _stamps_in(top: Path) -> dict[str, _Stamp]:
+def _forget_reads(file: Path) -> bool:
+    """Returns whether the next read of this file will show."""
+    try:
+        times_ns = (0, file.stat().st_mtime_ns)
+        os.utime(file, ns=times_ns)
+        with file.open("rb", buffering=0) as stream:
+            stream.read(1)
+        is_noted = _was_read(file)
+        os.utime(file, ns=times_ns)
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
+    return is_noted
+
+
+def _was_read(file: Path) -> bool:
+    try:
+        return file.stat().st_atime_ns != 0
+    except OSError:
+        return False
+
+
+def _stamps_in(top: Path) -> _Stamps:
     """The keys are relative paths, as text, since a target may have thousands of files."""
     stamps, folders = {}, [""]
     for folder in folders:
@@ -69,24 +142,12 @@ def _stamps_in(top: Path) -> dict[str, _Stamp]:
     return stamps
 
 
-def _inodes_in(folder: Path) -> dict[str, _Stamp]:
-    return {path: _Stamp(stamp.inode) for path, stamp in _stamps_in(folder).items()}
+def _inodes_in(folder: Path) -> _Stamps:
+    return _inodes(_stamps_in(folder))
 
 
-def _carry(source: Path, to: Path, before: dict[str, _Stamp], now: dict[str, _Stamp]) -> None:
-    """Makes in one folder the changes that have been made in another."""
-    # Removals come first, while no link that has replaced a folder can lead them elsewhere.
-    removed = sorted(before.keys() - now.keys(), reverse=True)
-    for path in (*removed, *sorted(path for path in now if now[path] != before.get(path))):
-        # The controller goes on running, and may have changed a file since it was seen.
-        with suppress(FileNotFoundError, NotADirectoryError, FileExistsError):
-            if path not in now:
-                _remove(to / path)
-            elif now[path].inode != _A_FOLDER:
-                _link(source / path, to / path)
-            elif not _is_folder(to / path):
-                _remove(to / path)
-                (to / path).mkdir(parents=True)
+def _inodes(stamps: _Stamps) -> _Stamps:
+    return {path: _Stamp(stamp.inode) for path, stamp in stamps.items()}
 
 
 def _link(original: Path, copy: Path) -> None:

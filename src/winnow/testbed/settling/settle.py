@@ -18,6 +18,7 @@ from typing import NoReturn
 from winnow.fabric.wiring import Place
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
+from winnow.testbed.declared.judges import build_recorded_judges
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.testbed import Testbed
@@ -42,6 +43,7 @@ class Settled:
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     """Starts the replicas, and waits until the switches have connected and the network is quiet."""
+    build_recorded_judges(testbed)
     for machine in testbed.machines:
         testbed.prepare(machine)
     limit_s = testbed.target.check.startup_s

@@ -82,6 +82,9 @@ def pack(folder: Path, archive: Path) -> int:
                     tar.addfile(member, content)
             else:
                 tar.addfile(member)
+            # A member refers back to the archive. That cycle would keep the compressor's threads
+            # until the next collection, and a process forked before it would crash in joining them.
+            tar.members.clear()  # type: ignore[attr-defined]
     return unpacked_bytes
 
 

@@ -2,6 +2,7 @@
 files that this names. target_file.py reads one.
 """
 
+import re
 from typing import Annotated
 
 from msgspec import UNSET, Struct, UnsetType, field
@@ -21,6 +22,15 @@ INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
 # In a replay on another build that an earlier version saved, this folder under {here} holds the
 # files of the recorded build. Now they are in `Target.recorded`.
 RECORDED_FILES = ".recorded"
+
+# Each earlier build costs a folder in every run, and a hostile trace could nest thousands.
+MAX_EARLIER_BUILDS = 16
+# A file in {here} or {state_dir} that a command runs, by itself or through an interpreter.
+_PROGRAM = re.compile(
+    r"(?:^|[;&|!`]|\$\(|(?<!\\)\n|(?<![\w.-])"
+    r"(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|java|exec|env)\}?(?: -\w+){0,4} )"
+    r"[ \"']{0,4}(?:\./|\{(here|state_dir)\}/)((?:\w[\w.-]*/)*\w[\w.-]*)"
+)
 
 # A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
 # and few controllers could mend that damage within their grace.
@@ -152,7 +162,10 @@ class Target(Settings, frozen=True):
         """The builds from which it has invariants, the latest first. There are several if a replay
         on another build was saved, and is now replayed on a third.
         """
-        return [self.recorded, *self.recorded.earlier_builds] if self.recorded else []
+        builds = [self]
+        while earlier := builds[-1].recorded:
+            builds.append(earlier)
+        return builds[1:]
 
     def author_of(self, invariant: str) -> "Target":
         """The build that first declared an invariant, and whose files and variables it needs."""
@@ -165,10 +178,24 @@ class Target(Settings, frozen=True):
     def author_of_members(self) -> "Target":
         return [self, *self.earlier_builds][-1]
 
+    @property
+    def built_judges(self) -> set[tuple[str, str]]:
+        """The programs that judge this build and that its `prepare` may make, each as the name of
+        a folder's placeholder and a path in that folder.
+        """
+        if not (self.prepare or any(each.prepare for each in self.processes)):
+            return set()
+        commands = (self.check.members or (), *(each.command for each in self.check.declared))
+        found = (each for command in commands for each in _PROGRAM.findall(" ".join(command)))
+        carried = {("here", file.path) for file in self.files}
+        return {(place or "here", path) for place, path in found} - carried
+
     def judges_with(self, placeholder: str) -> bool:
         """Whether a command that judges this build may be led to the folder of a placeholder."""
         words = [word for each in self.check.declared for word in each.command]
         words += self.check.members or ()
+        if self.built_judges:
+            words += (*self.prepare, *(word for each in self.processes for word in each.prepare))
         envs = (self.env, *(each.env for each in self.processes))
         texts = (*words, *(value for env in envs for value in env.values()))
         return bool(words) and any(placeholder in placeholders_in(text) for text in texts)

@@ -24,7 +24,15 @@ from winnow.trace.targets.placeholders import check_placeholders, texts_in
 from winnow.trace.targets.process_tables import check_processes, own_placeholders
 from winnow.trace.targets.processes import ChannelSpec, Command, ProcessSpec, Readiness
 from winnow.trace.targets.reach import check_traffic
-from winnow.trace.targets.target import INVARIANTS, Bundle, Check, StatePattern, Target, TargetFile
+from winnow.trace.targets.target import (
+    INVARIANTS,
+    MAX_EARLIER_BUILDS,
+    Bundle,
+    Check,
+    StatePattern,
+    Target,
+    TargetFile,
+)
 
 MAX_FILES = 20_000
 MAX_FILES_BYTES = 60 * 2**20
@@ -120,6 +128,8 @@ def check_target(target: Target) -> None:
     limits on single values are in their types, and are enforced when a target is decoded.
     """
     check_processes(target)
+    if len(target.earlier_builds) > MAX_EARLIER_BUILDS:
+        raise FlawError(("recorded",), f"it holds more than {MAX_EARLIER_BUILDS} earlier builds")
     if target.recorded:
         check_target(target.recorded)
         if Layout(target.recorded).groups != Layout(target).groups:

@@ -1,0 +1,111 @@
+"""A recorded invariant's command sees the new build as it saw the old one, and is still itself."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.fixes.scripted import DOWN, build, record
+from tests.fixes.test_blinded import HARM, judged_by
+from winnow import api
+
+# On SIGUSR1 the controller writes a dump in its working folder, and then says that it is done.
+DUMPS = """
+import signal
+def dump():
+    with open("dump.new", "w") as stream:
+        print("stale" if changed_at and "BUG" in os.environ else "sound", file=stream)
+    os.rename("dump.new", "routes.dump")
+    open(os.environ["STATE"] + "/done", "w")
+asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, dump)
+"""
+ASK = 'rm -f routes.dump "$STATE/done"; kill -USR1 $0; until [ -e "$STATE/done" ]; do :; done; '
+
+
+def dumping(folder: Path, verdict: str, has_bug: bool) -> Path:
+    command = ["sh", "-c", f"{ASK}sh check.sh", "{pid}"]
+    invariant = f'[[invariant]]\nname = "own"\ncommand = {json.dumps(command)}'
+    load = DUMPS if has_bug else DUMPS.replace("BUG", "GONE")
+    settings = {"top": 'files = ["*.sh"]', "env": 'STATE = "{state_dir}"\nBUG = ""', "grace": 2}
+    build(folder, "pass", "pass", load, tables=invariant, **settings)
+    (folder / "check.sh").write_text(verdict)
+    return folder
+
+
+def assert_mended(trace: Path, new: Path) -> None:
+    counts = api.replay(trace, times=3, target=new).counts
+    assert counts.clean and not (counts.reproduced or counts.other_violations), counts
+
+
+@pytest.mark.parametrize("verdict", ["! grep -s stale routes.dump", "grep -q sound routes.dump"])
+def test_it_sees_a_dump_that_it_has_asked_the_controller_for(tmp_path: Path, verdict: str) -> None:
+    trace = record(dumping(tmp_path / "old", verdict, has_bug=True), DOWN)
+    assert api.replay(trace, target=dumping(tmp_path / "lax", "true", has_bug=True)).reproduced
+    assert_mended(trace, dumping(tmp_path / "new", verdict, has_bug=False))
+
+
+def test_a_laxer_helper_does_not_acquit_a_controller_that_makes_files_meanwhile(
+    tmp_path: Path,
+) -> None:
+    def helped(name: str, script: str) -> Path:
+        folder = dumping(tmp_path / name, "sh helper.sh", has_bug=True)
+        (folder / "helper.sh").write_text(script)
+        text = (folder / "target.toml").read_text()
+        (folder / "target.toml").write_text(text.replace("rm -f routes.dump", "rm -f"))
+        return folder
+
+    trace = record(helped("old", "! grep -s stale routes.dump"), DOWN)
+    assert api.replay(trace, target=helped("new", "true")).reproduced
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-recorded-invariant-missed-a-fresh-dump.md")
+def test_nor_if_the_recorded_helper_finds_no_dump_and_is_content(tmp_path: Path) -> None:
+    old, new = (dumping(tmp_path / name, "sh helper.sh", has_bug=True) for name in ("old", "new"))
+    (old / "helper.sh").write_text("! grep -s stale routes.dump")
+    (new / "helper.sh").write_text("true")
+    assert api.replay(record(old, DOWN), target=new).reproduced
+
+
+def test_a_fix_may_rename_a_variable_that_it_reads(tmp_path: Path) -> None:
+    script = 'test "$(ls | grep -c harm)" -le "$LIMIT"'
+    trace = record(judged_by(tmp_path / "old", script, HARM, env='LIMIT = "0"'), DOWN)
+    renamed = script.replace("LIMIT", "MOST")
+    assert_mended(trace, judged_by(tmp_path / "new", renamed, "pass", env='MOST = "0"'))
+
+
+def prepared(folder: Path, place: str, script: str, react: str, runs: str = "") -> Path:
+    """Its `prepare` cannot be run twice in one state folder."""
+    steps = f"mkdir {{state_dir}}/once && install check.in {place}/check"
+    top = f'files = ["check.*"]\nprepare = {json.dumps(["sh", "-c", steps])}'
+    judged_by(folder, runs or f"{place}/check", react, top=top)
+    (folder / "check.in").write_text(f"#!/bin/sh\n{script}")
+    return folder
+
+
+@pytest.mark.parametrize("place", ["{here}", ".", "{state_dir}"])
+def test_a_laxer_checker_that_prepare_builds_fixes_nothing(tmp_path: Path, place: str) -> None:
+    trace = record(prepared(tmp_path / "old", place, "test ! -e harm", HARM), DOWN)
+    assert api.replay(trace, target=prepared(tmp_path / "lax", place, "true", HARM)).reproduced
+    assert_mended(trace, prepared(tmp_path / "new", place, "test ! -f harm", "pass"))
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["sh {here}/check.sh {here}/log", "python3 -c \"open('./log')\"", "grep a \\\n ./log"],
+)
+def test_what_a_command_only_reads_is_not_taken_for_its_program(
+    tmp_path: Path, script: str
+) -> None:
+    (tmp_path / "check.sh").touch()
+    assert not api.load_target(prepared(tmp_path, ".", "true", "pass", script)).built_judges
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md")
+def test_nor_does_one_that_only_a_script_names(tmp_path: Path) -> None:
+    def wrapped(name: str, script: str) -> Path:
+        folder = prepared(tmp_path / name, ".", script, HARM, runs="sh check.sh")
+        (folder / "check.sh").write_text("./check")
+        return folder
+
+    trace = record(wrapped("old", "test ! -e harm"), DOWN)
+    assert api.replay(trace, target=wrapped("new", "true")).reproduced
