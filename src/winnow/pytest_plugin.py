@@ -14,6 +14,7 @@ Winnow's until a test runs.
 """
 
 import re
+import warnings
 from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -21,6 +22,7 @@ from typing import TYPE_CHECKING, Any
 import pytest
 
 if TYPE_CHECKING:
+    from winnow.trace.events import Trace
     from winnow.trace.targets.target import Target
 
 _SCENARIO = ".scenario.jsonl"
@@ -144,6 +146,22 @@ class ResultTest(_WinnowTest):
             pytest.fail(f"{what}: {found.reason}\n{advice}", pytrace=False)
 
 
+def _ruled_out(trace: "Trace") -> set[str]:
+    """The invariants that may be idle because they need more than a majority of the replicas.
+
+    A scenario that leaves one down could otherwise never pass. Some other must have judged it.
+    """
+    from winnow.trace.events import StateChange
+
+    check = trace.header.target.check
+    names = {*check.invariants, *(each.name for each in check.declared)}
+    if names <= {"crash", *trace.summary.idle_invariants}:
+        return set()
+    seen = {each.name for each in trace.records if isinstance(each, StateChange)}
+    demanding = (each for each in check.declared if each.needs != "majority")
+    return {each.name for each in demanding if each.command or each.state in seen}
+
+
 class ScenarioTest(_WinnowTest):
     def runtest(self) -> None:
         from winnow import api
@@ -159,7 +177,14 @@ class ScenarioTest(_WinnowTest):
             pytest.fail("\n".join(lines), pytrace=False)
         if summary.unjudged:
             pytest.fail(f"It could not be judged: {summary.unjudged}", pytrace=False)
+        ruled_out = _ruled_out(trace)
         for name in summary.idle_invariants:
+            if name in ruled_out:
+                warnings.warn(
+                    pytest.PytestWarning(f'"{name}" judged nothing under these faults'),
+                    stacklevel=1,
+                )
+                continue
             why = "".join(f"\n{each}" for each in summary.warnings)
             pytest.fail(f'It could not be judged: "{name}" judged nothing{why}', pytrace=False)
         # A declared input is left out, since a sound controller may refuse one during a fault.

@@ -277,6 +277,22 @@ def test_a_scenario_whose_invariant_judged_nothing_does_not_pass_under_pytest(
     assert (done.returncode, "judged nothing" in done.stdout) == (1, True), done.stdout
 
 
+@pytest.mark.parametrize(("other", "status"), [("", 1), ("[[invariant]]\n{}", 0)])
+def test_nor_one_whose_faults_rule_out_its_only_invariant(
+    tmp_path: Path, other: str, status: int
+) -> None:
+    """If another invariant did judge it, the scenario passes with a warning."""
+    tables = other.format('name = "other"\ncommand = ["true"]\n')
+    tables += '[[invariant]]\nname = "whole"\nneeds = "all"\ncommand = ["true"]\n'
+    new = build(tmp_path / "new", "pass", replicas=3, tables=tables, invariant="crash")
+    (suite := tmp_path / "suite").mkdir()
+    (suite / "pytest.ini").write_text(f"[pytest]\nwinnow_target = {new}\nwinnow_topology = ring:4")
+    (suite / "down.scenario.jsonl").write_text('{"do": "controller-crash", "replica": 1}')
+    words = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider"]
+    done = subprocess.run(words, cwd=suite, capture_output=True, text=True, check=False)
+    assert (done.returncode, '"whole" judged nothing' in done.stdout) == (status, True), done.stdout
+
+
 def test_a_fix_may_reword_its_log_if_its_target_file_follows(tmp_path: Path) -> None:
     trace = record(split_brain(tmp_path / "old"), DOWN)
     tables = ONE_LEADER.replace("leader is", "led by")

@@ -86,7 +86,6 @@ class Run:
         self._is_late = False
         self._was_starved = False
         self._unjudged = ""
-        self._has_judged_an_input = False
         self._applied: list[int] = []  # the numbers of the inputs
         # For each invariant, how many inputs had been applied when it was last checked.
         self._checked_after: dict[str, int] = {}
@@ -249,7 +248,6 @@ class Run:
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
             testbed.recording.warn(_ENDED_UNJUDGED)
         if testbed.inputs and is_judged(testbed):
-            self._has_judged_an_input = True
             check = testbed.target.check
             own = (each.name for each in check.declared if testbed.may_judge(each))
             self._checked_after |= dict.fromkeys((*check.invariants, *own), len(self._applied))
@@ -305,10 +303,11 @@ class Run:
     def _idle_invariants(self) -> tuple[str, ...]:
         """Names the invariants that judged nothing, or only the network before its first input."""
         testbed, check = self.testbed, self.testbed.target.check
-        if self._has_judged_an_input or self.violation or not testbed.inputs:
+        if self.violation or not testbed.inputs:
             return testbed.idle_invariants
         names = (*check.invariants, *(each.name for each in check.declared))
-        return tuple(name for name in names if name != "crash")
+        judged = {"crash", *self._checked_after} - {*testbed.idle_invariants}
+        return tuple(name for name in names if name not in judged)
 
     def summary(self) -> Summary:
         testbed = self.testbed
