@@ -137,7 +137,11 @@ class Frontend:
         The worker has already saved the trace on the stores. `guessed_by` names its machine, unless
         the farm takes one machine's word for the trace and its diagnosis.
         """
-        data, cover, build = await self._fetch_a_workers(trace)
+        try:
+            data, cover, build = await self._fetch_a_workers(trace)
+        except store.UnavailableError:
+            await self._note_turned_away(campaign)
+            raise
         # No client's key holds a line break, so no client can take this job's id.
         job_id, by = job_id_for(f"found\n{trace}"), f"campaign {campaign}"
         job = _minimization(cover, trace, build, job_id, by, self._farm_time())
@@ -157,6 +161,17 @@ class Frontend:
         with _partly_done():
             await self._catalog.create(job)
         return Receipt(trace, job.job)
+
+    async def _note_turned_away(self, campaign: str) -> None:
+        """Stores that are nearly full still take a night's clean reports, but not its failures."""
+
+        def change(job: Job) -> Job:
+            # A night would count a shift twice if that changed after its end.
+            return replace(job, has_turned_away=True) if job.campaign and job.is_open else job
+
+        if self._catalog.get(campaign):
+            with suppress(store.StoreError):
+                await self._catalog.update(campaign, change)
 
     async def take_clean_run(self, campaign: str, trace: str) -> None:
         """Puts the trace of a clean run, which a worker saved to be checked, under the retention.

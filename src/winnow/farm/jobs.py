@@ -178,6 +178,7 @@ class Job(Struct, frozen=True, kw_only=True):
     was_frozen: bool = False  # its machine stood still while its trace was recorded
     fuzzed_on: str = ""  # the machine whose report ended a campaign
     held_runs: tuple[HeldRun, ...] = ()  # of a campaign, at most one for each machine
+    has_turned_away: bool = False  # the stores could not take a trace that this campaign found
 
     @property
     def is_open(self) -> bool:

@@ -220,6 +220,8 @@ class Nights:
         cut_off = ("cancelled",) if job.is_open else ("cancelled", "running")
         lost = (it.lost_reports + bool(it.started_unix_s and it.state in cut_off) for it in shifts)
         reported = (it for it in shifts if it.state == "done")
+        turned_away = (it.job for it in shifts if it.has_turned_away)
+        undelivered = sum(not self._catalog.count_found_by(it) for it in turned_away)
         searches = filter(None, map(self._catalog.get, self._sorter.searched_among(found)))
         return NightReport(
             job,
@@ -232,7 +234,7 @@ class Nights:
             unjudged_runs=tally.unjudged,
             lost_reports=sum(lost) if is_timed else 0,
             unlike_any=tuple(sorted(self._sorter.unlike_any_result(found))),
-            missing_failures=self._missing(job.job, book),
+            missing_failures=max(self._missing(job.job, book), undelivered),
             idle_s=_idle_s(
                 job.submitted_unix_s, job.night.fuzz_until_unix_s, [*reported, *searches]
             ),

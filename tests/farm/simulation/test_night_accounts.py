@@ -1,16 +1,20 @@
 """A night uses the farm, and says truly what it did, whatever fails. In simulated time."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
-from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer
+from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_flood import UNLIKE
 from tests.farm.simulation.test_night import _find, _jobs, _report, world  # noqa: F401 (a fixture)
+from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
+from tests.farm.store.memory import MemoryStorage
 from winnow.farm.api.shapes import NightReport, NightRequest
+from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
@@ -117,6 +121,39 @@ def test_a_night_waits_a_while_for_a_failing_trace_that_is_on_its_way(
         assert (await _report(world, night)).missing_failures == (not does_arrive)
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.parametrize("does_arrive", [True, False])
+def test_a_night_is_not_clean_if_the_stores_had_no_room_for_its_failure(
+    world: World, monkeypatch: pytest.MonkeyPatch, does_arrive: bool
+) -> None:
+    """Clean shifts go on reporting, since open jobs may use the stores' reserve."""
+
+    async def refuse(_: object) -> None:
+        raise UnavailableError("the stores are nearly full")
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        night = await _start(world, replace(REQUEST, seconds=100))
+        await asyncio.sleep(10)
+        shift = next(it.job for it in _jobs(world, "campaign") if it.state == "running")
+        trace = standin_trace(PLANTED, "look", "run")
+        blob = await world.ask(lambda each: each.storage.blobs.put(trace))
+
+        async def offer(node: Coordinator) -> None:
+            with suppress(UnavailableError):
+                await node.frontend.take_finding(shift, blob)
+
+        with monkeypatch.context() as full:
+            full.setattr(MemoryStorage, "require_writable", refuse)
+            await world.ask(offer)
+        if does_arrive:
+            await world.ask(offer)
+        report = await _ended(world, night)
+        assert report.clean_runs and report.missing_failures == (not does_arrive)
+        assert does_arrive or "lacks 1 failing trace" in complaints_about(report)[0]
+
     world.run(story())
 
 

@@ -181,6 +181,7 @@ def test_a_campaign_waits_without_a_worker_for_a_trace_that_the_farm_has_no_room
         await _ended(world, await _start(world, range(1, 2)), within_s=30)
         await asyncio.sleep(100)
         assert seeds == [0, 1] and "short of room" in world.job(job).reason
+        assert world.job(job).has_turned_away
         found = None
         if does_arrive:
             trace = standin_trace(PLANTED, "look", "run")

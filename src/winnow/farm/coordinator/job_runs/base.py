@@ -156,6 +156,7 @@ class JobProgress(Struct, frozen=True):
     may_be_duplicate: bool | None = None
     fuzzed_on: str | None = None
     held_runs: tuple[HeldRun, ...] | None = None
+    has_turned_away: bool | None = None
 
 
 class JobRun(ABC):

@@ -269,7 +269,11 @@ class CampaignRun(JobRun):
     def _progress(self) -> JobProgress:
         outcome = self._outcome
         if outcome is None:
-            return JobProgress(self._open_state(), held_runs=tuple(self._held.values()))
+            return JobProgress(
+                self._open_state(),
+                held_runs=tuple(self._held.values()),
+                has_turned_away=True if self._undelivered else None,
+            )
         ended = partial(
             JobProgress,
             lesson=outcome.lesson,
