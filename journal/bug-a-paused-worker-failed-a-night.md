@@ -11,4 +11,6 @@ The night then passes if their searches have tried the whole trace in vain, and 
 
 **Test.** `test_a_failure_that_only_a_pause_of_its_machine_brought_about_fails_no_night`, and `test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other`.
 
+That fix at first blamed the pause even if the replays had ended in another violation, so a build that crashed every time passed its night. An independent check found that. The search's reason now tells of such a replay of the whole trace, and the pause is then no excuse. `test_a_search_with_no_hit_tells_of_another_violation_though_later_replays_were_clean` shows the first, and a case of the second test above the other.
+
 **Cost.** A true bug passes a night if it never replays, and shows only in runs that were frozen. A failure on a machine that was only short of CPU still fails the night, since on a loaded farm that would excuse every bug that seldom replays. A single campaign still reports the violation that it saw.

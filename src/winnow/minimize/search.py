@@ -237,7 +237,9 @@ class Search:
             self.was_hindered = True
             return self._finish(self._why_inconclusive(), whole)
         why = f"the whole trace missed {len(whole.attempts)} times, and no part of it reproduced"
-        last_reason = whole.attempts[-1].reason if whole.attempts else ""
+        # Another violation in one of them shows that the build is not sound, so that is told first.
+        telling = [each for each in whole.attempts if each.violation] or whole.attempts
+        last_reason = telling[-1].reason if telling else ""
         return self._finish(f"{why}: {last_reason}" if last_reason else why, whole)
 
     def _improve(self, lead: Trial, scheduler: ReplayScheduler) -> list[Entry]:

@@ -244,6 +244,14 @@ def test_a_failure_that_never_came_in_real_time_excuses_no_other(
         ({"state": "not-certified", "first_guess": Diagnosis("blackhole", "other")}, "suspected"),
         ({"state": "not-certified", "tenure": 1, "reason": "all was inconclusive"}, "suspected"),
         ({"state": "queued"}, "suspected"),
+        (
+            {
+                "state": "not-certified",
+                "tenure": 1,
+                "reason": "no part of it reproduced: another violation came: crash after input 2",
+            },
+            "",
+        ),
         ({"state": "running", "lead": SearchProgress("", 1, 0, Rate(1, 9))}, ""),
         ({"state": "duplicate"}, ""),
         ({"state": "not-certified", "was_frozen": False}, ""),

@@ -396,6 +396,8 @@ def _are_by_skipping(members: list[_Member]) -> bool:
 def _freeze_of(job: Job) -> Freeze:
     if not job.was_frozen or job.lead or job.result or job.state == "duplicate":
         return ""
+    if "another violation came" in job.reason:  # so the build fails without a pause too
+        return ""
     is_refuted = job.state == "not-certified" and "no part of it reproduced" in job.reason
     return "blamed" if is_refuted else "suspected"
 
