@@ -13,7 +13,7 @@ from aiohttp.test_utils import RawTestServer
 from msgspec import structs
 
 from bench.storage.blob_rig import STORES, BlobRig, S3Server, blob_servers
-from bench.storage.rig import patiently
+from bench.storage.rig import patiently, until
 from tests.farm.blobs.test_wholeness import until_it_says
 from winnow.farm.blobs.bucket import PART_BYTES, BlobBucket
 from winnow.farm.blobs.remote import CallFailedError, remote_stores
@@ -119,3 +119,22 @@ async def test_a_blob_can_be_restored_to_a_bucket_that_refuses_deletions(tmp_pat
 
     async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
         await blobs.put_in_place_of([earlier], path, Key(earlier.blob_id, 7))
+
+
+async def test_nor_once_it_has_refused_a_trace_for_its_size(tmp_path: Path) -> None:
+    """A bucket whose quota is used up still takes empty files."""
+    room_bytes, size_of = 1000, {}
+
+    async def refuses(request: web.BaseRequest) -> bool:
+        if (size_bytes := len(await request.read())) <= room_bytes:
+            size_of[request.path] = size_bytes
+        return size_bytes > room_bytes
+
+    async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
+        await until_it_says(rig, "", *STORES)
+        with pytest.raises(UnavailableError):
+            await blobs.put(bytes(5000))
+        await until_it_says(rig, "it can take no trace", *STORES)
+        room_bytes = 10_000
+        await until_it_says(rig, "", *STORES)
+        await until(lambda: not any(size_of.values()))  # the trials take no room afterwards

@@ -74,14 +74,19 @@ async def test_a_worker_can_tell_whether_three_stores_are_within_its_reach(rig: 
 
 
 @contextlib.asynccontextmanager
-async def losing_large_packets(store: StoreAddress, way: str) -> AsyncIterator[StoreAddress]:
-    """Gives another address of the store, at which a connection stalls at its first full packet."""
+async def losing_large_packets(
+    store: StoreAddress, way: str, after_bytes: int = 0
+) -> AsyncIterator[StoreAddress]:
+    """Gives another address of the store, at which a connection stalls at its first full packet
+    once it has carried `after_bytes`.
+    """
 
     async def pass_on(source: asyncio.StreamReader, sink: asyncio.StreamWriter, at: str) -> None:
         with contextlib.closing(sink), contextlib.suppress(ConnectionError):
-            is_stalled = False
+            is_stalled, carried_bytes = False, 0
             while data := await source.read(2**16):
-                is_stalled |= at == way and len(data) > 1400
+                carried_bytes += len(data)
+                is_stalled |= at == way and len(data) > 1400 and carried_bytes > after_bytes
                 sink.write(b"" if is_stalled else data)
 
     async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -103,6 +108,16 @@ async def test_stores_are_out_of_reach_if_every_transfer_stalls(rig: BlobRig, wa
         stores = tuple([await stack.enter_async_context(path) for path in paths])
         async with connect_blobs(structs.replace(access, stores=stores)) as blobs:
             assert await blobs.are_in_reach() == (way == "neither")
+
+
+@pytest.mark.xfail(reason="the question whether the stores answer has only 16 KiB", strict=False)
+async def test_or_if_transfers_stall_only_after_100_kb(rig: BlobRig) -> None:
+    access = rig.farm.worker.access
+    async with contextlib.AsyncExitStack() as stack:
+        paths = (losing_large_packets(store, "up", 100_000) for store in access.stores)
+        stores = tuple([await stack.enter_async_context(path) for path in paths])
+        async with connect_blobs(structs.replace(access, stores=stores)) as blobs:
+            assert not await blobs.are_in_reach()
 
 
 async def test_nothing_is_acknowledged_on_two_copies(rig: BlobRig) -> None:
@@ -368,3 +383,19 @@ async def test_no_copy_is_dropped_for_a_blob_that_was_not_saved_in_its_place(
         await blobs.put_in_place_of([other, Key(own.blob_id, 7)], path, Key(own.blob_id, 7))
         assert await blobs.generations(own.blob_id) == {0, 7}
         assert await blobs.generations(other.blob_id) == {0}
+
+
+@pytest.mark.xfail(reason="a copy that is newer than its tombstone is always kept", strict=True)
+async def test_a_store_that_was_away_during_a_restore_does_not_double_its_blobs(
+    rig: BlobRig, tmp_path: Path
+) -> None:
+    (path := tmp_path / "file").write_bytes(LARGE)
+    async with rig.client() as blobs:
+        earlier = Key(await blobs.put(LARGE))
+        await until(lambda: ORDER[0] in rig.copies(earlier.blob_id))
+        its_copy = rig.copies(earlier.blob_id)[ORDER[0]]
+        rig.kill(ORDER[0])
+        await blobs.put_in_place_of([earlier], path, Key(earlier.blob_id, 7))
+    await rig.start(ORDER[0])
+    await until(lambda: not its_copy.exists())
+    assert {each.suffix for each in its_copy.parent.glob(f"{earlier.blob_id}.?")} <= {".7"}

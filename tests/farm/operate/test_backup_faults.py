@@ -24,17 +24,20 @@ from tests.minimize.planted import Bug
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.blobs import client
 from winnow.farm.blobs.client import StoredBlobs
-from winnow.farm.blobs.remote import by_preference
+from winnow.farm.blobs.remote import Listing, by_preference
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Receipt
 from winnow.farm.launcher import copy, epochs
 from winnow.farm.operate import backup
 from winnow.farm.operate.backup import back_up, restore
+from winnow.farm.operate.lost_traces import find_lost_traces
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.trace_registry import Deleted
 from winnow.farm.store import calls
 from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY, UnavailableError
+from winnow.farm.store.restores import draw_base
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import Manifest, blob_id, manifest_of
 
@@ -84,6 +87,7 @@ async def expire(rig: Rig, trace: str) -> set[int]:
     async with rig.client() as storage:
         registry = Frontend(storage, Catalog(storage.ledger)).registry
         await patiently(lambda: registry.sweep(time.time() + 60))
+        assert isinstance((await patiently(partial(registry.latest_mark, trace)))[0], Deleted)
     tombstones = rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.*.deleted")
     return {int(path.name.split(".")[1]) for path in tombstones}
 
@@ -526,3 +530,64 @@ async def test_a_restore_keeps_the_farms_copies_if_the_backups_file_changes_as_i
     assert await read_after_deletions(rig, trace, set()) == a_trace(0)
     assert transfer.damaged == [trace]
     assert {path.name for path in copies_of(rig, trace)} == {path.name for path in before}
+
+
+async def test_the_stores_are_not_whole_if_a_trace_vanished_while_they_were_stopped(
+    rig: Rig,
+) -> None:
+    """No store has any record of its copies then, but the ledger names the trace."""
+    expired = (await submit(rig, a_trace(0), "expired", minimize=False)).trace
+    await expire(rig, expired)
+    await until(lambda: not holders(rig, expired))
+    kept, lost = [(await submit(rig, a_trace(each), f"key{each}")).trace for each in (1, 2)]
+    await rig.kill(*STORES)
+    copies = copies_of(rig, lost)
+    for path in (*copies, *rig.farm.folder.glob("nodes/*/blobs/*/*.deleted")):
+        path.unlink()
+    await rig.up()
+    await rig.whole(*STORES)
+    said = await winnow(rig, "stores", "--wait", 60, status=3)
+    assert f"LOST: no store has trace {lost}" in said
+    assert kept not in said
+    assert expired not in said
+    # It says how to give the trace up, or else no rolling upgrade could ever be made again.
+    (tombstone,) = (word for word in said.split() if word.endswith(".deleted"))
+    copies[0].with_name(tombstone).touch()
+    await winnow(rig, "stores", "--wait", 60)
+
+
+async def test_a_trace_that_the_retention_deletes_meanwhile_is_not_called_lost(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A bucket keeps no tombstones, so these are hidden."""
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+
+    async def sweep_first(blobs: StoredBlobs, prefix: str) -> Listing:
+        monkeypatch.undo()
+        await expire(rig, trace)
+        await until(lambda: not holders(rig, trace))
+        return Listing()
+
+    monkeypatch.setattr(StoredBlobs, "listing", sweep_first)
+    assert await find_lost_traces(rig.farm.config().store.access) == []
+    assert not holders(rig, trace)
+
+
+async def test_the_retention_frees_later_generations_and_earlier_bases_but_no_unknown_base(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The second restore has only a ledger, so the trace stays under the base of the first."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+    for source in (saved, saved / "ledger.sqlite"):
+        await back_up(access, saved)
+        await restore(access, source, may_replace=True)
+        await rig.whole(*STORES)
+    of_a_restore_under_way = draw_base()
+    async with rig.client() as storage:
+        past_a_tombstone = (await patiently(storage.bases))[-1] + 2
+        for generation in (past_a_tombstone, of_a_restore_under_way):
+            await patiently(partial(storage.blobs.put, a_trace(0), generation))
+    await expire(rig, trace)
+    left = {f".{of_a_restore_under_way}"}
+    await until(lambda: {path.suffix for path in copies_of(rig, trace)} == left)

@@ -53,6 +53,7 @@ def stores(
 
     It exits with 3 unless every store is whole, which means that it serves and lacks no data.
     """
+    from winnow.farm.operate.lost_traces import find_lost_traces
     from winnow.farm.operate.readiness import all_whole, hear_from_stores
 
     access = _access(folder, config)
@@ -60,10 +61,22 @@ def stores(
         _go_on(access)
     reports = _run(hear_from_stores(access, wait_s))
     rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
-    whole = all_whole(access, reports)
-    result = {"whole": whole, "stores": [row for _, row in rows]}
+    is_each_whole = all_whole(access, reports)
+    lost = _run(find_lost_traces(access)) if is_each_whole else []
+    whole = is_each_whole and not lost
+    result = {
+        "whole": whole,
+        "stores": [row for _, row in rows],
+        "lost": [key.blob_id for key in lost],
+    }
     status = Status.DONE if whole else Status.REFUSED
     lines = [line for line, _ in rows]
+    for key in lost:
+        place = "the bucket" if access.has_bucket else f"blobs/{key.blob_id[:2]}/ on any store"
+        lines.append(
+            f"LOST: no store has trace {key.blob_id}. Submit it again, from a backup's blobs/."
+            f" To give it up, put an empty file {key}.deleted in {place}."
+        )
     if access.crowded_host is not None and not access.has_bucket:
         lines.append(
             f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"

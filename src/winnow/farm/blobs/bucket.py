@@ -25,10 +25,11 @@ from winnow.trace.hashing import CHUNK_BYTES
 PART_BYTES = 8 * 2**20
 # Our callers try again by themselves, and would rather hear of an outage soon.
 RETRY = datetime.timedelta(seconds=2)
-# A bucket that answers may still refuse writes, so each store writes an empty file this often. It
-# does so at once when a blob has been refused, and more often for as long as that lasts.
+# A bucket that answers may still refuse writes, so each store writes an empty file this often. When
+# a blob has been refused, it tries a file of that size at once, and again until that is taken.
 TRY_WRITING_EVERY_S = 15.0
 TRY_AGAIN_S = 1.0
+TRY_AGAIN_BYTES_PER_S = 1e6
 
 
 class BlobBucket:
@@ -50,18 +51,25 @@ class BlobBucket:
         )
         self._fault = "it has not yet written to the bucket"
         self._has_doubt = asyncio.Event()
+        self._refused_bytes = 0  # of the last blob that was refused, up to one part
 
     async def keep_trying_to_write(self, store: str) -> None:
         """Finds out whether the bucket takes writes, which `stock` then tells."""
+        name = f"written-by-{store}"
         while True:
             self._has_doubt.clear()
+            size_bytes, self._refused_bytes = self._refused_bytes, 0
             try:
-                with _outages():
-                    await self._store.put_async(f"written-by-{store}", b"", use_multipart=False)
+                # The empty file comes last, to give the room back.
+                for trial in (bytes(size_bytes), b"") if size_bytes else (b"",):
+                    with _outages():
+                        await self._store.put_async(name, trial, use_multipart=False)
                 self._fault = ""
             except UnavailableError as error:
-                self._fault = f"it can take no trace, since {error}"
-            await asyncio.sleep(TRY_AGAIN_S)
+                self._refused_bytes = self._refused_bytes or size_bytes
+                size = f" of {size_bytes:,} bytes" if size_bytes else ""
+                self._fault = f"it can take no trace{size}, since {error}"
+            await asyncio.sleep(max(TRY_AGAIN_S, size_bytes / TRY_AGAIN_BYTES_PER_S))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0 if self._fault else TRY_WRITING_EVERY_S):
                     await self._has_doubt.wait()
@@ -86,6 +94,7 @@ class BlobBucket:
                         str(key), whole, chunk_size=PART_BYTES, max_concurrency=4
                     )
         except UnavailableError:
+            self._refused_bytes = min(len(start), PART_BYTES)
             self._has_doubt.set()
             raise
 
@@ -114,7 +123,10 @@ class BlobBucket:
 
     async def listing(self, prefix: str) -> Listing:
         with _outages():
-            return Listing(frozenset(await self._names_from(prefix)))
+            names = await self._names_from(prefix)
+        # Only an operator writes a tombstone here, to give up a trace that is lost.
+        given_up = (name.removesuffix(".deleted") for name in names if name.endswith(".deleted"))
+        return Listing(frozenset(filter(Key.parse, names)), frozenset(given_up))
 
     async def stock(self, revisions: bool) -> Stock:
         with _outages():
@@ -127,7 +139,7 @@ class BlobBucket:
             return str(Key(blob_id))
         # A listing fails if the whole bucket is missing, so that is not mistaken for a missing
         # blob.
-        for name in await self._names_from(blob_id):
+        for name in filter(Key.parse, await self._names_from(blob_id)):
             return name
         raise NoSuchBlobError("the bucket does not have it")
 
@@ -137,8 +149,7 @@ class BlobBucket:
             for found in page:
                 if not found["path"].startswith(start):
                     return names
-                if Key.parse(found["path"]):
-                    names.append(found["path"])
+                names.append(found["path"])
         return names
 
     async def _pieces_of(self, name: str, offset: int) -> AsyncIterator[bytes]:

@@ -333,6 +333,11 @@ class StoredBlobs:
 
     async def keys_under(self, prefix: str) -> Sequence[Key]:
         """The keys of the blobs whose ids begin with `prefix`. It fails as `list` does."""
+        listing = await self.listing(prefix)
+        return [*filter(None, map(Key.parse, listing.copies))]
+
+    async def listing(self, prefix: str) -> Listing:
+        """The stores' listings as one, whose copies are all those that have no tombstone."""
         # Stores that have lately failed are left out at first. They are waited for only if the
         # others' lists are not enough.
         trusted = [store for store in self._stores if not store.is_distrusted]
@@ -351,8 +356,8 @@ class StoredBlobs:
                 f"no full list of the blobs can be had: {doubtful} stores are silent or not whole"
             )
         copies = set[str]().union(*(listing.copies | listing.damaged for listing in listings))
-        copies.difference_update(*(listing.tombstones for listing in listings))
-        return [*filter(None, map(Key.parse, copies))]
+        tombstones = frozenset[str]().union(*(listing.tombstones for listing in listings))
+        return Listing(frozenset(copies - tombstones), tombstones)
 
 
 @contextlib.asynccontextmanager

@@ -95,7 +95,7 @@ async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
                 if rotation:
                     await _revoke_the_voided(access, scratch, rotation)
                 backup = _Backup(caller, blobs, draft, folder)
-                await _patiently(backup.fetch_ledger)
+                await patiently(backup.fetch_ledger)
                 may_replace = _may_replace(draft.path, folder / LEDGER_FILE)
                 transfer = await backup.fetch_blobs()
             _finish(draft)
@@ -116,7 +116,7 @@ async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
 
 async def _revoke_the_voided(access: Access, scratch: Path, rotation: str) -> None:
     async with connect(access, scratch) as storage:
-        await _patiently(TokenBook(storage.ledger, [], rotation).revoke_the_voided)
+        await patiently(TokenBook(storage.ledger, [], rotation).revoke_the_voided)
 
 
 @contextlib.contextmanager
@@ -156,14 +156,14 @@ class _Backup:
 
     async def fetch_blobs(self) -> Transfer:
         await self._fetch_named()
-        await self._fetch_all(await _patiently(self._list_blobs))
+        await self._fetch_all(await patiently(self._list_blobs))
         known_gone: set[str] = set()
         for _ in range(MOST_ROUNDS):
             if self._gone & self._named.all() <= known_gone:
                 break
             # Those that the next copy still names get one more try, in case they were saved anew.
             known_gone, self._gone = known_gone | self._gone, set()
-            await _patiently(self.fetch_ledger)
+            await patiently(self.fetch_ledger)
             await self._fetch_named()
         assert self._draft.head is not None
         return Transfer(
@@ -290,12 +290,12 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         if named.newest_format > RECORD_FORMAT:
             raise BadInputError(f"a newer Winnow wrote {source}: upgrade this farm first")
         if not may_replace:
-            await _patiently(partial(_require_unused, access))
+            await patiently(partial(_require_unused, access))
         base = restores.draw_base()
         async with connect_blobs(access) as blobs:
             await _put_back(blobs, source, named, transfer, base)
         if not may_replace:
-            await _patiently(partial(_require_unused, access))
+            await patiently(partial(_require_unused, access))
         await backup.open()
         with contextlib.closing(backup):
             backup.apply([[restores.record_of(base)]])
@@ -405,7 +405,7 @@ async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]
 
     async def work() -> None:
         for item in shared:
-            await _patiently(partial(act, item))
+            await patiently(partial(act, item))
 
     try:
         async with asyncio.TaskGroup() as tasks:
@@ -415,7 +415,7 @@ async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]
         raise errors.exceptions[0] from None
 
 
-async def _patiently(act: Callable[[], Awaitable[Item]]) -> Item:
+async def patiently(act: Callable[[], Awaitable[Item]]) -> Item:
     """Repeats a call that fails for want of the stores, for up to PATIENCE_S."""
     deadline_s = time.monotonic() + PATIENCE_S
     while True:
