@@ -112,13 +112,17 @@ async def test_no_store_is_whole_while_the_bucket_refuses_writes(tmp_path: Path)
 
 async def test_a_blob_can_be_restored_to_a_bucket_that_refuses_deletions(tmp_path: Path) -> None:
     (path := tmp_path / "file").write_bytes(b"trace")
-    earlier = Key(blob_id(b"trace"))
+    earlier, written = Key(blob_id(b"trace")), set()
 
     async def refuses(request: web.BaseRequest) -> bool:
+        if request.method == "PUT":
+            written.add(Path(request.path).name)
         return request.method != "PUT"
 
     async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
         await blobs.put_in_place_of([earlier], path, Key(earlier.blob_id, 7))
+    # The copy that stays is the one that is read, and it may have been damaged.
+    assert written >= {str(earlier), f"{earlier.blob_id}.7"}
 
 
 async def test_nor_once_it_has_refused_a_trace_for_its_size(tmp_path: Path) -> None:

@@ -134,10 +134,14 @@ class StoredBlobs:
         saved = await self._save_past_tombstones(key, source, manifest)
         for spare in earlier:
             if spare.blob_id == saved.blob_id and spare != saved:
-                # The blob is still wanted, so these tombstones have no date, and remove no copy
-                # elsewhere. A copy that cannot be removed only wastes room.
-                with contextlib.suppress(UnavailableError):
+                try:
+                    # The blob is still wanted, so these tombstones have no date, and remove no copy
+                    # elsewhere.
                     await self._bury(spare, LONG_AGO_UNIX_S)
+                except UnavailableError:
+                    # A copy that stays may be the one that a bucket gives out, so it must be sound.
+                    with contextlib.suppress(UnavailableError):
+                        await self._save(spare, source, manifest)
 
     async def get(self, blob_id: str) -> bytes:
         return b"".join([chunk async for chunk in self.stream(blob_id)])
