@@ -7,7 +7,7 @@
 **Cause.** Only a single run was held and retried. A shift's runs all counted against the controller.
 
 **Fix.** The night counts, by topology and machine, the runs that had no verdict even before their first input (`night/sickness.py`). They are excused only if all are of one or two machines, at least four of each, and chance would do that less than once in 1,000.
-The night then names those machines. A run that hangs after an input is never excused.
+The same must hold of [whole shifts](bug-a-build-that-spoilt-its-sandbox-passed-a-night.md). The night then names those machines. A run that hangs after an input is never excused.
 
 **Test.** `test_a_timed_night_does_not_hold_the_runs_of_a_sick_machine_against_the_controller`, and `tests/night/test_sickness.py`.
 

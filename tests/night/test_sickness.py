@@ -2,6 +2,12 @@
 
 import random
 
+import pytest
+from msgspec.structs import replace
+
+from winnow.night.book import Book
+from winnow.night.coverage import coverage_of
+from winnow.night.shift import ShiftCounts
 from winnow.night.sickness import Starts, sick_machines
 
 
@@ -23,3 +29,17 @@ def test_a_build_that_fails_to_start_at_random_is_hardly_ever_excused() -> None:
         starts = {str(at): Starts(runs - each, each) for at, each in enumerate(failed)}
         excused += bool(sick_machines({"only": starts}))
     assert excused <= 3
+
+
+@pytest.mark.parametrize(("spoilt_shifts", "sick"), [(1, ()), (12, ("a",))])
+def test_a_build_that_spoils_its_own_sandbox_once_is_not_put_down_to_that_machine(
+    spoilt_shifts: int, sick: tuple[str, ...]
+) -> None:
+    """It has left a damaged file behind, so no later run of that shift can start."""
+    book = Book.opened(["only"])
+    spoilt = replace(ShiftCounts.of_unjudged(33, "it exited"), runs=5, unfinished_at_start=33)
+    for number in range(20):
+        book.take_shift("only", spoilt if number < spoilt_shifts else ShiftCounts(runs=40), "a")
+        book.take_shift("only", ShiftCounts(runs=40), "b")
+    coverage = coverage_of(book)
+    assert (coverage.sick_machines, coverage.unfinished) == (sick, 0 if sick else 33)

@@ -53,6 +53,7 @@ class Book(Struct):
     failures: dict[Settlement, int] = {}
     settling_s: dict[Settlement, float] = {}  # of workers
     starts: dict[str, dict[str, Starts]] = {}  # by topology and machine, on a farm
+    shifts: dict[str, dict[str, Starts]] = {}  # the same, but a whole shift counts as one
 
     @classmethod
     def opened(cls, topologies: Sequence[str], name: str = "") -> "Book":
@@ -88,9 +89,13 @@ class Book(Struct):
         without_knowledge = replace(counts, knowledge=Knowledge())
         self.topologies.setdefault(topology, ShiftCounts()).add(without_knowledge)
         if machine:
+            failed = min(counts.unfinished_at_start, counts.unfinished, counts.unjudged)
             starts = self.starts.setdefault(topology, {}).setdefault(machine, Starts())
             starts.judged += counts.runs
-            starts.failed += min(counts.unfinished_at_start, counts.unfinished, counts.unjudged)
+            starts.failed += failed
+            shifts = self.shifts.setdefault(topology, {}).setdefault(machine, Starts())
+            shifts.judged += bool(counts.runs and not failed)
+            shifts.failed += bool(failed)
         if counts.runs == counts.failed_at_start:
             self.futile[topology] = self.futile.get(topology, 0) + 1
         if len(self.curve) > 1 and self.curve[-1][0] < _CURVE_STEP * self.curve[-2][0]:

@@ -131,7 +131,7 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
     reached_early = max((n for at_s, n in book.curve if at_s <= 0.75 * total.seconds), default=0)
     is_full = total.knowledge.is_full
     late = len(situations) - reached_early
-    sick = sick_machines(book.starts)
+    sick = sick_machines(book.starts) if sick_machines(book.shifts) else []
     excused = Counter(
         {name: sum(it.failed for it in each.values()) for name, each in book.starts.items() if sick}
     )

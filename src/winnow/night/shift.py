@@ -93,7 +93,7 @@ class Shift:
     workers: int = 1  # that fuzz in this night
     counts: ShiftCounts = field(default_factory=ShiftCounts)
     is_over: bool = False
-    _has_begun: bool = False  # whether any run has got through its start-up
+    _begun: int = 0  # how many runs have got through their start-up
 
     def work(self, seed: int, trace: Path) -> Iterator[bytes | None]:
         """Makes one fuzzing run after another until the time is up, writing each to the file
@@ -104,16 +104,18 @@ class Shift:
         """
         chance, counts, began_s = random.Random(seed), self.counts, time.monotonic()
         while not self.is_over:
-            run_seed = chance.getrandbits(48)
+            run_seed, begun = chance.getrandbits(48), self._begun
             fuzzer = Fuzzer(run_seed, self.topology, self.target, self.knowledge)
             try:
                 summary = self._run(fuzzer, run_seed, trace, began_s + self.seconds)
                 is_at_start = summary.unjudged.startswith(AT_THE_START)
             except BadInputError as error:
                 is_machines = isinstance(error, ControllerError) and not error.is_controllers_doing
-                if not (counts.runs or counts.unjudged) and (is_machines or not self._has_begun):
+                if not (counts.runs or counts.unjudged) and (is_machines or not self._begun):
                     raise
-                why, is_at_start = str(error) or "it was stopped", isinstance(error, StartError)
+                # A replica that was wiped in mid-run can fail to start too.
+                is_at_start = isinstance(error, StartError) and self._begun == begun
+                why = str(error) or "it was stopped"
                 summary = Summary(0, 0, 0, 0, 0, unjudged=why, is_controllers_doing=not is_machines)
             failure = trace.read_bytes() if summary.violation else None
             if failure:
@@ -132,12 +134,12 @@ class Shift:
 
         def goes_on(_events: int) -> bool:
             nonlocal end_s, is_first_burst
-            now_s, self._has_begun = time.monotonic(), True
+            now_s = time.monotonic()
             if not is_first_burst:
                 return now_s < end_s
             if not self.is_one_run:
                 end_s = min(end_s, began_s + length * (now_s - began_s))
-            is_first_burst = False
+            is_first_burst, self._begun = False, self._begun + 1
             return True  # however long the start-up took, since a run with no input shows nothing
 
         options = Options(watches_out_grace=True)

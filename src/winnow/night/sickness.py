@@ -5,6 +5,9 @@ would be spread over the machines as all runs are. If all 40 are of one machine,
 quarter of the runs, then that machine is sick, and they say nothing of the controller.
 
 Machines are compared only on the same topology, since a build may fail on a large one alone.
+
+The runs of one shift share a sandbox, so a build that damages its own files once can fail all the
+rest. So the same must hold if whole shifts are counted in place of runs.
 """
 
 import math
@@ -19,7 +22,7 @@ _MOST_CHANCE = 0.001
 
 
 class Starts(Struct, array_like=True):
-    """The runs of one machine on one topology."""
+    """The runs, or the shifts, of one machine on one topology."""
 
     judged: int = 0
     failed: int = 0  # the controller kept them from a verdict even before their first input

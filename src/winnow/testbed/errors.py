@@ -12,6 +12,8 @@ class ControllerError(BadInputError):
 class StartError(ControllerError):
     """The controller did not start. The error's text includes the last lines of its log."""
 
+    has_exited = False  # one of its processes has ended, and was not merely slow
+
 
 class FloodError(ControllerError):
     """The controller sends more messages than a trace can hold."""

@@ -80,11 +80,14 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
 def _require_alive(testbed: Testbed) -> None:
     for member in testbed.supervisor.members:
         if member.process and not member.is_alive:
-            _fail(f"{member} {member.process.ending} while it was starting", member.log_tail)
+            what = f"{member} {member.process.ending} while it was starting"
+            _fail(what, member.log_tail, has_exited=True)
 
 
-def _fail(what: str, log_tail: str) -> NoReturn:
-    raise StartError(f"{what}. The end of its log:\n{log_tail or '(empty)'}")
+def _fail(what: str, log_tail: str, *, has_exited: bool = False) -> NoReturn:
+    error = StartError(f"{what}. The end of its log:\n{log_tail or '(empty)'}")
+    error.has_exited = has_exited
+    raise error
 
 
 def settle(
