@@ -6,11 +6,11 @@
 
 **Cause.** Nothing on the farm read a trace's own doubt. Any failure with no result, and unlike all results, failed the night.
 
-**Fix.** A job notes that its machine stood still during the recording. The trace and its job are kept, and searched as ever. If all the failures of an unsorted entry are such, and no replay has brought one back, the list of bugs says so.
-The night then passes if their searches have tried the whole trace in vain, and otherwise exits with 3. A failure that keeps coming back, or one with no pause, makes it exit with 1 as before.
+**Fix.** A job notes its trace's doubt. The trace and its job are kept, and searched as ever. If all the failures of an unsorted entry are in doubt, and no replay has failed, the list of bugs says so, and the night exits with 3.
+It passes only if their machines stood still, their searches have tried the whole trace in vain, no replay had any violation, and at least as many runs were clean. The search says so in a field of its own.
+The first fix went by the words of the search's reason alone. That passed a build which crashed in every run and replay, with a random word in its last line, as an independent check found. The reason now tells of such a replay too (`test_a_search_with_no_hit_tells_of_another_violation_though_later_replays_were_clean`).
 
-**Test.** `test_a_failure_that_only_a_pause_of_its_machine_brought_about_fails_no_night`, and `test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other`.
+**Test.** `test_a_failure_that_only_a_pause_of_its_machine_brought_about_fails_no_night`, `test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other`, and `tests/farm/simulation/test_doubtful_failures.py`, whose last test is expected to fail.
 
-That fix at first blamed the pause even if the replays had ended in another violation, so a build that crashed every time passed its night. An independent check found that. The search's reason now tells of such a replay of the whole trace, and the pause is then no excuse. `test_a_search_with_no_hit_tells_of_another_violation_though_later_replays_were_clean` shows the first, and a case of the second test above the other.
-
-**Cost.** A true bug passes a night if it never replays, and shows only in runs that were frozen. A failure on a machine that was only short of CPU still fails the night, since on a loaded farm that would excuse every bug that seldom replays. A single campaign still reports the violation that it saw.
+**Cost.** Two cases are still open, since their traces and replays are the same for a sound controller and for a faulty one. A true bug passes a night or a campaign if it never replays, and shows only in a few runs that were frozen.
+And a sound controller's failure on a machine that was only short of CPU is not excused, since on a loaded farm that would excuse every bug that seldom replays. Its night exits with 3, and its campaign reports the violation with the doubt.

@@ -7,7 +7,6 @@ from tests.minimize.toy import make_target, winnow
 def test_a_search_with_no_hit_tells_of_another_violation_though_later_replays_were_clean(
     tmp_path: Path,
 ) -> None:
-    """A night goes by those words, when it decides whether a pause has caused a failure."""
     code = f"""
     def react(switch):
         if switch == 1:

@@ -389,6 +389,7 @@ def _minimization(
         first_guess=first_guess_in(cover.attachments),
         trace=trace,
         original_inputs=cover.summary.inputs,
+        recording_doubt=jobs.doubt_about(cover.summary),
         was_frozen=bool(cover.summary.frozen_s and cover.summary.doubt),
         submitted_by=by,
         submitted_unix_s=now_unix_s,

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.entries import SearchProgress
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Summary
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -71,6 +72,13 @@ class Campaign(Struct, frozen=True):
     events: int
     topology: str = ""  # in a night, the name of the plan's topology, such as "fat-tree:20"
     count: int = 0  # how many runs its request asked for; 0 in a night, and in earlier records
+
+
+_LONGEST_DOUBT = 200
+# A stall of a machine can make a sound controller fail, as by letting its lease run out. That is
+# "suspected" of a failure whose trace says that it is in doubt, while no replay has failed. A pause
+# is "blamed" once a search has tried the whole trace in vain, and all its replays were clean.
+Freeze = Literal["", "suspected", "blamed"]
 
 
 class HeldRun(Struct, frozen=True):
@@ -175,7 +183,9 @@ class Job(Struct, frozen=True, kw_only=True):
     # It is not certified: it came back while idle time was skipped, and never in real time.
     is_by_skipping: bool = False
     guessed_by: str = ""  # the machine that made `first_guess`, until another has confirmed that
-    was_frozen: bool = False  # its machine stood still while its trace was recorded
+    recording_doubt: str = ""  # how its machine may have caused the recorded failure
+    was_frozen: bool = False  # that machine even stood still
+    other_violations: str = ""  # as in `Finished`, at the end of its search
     fuzzed_on: str = ""  # the machine whose report ended a campaign
     held_runs: tuple[HeldRun, ...] = ()  # of a campaign, at most one for each machine
     has_turned_away: bool = False  # the stores could not take a trace that this campaign found
@@ -191,6 +201,15 @@ class Job(Struct, frozen=True, kw_only=True):
         It cannot while it waits for a file that no store has, or pauses after losing many workers.
         """
         return self.is_open and (not self.reason or self.reason.startswith(HELD_UP))
+
+    @property
+    def freeze(self) -> Freeze:
+        has_failed_again = self.lead or self.result or self.other_violations == "some"
+        if not self.recording_doubt or has_failed_again or self.state == "duplicate":
+            return ""
+        # To blame a mere shortage of CPU would excuse every rare bug on a loaded farm.
+        is_refuted = self.state == "not-certified" and self.other_violations == "none"
+        return "blamed" if is_refuted and self.was_frozen else "suspected"
 
     @property
     def traits(self) -> frozenset[str]:
@@ -308,3 +327,12 @@ def group_of(target_name: str, violation: Violation) -> str:
 
 def _short_hash(*parts: str) -> str:
     return hashlib.sha256(ascii(parts).encode()).hexdigest()[:20]
+
+
+def doubt_about(summary: Summary) -> str:
+    """How its machine may have caused a trace's failure, if replays can settle that.
+
+    They cannot for a violation before the first input, which any overload puts in doubt.
+    """
+    has_inputs = summary.violation and summary.violation.after_input is not None
+    return summary.doubt[:_LONGEST_DOUBT] if has_inputs or summary.frozen_s else ""

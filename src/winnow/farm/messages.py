@@ -264,6 +264,7 @@ class Fuzzed(_Tagged, frozen=True):
     log: BlobId | None = None  # the trace of a single run that was clean
     unjudged_runs: Annotated[int, Meta(ge=0, le=10**9)] = 0  # of a night's campaign
     is_undelivered: bool = False  # a failing trace is still in its worker's outbox
+    is_in_doubt: bool = False  # the failing trace says that its machine may have caused it
 
     @property
     def is_clean(self) -> bool:

@@ -37,6 +37,10 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
     if coverage.unfinished:
         runs = counted(coverage.unfinished, "run")
         complaints.append(f"{runs} could not be finished, such as: {coverage.why_unfinished}")
+    # A true bug that never replays looks the same, but it does not leave most runs clean.
+    blamed = sum(times for bug, times in report.bugs if bug.freeze == "blamed")
+    if blamed > report.clean_runs:
+        complaints.append("Most runs failed after a pause of their machine, and prove nothing.")
     if job.night.events:
         idle = coverage.idle_invariants
         complaints += [f'The invariant "{name}" had nothing to judge in any run.' for name in idle]

@@ -187,6 +187,8 @@ class Finished(_Entry, frozen=True):
     reason: str
     uncertified: Uncertified | None = None
     is_by_skipping: bool = False  # it came back while idle time was skipped, and never in real time
+    # Known only if the whole trace was tried in vain: whether any replay had some other violation.
+    other_violations: Literal["", "none", "some"] = ""
 
 
 Entry = Started | Ended | Lost | Sealed | Reported | Finished

@@ -240,7 +240,12 @@ class Search:
         # Another violation in one of them shows that the build is not sound, so that is told first.
         telling = [each for each in whole.attempts if each.violation] or whole.attempts
         last_reason = telling[-1].reason if telling else ""
-        return self._finish(f"{why}: {last_reason}" if last_reason else why, whole)
+        *verdicts, end = self._finish(f"{why}: {last_reason}" if last_reason else why, whole)
+        assert isinstance(end, Finished)
+        has_failed = any(it.violation for each in evidence.trials.values() for it in each.attempts)
+        if has_failed or not evidence.by_the_controller:
+            end = replace(end, other_violations="some" if has_failed else "none")
+        return [*verdicts, end]
 
     def _improve(self, lead: Trial, scheduler: ReplayScheduler) -> list[Entry]:
         if lead.has_batch:

@@ -406,7 +406,7 @@ def open_run(
             # The cause is often a wrong framing or a failed TLS handshake, which only Winnow's own
             # warnings show.
             warnings = [f"Warning: {each}" for each in testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
-            # A busy machine explains a slow start, but only a stall or a full disk explains an exit.
+            # A busy machine explains a slow start, but only a stall or a full disk an exit.
             strain = run.stop()
             if trouble := strain.doubt(was_odd=False) if error.has_exited else strain.trouble:
                 warnings.append(f"Warning: {trouble}")

@@ -28,6 +28,8 @@ from winnow.farm.triage.sorting import Sorter
 from winnow.minimize.entries import Rate, SearchProgress
 
 FLAP, CRASH = digest("dead-link", "flap"), digest("dead-link", "crash")
+FROZEN: dict[str, Any] = {"was_frozen": True, "recording_doubt": "Winnow was frozen for 3.0 s"}
+REFUTED: dict[str, Any] = {"state": "not-certified", "tenure": 1, "other_violations": "none"}
 FIXED = FixCheck("fixed", "build 2", "it was clean")
 
 
@@ -244,25 +246,18 @@ def test_a_failure_that_never_came_in_real_time_excuses_no_other(
         ({"state": "not-certified", "first_guess": Diagnosis("blackhole", "other")}, "suspected"),
         ({"state": "not-certified", "tenure": 1, "reason": "all was inconclusive"}, "suspected"),
         ({"state": "queued"}, "suspected"),
-        (
-            {
-                "state": "not-certified",
-                "tenure": 1,
-                "reason": "no part of it reproduced: another violation came: crash after input 2",
-            },
-            "",
-        ),
         ({"state": "running", "lead": SearchProgress("", 1, 0, Rate(1, 9))}, ""),
         ({"state": "duplicate"}, ""),
-        ({"state": "not-certified", "was_frozen": False}, ""),
+        ({"state": "not-certified", "was_frozen": False, "recording_doubt": ""}, ""),
+        ({"state": "not-certified", "tenure": 1, "other_violations": "some"}, ""),
+        (REFUTED | {"was_frozen": False}, "suspected"),  # it was only short of CPU
     ],
 )
 def test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other(
     other: dict[str, Any], freeze: str
 ) -> None:
-    reason = "the whole trace missed 8 times, and no part of it reproduced"
-    first = failure("a", None, state="not-certified", tenure=1, reason=reason, was_frozen=True)
-    (pile,) = sorted_from(first, failure("b", None, **{"was_frozen": True} | other)).bugs(0)
+    first = failure("a", None, **FROZEN | REFUTED)
+    (pile,) = sorted_from(first, failure("b", None, **FROZEN | other)).bugs(0)
     assert pile.freeze == freeze
 
 

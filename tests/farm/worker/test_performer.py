@@ -29,6 +29,7 @@ from winnow.farm.messages import (
     Task,
 )
 from winnow.farm.store.interface import Blobs
+from winnow.farm.worker import child
 from winnow.farm.worker.child_requests import ChildAnswer
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
@@ -38,7 +39,7 @@ from winnow.farm.worker.sandbox import Sandbox
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
 from winnow.replay.attempt import Subsequence
-from winnow.trace.events import Input
+from winnow.trace.events import Input, Summary
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets import bundles
@@ -317,3 +318,37 @@ def test_a_fuzzers_trace_is_searched_only_if_its_target_offers_all_its_commands(
         assert isinstance(outcome, Surveyed), outcome
     else:
         assert isinstance(outcome, Failed) and "no fuzzer made this trace" in outcome.reason
+
+
+@pytest.mark.parametrize("shift", [{}, {"book": "0" * 64, "seconds": 60, "is_one_run": True}])
+@pytest.mark.parametrize(
+    ("why", "is_controllers_doing"),
+    [
+        ("at the start, the controller was starved of CPU", False),
+        ("after input 0, the controller was starved of CPU", False),
+        ("after input 0, replica 0 reads nothing", True),
+    ],
+)
+def test_a_single_run_that_its_machine_has_spoilt_is_made_again(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    shift: dict[str, Any],
+    why: str,
+    is_controllers_doing: bool,
+) -> None:
+    def spoilt(*given: Any) -> Summary:
+        given[4].write_bytes(b"its trace")
+        return Summary(5, 1, 1, 0, 0, unjudged=why, is_controllers_doing=is_controllers_doing)
+
+    async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
+        return child.Child(tmp_path)._answer(request)
+
+    monkeypatch.setattr(child, "fuzz", spoilt)
+    monkeypatch.setattr("winnow.night.shift.fuzz", spoilt)
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
+    outcome = asyncio.run(_fuzz("true", tmp_path, **shift))
+    if is_controllers_doing:
+        assert isinstance(outcome, Fuzzed) and outcome.unjudged == why
+    else:
+        assert outcome == Failed(f"no verdict: {why}", "task")

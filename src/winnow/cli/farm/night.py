@@ -146,8 +146,8 @@ def night(
     ]
     # A pause of a worker's machine can make a sound controller fail, so only a replay can tell.
     complaints += [
-        f"The failures under {bug.bug} were all recorded while their machines stood still, and "
-        "their searches have not shown whether they come back."
+        f"The failures under {bug.bug} were all recorded while their machines stood still or "
+        "were short of CPU, and no replay has shown whose doing they were."
         for bug, _ in bugs
         if bug.freeze == "suspected" and bug.bug in alarms
     ]

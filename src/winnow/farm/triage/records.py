@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from winnow.farm.ids import starting_with
-from winnow.farm.jobs import State
+from winnow.farm.jobs import Freeze, State
 from winnow.farm.run_tally import RunTally
 from winnow.trace.targets.build import MAX_LABEL_LENGTH, Build, Digest
 
@@ -23,12 +23,6 @@ FixVerdict = Literal["fixed", "still-there", "inconclusive"]
 Id = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,128}\Z")]
 BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Words = Annotated[str, Meta(max_length=1000)]
-
-
-# A pause of a machine can make a sound controller fail, as by letting its lease run out. That is
-# "suspected" of a failure that was recorded across a pause and has not come back in any replay. The
-# pause is "blamed" once a search has tried the whole trace in vain.
-Freeze = Literal["", "suspected", "blamed"]
 
 
 class Failure(Struct, frozen=True, gc=False):

@@ -28,10 +28,10 @@ from typing import NamedTuple, get_args
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import digest
-from winnow.farm.jobs import OPEN_STATES, Job, NotFoundError
+from winnow.farm.jobs import OPEN_STATES, Freeze, Job, NotFoundError
 from winnow.farm.triage import records
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
-from winnow.farm.triage.records import Bug, BugState, Entry, Failure, Freeze, News
+from winnow.farm.triage.records import Bug, BugState, Entry, Failure, News
 from winnow.farm.triage.states import BugStates
 
 _STATE_ORDER = get_args(BugState)
@@ -370,7 +370,7 @@ def _member_of(job: Job) -> _Member:
         is_unexamined=job.state in ("duplicate", "not-certified") and not job.was_searched,
         ended_unix_s=job.ended_unix_s or job.submitted_unix_s,
         is_by_skipping=job.is_by_skipping,
-        freeze=_freeze_of(job),
+        freeze=job.freeze,
     )
     has_stack = bool(job.first_guess and job.first_guess.stack)
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
@@ -391,15 +391,6 @@ def _are_by_skipping(members: list[_Member]) -> bool:
         and each.look_alikes in looks
         for each in others
     )
-
-
-def _freeze_of(job: Job) -> Freeze:
-    if not job.was_frozen or job.lead or job.result or job.state == "duplicate":
-        return ""
-    if "another violation came" in job.reason:  # so the build fails without a pause too
-        return ""
-    is_refuted = job.state == "not-certified" and "no part of it reproduced" in job.reason
-    return "blamed" if is_refuted else "suspected"
 
 
 def _freeze_of_all(members: list[_Member]) -> Freeze:

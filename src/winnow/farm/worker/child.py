@@ -137,6 +137,8 @@ class Child:
                 answer = ChildAnswer(events=summary.events, unjudged=summary.unjudged)
                 if summary.violation:
                     return replace(answer, file=self._file.read_bytes())
+                if summary.unjudged:
+                    return replace(answer, is_machines_doing=not summary.is_controllers_doing)
                 return replace(answer, clean_trace=self._file.read_bytes())
             case child_requests.WorkShift():
                 self._shift = self._work_shift(request)

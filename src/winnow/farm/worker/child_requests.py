@@ -131,6 +131,7 @@ class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     has_more_runs: bool = False  # the shift has not ended
     clean_trace: bytes | None = None  # of a single run with no violation
     unjudged: str = ""
+    is_machines_doing: bool = False  # that a single run has no verdict
     complaint: str | None = None  # what is wrong with the trace, the target or the controller
 
 

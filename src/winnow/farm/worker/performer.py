@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.jobs import CampaignPlan, doubt_about
 from winnow.farm.messages import (
     MAX_OUTLINE_BYTES,
     Assemble,
@@ -53,8 +53,10 @@ from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
 from winnow.night.book import pack
 from winnow.night.shift import ShiftCounts
+from winnow.testbed.settling.settle import STARVED
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import AT_THE_START
 from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import decode_build
@@ -244,6 +246,8 @@ class SandboxedPerformer:
         answer = await self._ask(
             task, child_requests.RunFuzzer(plan, campaign.seed, campaign.events)
         )
+        if answer.is_machines_doing:
+            _have_it_made_again(answer.unjudged)
         if not (answer.file or answer.unjudged) and answer.events < campaign.events:
             room = (
                 f"its trace had room for only {answer.events:,} of its {campaign.events:,} events"
@@ -265,7 +269,11 @@ class SandboxedPerformer:
         with suppress(StoreError):  # then this campaign fuzzes without what the night has learned
             book = await self._blobs.get(work.book or "")
         shift = child_requests.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
-        handing_in = self._hand_in_shift(task, work, await self._ask(task, shift))
+        answer = await self._ask(task, shift)
+        counts = answer.lesson
+        if work.is_one_run and counts and counts.unjudged > counts.unfinished:
+            _have_it_made_again(counts.why_unjudged)
+        handing_in = self._hand_in_shift(task, work, answer)
         return await (_seen_through(handing_in) if work.is_one_run else handing_in)
 
     async def _hand_in_shift(self, task: Task, work: Fuzz, answer: ChildAnswer) -> Fuzzed:
@@ -316,13 +324,14 @@ class SandboxedPerformer:
     async def _hand_in(self, task: Task, trace: bytes | None, events: int, unjudged: str) -> Fuzzed:
         if trace is None:
             return Fuzzed(events, unjudged=unjudged[:MAX_REASON_LENGTH])
-        violation = (await vet(parse_cover, trace)).summary.violation
-        if violation is None:
+        summary = (await vet(parse_cover, trace)).summary
+        if summary.violation is None:
             raise ChildFailedError("its failing trace has no violation")
         receipt = await self._outbox.send(task.job, trace)
         if receipt is None:
             return Fuzzed(events, unjudged=_UNDELIVERED, is_undelivered=True)
-        return Fuzzed(events, violation.invariant[:MAX_REASON_LENGTH], receipt)
+        invariant = summary.violation.invariant[:MAX_REASON_LENGTH]
+        return Fuzzed(events, invariant, receipt, is_in_doubt=bool(doubt_about(summary)))
 
     async def _save(self, data: bytes) -> str:
         """Saves these bytes on the stores, and returns their id.
@@ -385,6 +394,16 @@ class SandboxedPerformer:
         if answer.complaint is not None:
             raise ChildFailedError(answer.complaint)
         return answer
+
+
+def _have_it_made_again(why: str) -> None:
+    """Fails the task of a single run that a busy machine has kept from a verdict.
+
+    That counts against the job, which so ends if no machine can bear its controller. What else goes
+    wrong at the start is left to the coordinator, which retries the machine (campaign_run.py).
+    """
+    if why.endswith(STARVED) or not why.startswith(AT_THE_START):
+        raise ChildFailedError(f"no verdict: {why}")
 
 
 async def _seen_through(handing_in: Awaitable[Fuzzed]) -> Fuzzed:

@@ -29,7 +29,7 @@ LONGEST_IN_GRACES = 4
 # A controller that is idle for more of its time than this has no backlog of work.
 _KEEPS_UP_IDLE_SHARE = 0.2
 _PROBED_AT_ONCE_IN_MID_RUN = 16  # switches. Hundreds would hold a replica's heartbeats up
-_STARVED = "the controller was starved of CPU"
+STARVED = "the controller was starved of CPU"
 
 
 @dataclass(frozen=True)
@@ -122,7 +122,7 @@ def settle(
     violated_since_s = sound_since_s = seen_s = next_check_s = 0.0
     while not testbed.crash:
         if clock.is_exhausted():
-            return Settled(violation, was_starved=True, unjudged=_STARVED)
+            return Settled(violation, was_starved=True, unjudged=STARVED)
         testbed.run_once()
         elapsed_s = clock.elapsed_s()
         work.look(elapsed_s)
@@ -193,7 +193,7 @@ def look_for_deadlock(testbed: Testbed) -> Settled:
         if is_late:
             return Settled(None, unjudged=why)
         if clock.is_exhausted():
-            return Settled(None, was_starved=True, unjudged=_STARVED)
+            return Settled(None, was_starved=True, unjudged=STARVED)
         testbed.run_once()
     return Settled(None)
 

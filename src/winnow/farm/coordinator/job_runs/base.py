@@ -151,6 +151,7 @@ class JobProgress(Struct, frozen=True):
     unjudged_runs: int | None = None
     lost_reports: int | None = None
     is_by_skipping: bool | None = None
+    other_violations: str | None = None
     first_guess: Diagnosis | None = None
     guessed_by: str | None = None
     may_be_duplicate: bool | None = None

@@ -16,6 +16,10 @@ again until it passes would hide a build that fails now and then. So its answer 
 replay_run.py, and the same machine is retried. The answer is dropped only if each retry ends in the
 same way, and a run on another machine then does not. Two machines may be excused so. Held answers
 are in the job's record, so that the next coordinator knows of them.
+
+A pause or an overload of its machine can make a sound controller fail. If a trace says so, it is
+kept and searched as ever, but its campaign waits for a replay that fails. If the search blames the
+pause, the run is made again. A night does not wait, since it judges its failures at its end.
 """
 
 import logging
@@ -47,6 +51,7 @@ from winnow.farm.messages import (
 from winnow.farm.nights import shift_seconds
 from winnow.farm.records.catalog import Catalog
 from winnow.trace.events import AT_THE_START
+from winnow.trace.words import describe_doubt
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +61,8 @@ _MOST_REJECTED_RUNS = 3
 _BUSY_FOR_S = 3600.0
 # A trace that was not handed in may be lost with its worker's disk, so after this it is found anew.
 _UNDELIVERED_FOR_S = 3600.0
+# A failure that is in doubt counts if no search has settled that by then, or if it keeps recurring.
+_IN_DOUBT_FOR_S, _MOST_BLAMED_PAUSES = 3600.0, 2
 
 
 class CampaignRun(JobRun):
@@ -81,7 +88,8 @@ class CampaignRun(JobRun):
         self._took_s = 0.0  # by the latest task
         self._outcome: Fuzzed | None = None
         self._undelivered: Fuzzed | None = None  # an answer that counts once its trace has a job
-        self._looked_s = -math.inf  # for that job
+        self._unconfirmed: Fuzzed | None = None  # one that waits for a failure's search
+        self._looked_s = -math.inf  # for those jobs
         self._held = {run.machine: run for run in job.held_runs}
         # When the job last had a task, and when the machine that it waits for was last there.
         self._worked_s = self._seen_s = math.inf
@@ -113,7 +121,7 @@ class CampaignRun(JobRun):
         return self._audits.barred_from_all(bars) | shunned, shunned
 
     def _wants(self) -> tuple[int, int]:
-        is_busy = self.tasks or self._undelivered
+        is_busy = self.tasks or self._undelivered or self._unconfirmed
         return int(not is_busy and not self.is_over and self._may_try("plan")), 0
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
@@ -168,7 +176,7 @@ class CampaignRun(JobRun):
             case Fuzz(), Fuzzed(is_clean=True) if self._retrial:
                 self._count(self._retrial)
             case Fuzz(), Fuzzed(is_clean=False):
-                self._outcome = outcome
+                self._end_with(outcome)
             case Fuzz(is_one_run=False, seconds=seconds), Fuzzed():
                 if self._took_s >= _LEAST_SHARE_OF_A_SHIFT * seconds:
                     self._outcome = outcome
@@ -210,7 +218,7 @@ class CampaignRun(JobRun):
 
     def tell_time(self, now_s: float) -> None:
         super().tell_time(now_s)
-        if self._undelivered:
+        if self._undelivered or self._unconfirmed:
             self._look_for_the_finding(now_s)
         elif self._held and not self.is_over:
             self._wait_for_machines(now_s)
@@ -219,10 +227,35 @@ class CampaignRun(JobRun):
         if now_s - self._looked_s < 1:
             return
         self._looked_s = now_s
-        if self._catalog.count_found_by(self.job.job):
-            self._outcome, self._undelivered = self._undelivered, None
+        if self._unconfirmed:
+            self._end_with(self._unconfirmed)
+        elif self._undelivered and self._findings():
+            answer, self._undelivered = self._undelivered, None
+            self._end_with(answer)
         elif now_s - self._worked_s > _UNDELIVERED_FOR_S:
             self._undelivered = None
+
+    def _findings(self) -> list[Job]:
+        """The jobs of its failing traces, newest first, but for those that a pause has caused."""
+        found = list(self._catalog.jobs(submitted_by=f"campaign {self.job.job}"))
+        blamed = sum(each.freeze == "blamed" for each in found)
+        if self.job.part_of or blamed > _MOST_BLAMED_PAUSES:
+            return found
+        return [each for each in found if each.freeze != "blamed"]
+
+    def _end_with(self, answer: Fuzzed) -> None:
+        """Ends the job, unless that must wait for a search, or the run must be made again."""
+        self._unconfirmed, receipt = None, answer.receipt
+        if self.job.part_of or (receipt and not (answer.is_in_doubt and receipt.job)):
+            self._outcome = answer
+            return
+        findings = self._findings()
+        is_unseen = receipt and receipt.job and self._catalog.get(receipt.job) is None
+        is_pending = findings and all(each.is_open and each.freeze for each in findings)
+        if (is_unseen or is_pending) and self._now_s - self._worked_s < _IN_DOUBT_FOR_S:
+            self._unconfirmed = answer
+        elif findings or is_unseen or not (receipt or answer.is_undelivered):
+            self._outcome = answer
 
     def _why_it_waits(self) -> str:
         if self._undelivered and self._maker:
@@ -230,6 +263,8 @@ class CampaignRun(JobRun):
                 f"{HELD_UP}: a failing trace waits on {self._maker.worker} until the farm takes it"
                 " (the stores may be short of room)"
             )
+        if self._unconfirmed:
+            return f"{HELD_UP}: its machine may have caused its failure, which is being replayed"
         return super()._why_it_waits()
 
     def _wait_for_machines(self, now_s: float) -> None:
@@ -249,7 +284,7 @@ class CampaignRun(JobRun):
             self._reject(verdict.objection)
         else:
             assert isinstance(checked.answer[1], Fuzzed)
-            self._outcome = checked.answer[1]
+            self._end_with(checked.answer[1])
 
     def _reject(self, reason: str) -> None:
         """Discards a worker's doubtful report of no violation, so that another worker
@@ -283,14 +318,17 @@ class CampaignRun(JobRun):
             fuzzed_on=self._maker.machine if self._maker and not self._held else None,
         )
         # An earlier worker may have handed a failure in, and died before it could answer.
-        earlier = self._catalog.jobs(submitted_by=f"campaign {self.job.job}")
-        if outcome.receipt is None and (found := next(earlier, None)):
+        is_in_doubt = outcome.is_in_doubt and not self.job.part_of
+        findings = self._findings() if is_in_doubt or not outcome.receipt else []
+        if found := min(findings, key=lambda each: bool(each.freeze), default=None):
+            is_latest = outcome.receipt and outcome.receipt.job == found.job
             when = (
                 f"after {outcome.events} events"
-                if outcome.is_undelivered
+                if outcome.is_undelivered or is_latest
                 else "before the job had to be begun again"
             )
-            reason = f"{found.invariant} was violated {when}"
+            doubt = f"; {describe_doubt(found.recording_doubt)}" if found.freeze else ""
+            reason = f"{found.invariant} was violated {when}{doubt}"
             return ended(
                 "done", reason, trace=found.trace, invariant=found.invariant, found_job=found.job
             )

@@ -436,6 +436,7 @@ class MinimizeRun(LoggedRun):
             lead=lead if lead.lead_rate.hits else None,
             replays=ledger.replays,
             is_by_skipping=ledger.finished.is_by_skipping if ledger.finished else None,
+            other_violations=ledger.finished.other_violations if ledger.finished else None,
             first_guess=agreed,
             guessed_by="" if self.job.guessed_by else None,
         )

@@ -1,0 +1,115 @@
+"""A failure that its own trace puts in doubt fails a campaign unless a search blames a pause."""
+
+import asyncio
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from bench.farm.standin import StandinPerformer, standin_trace
+from tests.farm.simulation.test_night import _jobs, world  # noqa: F401 (a fixture)
+from tests.farm.simulation.test_night_accounts import REQUEST
+from tests.farm.simulation.test_night_accounts import _ended as _night_ended
+from tests.farm.simulation.test_night_accounts import _start as _start_night
+from tests.farm.simulation.test_setbacks import PLANTED
+from tests.farm.simulation.test_sick_campaigns import _ended, _start
+from tests.farm.simulation.world import World
+from winnow.farm.jobs import Job
+from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.night_complaints import complaints_about
+from winnow.farm.worker.node import Permit
+from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.violation import Violation, Witness
+
+# ruff: noqa: F811
+
+
+def _fail_in_doubt(
+    world: World, monkeypatch: pytest.MonkeyPatch, runs: int, frozen_s: float, replays: str
+) -> None:
+    """The first `runs` fail. The `replays` of their traces are "clean", "alike" or "unlike"."""
+    honest, made = StandinPerformer.perform, list[str]()
+    planted = replace(PLANTED, bug=dataclasses.replace(PLANTED.bug, rate=float(replays == "alike")))
+
+    if replays == "unlike":
+        attempt, other = type(planted.bug).attempt, Violation("crash", (Witness("exit", "r", "!"),))
+        monkeypatch.setattr(
+            type(planted.bug), "attempt", lambda *given: replace(attempt(*given), violation=other)
+        )
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not isinstance(task.work, Fuzz) or len(made) == runs:
+            return await honest(self, task, permit)
+        made.append(task.id)
+        trace = parse_trace(standin_trace(planted, task.id, task.id))
+        assert trace.summary.violation
+        violation = replace(trace.summary.violation, after_input=3)
+        summary = replace(trace.summary, violation=violation, doubt="a stall", frozen_s=frozen_s)
+        blob = await self._blobs.put(encode_trace(replace(trace, summary=summary)))
+        receipt = await world.ask(lambda each: each.frontend.take_finding(task.job, blob))
+        await asyncio.sleep(1)
+        return Fuzzed(7, "loop", receipt, is_in_doubt=True)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+
+
+@pytest.mark.parametrize(
+    ("runs", "frozen_s", "replays", "reason"),
+    [
+        (1, 0.3, "clean", "no violation in 1000 events"),
+        (1, 0.3, "alike", "loop was violated after 7 events"),
+        (1, 0.3, "unlike", "loop was violated after 7 events"),
+        (1, 0, "clean", "may have caused the recorded violation (a stall)"),
+        (99, 0.3, "clean", "may have caused the recorded violation (a stall)"),
+    ],
+)
+def test_a_campaign_is_made_again_if_only_a_pause_of_its_machine_made_it_fail(
+    world: World,
+    monkeypatch: pytest.MonkeyPatch,
+    runs: int,
+    frozen_s: float,
+    replays: str,
+    reason: str,
+) -> None:
+
+    async def story() -> Job:
+        await world.start(coordinators=2, workers=4)
+        (ended,) = await _ended(world, await _start(world, range(1)))
+        assert len(_jobs(world, "minimize")) == min(runs, 3)
+        return ended
+
+    _fail_in_doubt(world, monkeypatch, runs, frozen_s, replays)
+    ended = world.run(story())
+    assert ended.state == "done" and ended.reason.endswith(reason)
+    assert bool(ended.found_job) == ("violated" in ended.reason)
+
+
+@pytest.mark.parametrize(("count", "is_clean"), [(1, False), (4, True)])
+def test_a_night_whose_only_run_is_blamed_on_a_pause_is_not_called_clean(
+    world: World, monkeypatch: pytest.MonkeyPatch, count: int, is_clean: bool
+) -> None:
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        report = await _night_ended(world, await _start_night(world, replace(REQUEST, count=count)))
+        assert [bug.freeze for bug, _ in report.bugs] == ["blamed"]
+        assert (not complaints_about(report)) == is_clean
+
+    _fail_in_doubt(world, monkeypatch, 1, 0.3, "clean")
+    world.run(story())
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-paused-worker-failed-a-night.md")
+def test_a_true_bug_that_showed_once_across_a_pause_and_never_replays_fails_its_night(
+    world: World,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Nothing tells it from the sound controller of the test above."""
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        report = await _night_ended(world, await _start_night(world, replace(REQUEST, count=4)))
+        assert complaints_about(report) or not all(bug.freeze for bug, _ in report.bugs)
+
+    _fail_in_doubt(world, monkeypatch, 1, 0.3, "clean")
+    world.run(story())
