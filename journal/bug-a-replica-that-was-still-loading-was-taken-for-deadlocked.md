@@ -17,11 +17,12 @@
 **How it showed.** With an invariant such as `one-master`, the same toy was reported for a violation, `grace` after it listened.
 
 **Fix.** `grace` does not run while a restarted replica listens but has not spoken to a switch, for `startup` at most. An invariant's command is not run meanwhile.
-A standby is not waited for, since it may never speak, and would buy the leader time. The exception is the [last one to have served the switches](bug-a-restarted-leader-excused-a-slow-takeover.md), if the others are too few to take over.
+A standby is not waited for, since it may never speak, and would buy the leader time. The exception is the [last one to have served the switches](bug-a-restarted-leader-excused-a-slow-takeover.md), if no other is left to take over.
 
 **Test.** `test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading`, `test_nor_is_one_that_a_command_checks` and `test_a_restarted_standby_buys_a_slow_leader_no_time`.
 
 **Cost.** A replica that hangs before it speaks has its violation reported `startup` later. A violation that the others mend late, but while it is still loading, is not reported. That was already so for a replica that listens last.
 
-**One case is still open.** A replica that greets its switches and loads afterwards looks just like one that has loaded and is wrong. To wait `startup` after every restart would pass every bug that is mended late.
-A standby that is loading looks like any other standby. Only a `ready` condition can tell. `test_nor_against_one_that_greets_its_switches_before_it_has_loaded` shows it, and is expected to fail.
+**Two cases are still open.** A replica that greets its switches and loads afterwards looks just like one that has loaded and is wrong. To wait `startup` after every restart would pass every bug that is mended late.
+A standby that is loading looks like any other standby, and so does an old leader whose vote the only other running replica needs. Only a `ready` condition can tell.
+`test_nor_against_one_that_greets_its_switches_before_it_has_loaded` and `test_or_if_the_one_that_is_left_needs_its_vote` show these cases, and are expected to fail.

@@ -6,8 +6,9 @@
 
 **Cause.** `grace` stood still while the last replica to have served the switches might be loading. The old leader is that replica for exactly as long as the takeover is outstanding.
 
-**Fix.** It is waited for only if the replicas that have been running since it last served are no majority without it. In a pair, the other one is enough.
+**Fix.** It is waited for only if no other reachable replica has been running since it last served. Whichever replica serves next has then been restarted, and silent until it serves, so no running replica's takeover is excused.
+The first versions of this fix also waited if the others were no majority. That still passed a slow takeover in a pair, or among three with one down, since Winnow cannot know whether a takeover needs a majority.
 
-**Test.** `test_nor_does_the_old_leader_buy_a_slow_takeover_any_by_coming_back_as_a_standby` and `test_but_it_may_load_for_long_if_the_others_are_too_few_to_take_over`, in `tests/testbed/test_deadlocks.py`.
+**Test.** `test_nor_does_the_old_leader_buy_a_slow_takeover_any_by_coming_back_as_a_standby`, `test_nor_if_only_one_of_three_is_left_to_take_over` and `test_but_it_may_load_for_long_if_no_other_is_left_to_take_over`, in `tests/testbed/test_deadlocks.py`.
 
-**Cost.** A controller whose standbys never take over is blamed while its leader loads, as it is while that leader is down.
+**Cost.** A controller whose remaining standbys do not take over is blamed while its leader loads, even if they need that leader's vote. That is [the older bug](bug-a-replica-that-was-still-loading-was-taken-for-deadlocked.md), which is open again for this case, since a false alarm is the lesser harm.

@@ -1,4 +1,4 @@
-# The ordering of the first election lapsed before the replicas were up (partly open)
+# The ordering of the first election lapsed before the replicas were up
 
 **How it showed.** On busy cores, `test_a_scenario_names_the_winner_of_each_election` had the wrong first winner. With six busy loops on each core, the named replica won 5 times in 15, as by chance.
 
@@ -9,6 +9,8 @@
 **Fix.** While a process is still starting up, only idle time counts towards that limit. That left 1 election in 20 to a rival that was up before the winner.
 So until the winner's controller has spoken to a switch, its rivals' clocks run at a fiftieth. The named replica then won all of 159 elections, 52 of them with four busy loops on each core.
 
-**One case is still open.** The test's toy, whose replicas are busy for 1.5 s as they start, has had the wrong winner once since then. The cause is not known, so the test is marked as expected to fail.
+**A third cause.** The test's toy still had the wrong winner in 42 of 55 runs, when four ran at once on three cores. It calls `stat` in a loop, and the timekeeper stops a thread at each such call.
+Once the controller had not slept for a quarter of `grace`, Winnow looked at its threads in `/proc`, and took a stopped one for idle. That false idle time used up the ordering's limit.
+A thread that the timekeeper has stopped now counts as busy, if its processes have used any CPU since the last look. In the same setting the named replica then won 74 times in 74.
 
 **Test.** `tests/replay/test_elections.py::test_it_names_the_first_winner_though_the_replicas_take_long_to_start`.

@@ -53,7 +53,6 @@ def test_a_scenario_names_the_winner_of_each_election(tmp_path: Path, real_time:
     assert bool(trace.summary.skipped_s) != real_time
 
 
-@pytest.mark.xfail(reason="a rival still wins now and then", strict=False)
 @pytest.mark.parametrize("winner", [0, 2])
 def test_it_names_the_first_winner_though_the_replicas_take_long_to_start(
     tmp_path: Path, winner: int

@@ -277,6 +277,29 @@ def test_a_restart_that_takes_much_cpu_is_not_taken_for_spinning(
     assert (status, "spin" in errors) == (0, False), errors
 
 
+@pytest.mark.parametrize(("mute_s", "expected"), [(3600, 4), (12, 0)])
+@pytest.mark.parametrize("then", [[], [SETTLE, *RESTART]], ids=["at the end", "until a restart"])
+def test_a_restarted_controller_that_reads_but_never_speaks_is_not_clean(
+    tmp_path: Path, mute_s: int, expected: int, then: list[object]
+) -> None:
+    target = make_target(tmp_path / "toy", "")
+    (target / "controller.py").write_text(f"""
+import socket, sys, threading, time
+listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+lives = open("lives", "a", buffering=1)
+lives.write("\\n")
+def read(connection):
+    while connection.recv(4096):
+        pass
+while True:
+    connection, hello = listener.accept()[0], bytes((4, 0, 0, 8, 0, 0, 0, 0))
+    threading.Thread(target=read, args=[connection]).start()
+    threading.Timer({mute_s} * (lives.tell() == 2), connection.sendall, [hello]).start()
+""")
+    status, errors = record(tmp_path, target, *RESTART, *then)
+    assert (status, "said nothing" in errors) == (expected, bool(expected)), errors
+
+
 def test_a_restarted_standby_buys_a_slow_leader_no_time(tmp_path: Path) -> None:
     """The leader gives its switches up for four times `grace`, while the standby is silent."""
     code = f"""
@@ -327,14 +350,35 @@ def test_nor_does_the_old_leader_buy_a_slow_takeover_any_by_coming_back_as_a_sta
     assert status == expected, errors
 
 
-@pytest.mark.parametrize(
-    "others",
-    [[RESTART[0] | {"replica": 2}], [it | {"replica": 1} for it in RESTART]],
-    ids=["one is down", "one was restarted with it"],
+def restart_of(replica: int) -> list[object]:
+    return [each | {"replica": replica} for each in RESTART]
+
+
+ONE_IS_LEFT = pytest.mark.parametrize(
+    "others", [restart_of(2)[:1], restart_of(2)], ids=["one is down", "one was restarted with it"]
 )
-def test_but_it_may_load_for_long_if_the_others_are_too_few_to_take_over(
+
+
+@ONE_IS_LEFT
+def test_nor_if_only_one_of_three_is_left_to_take_over(
     tmp_path: Path, others: list[object]
 ) -> None:
+    code = "time.sleep(3600 * (is_later and not me))\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
+    target = taking_turns(tmp_path / "toy", f"{code}time.sleep(10 * me)")
+    status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
+    assert status == 1, errors
+
+
+def test_but_it_may_load_for_long_if_no_other_is_left_to_take_over(tmp_path: Path) -> None:
+    target = taking_turns(tmp_path / "toy", "time.sleep(3600 * me + 10 * is_later)")
+    others = *restart_of(1), *restart_of(2)
+    status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
+    assert status == 0, errors
+
+
+@pytest.mark.xfail(reason="it looks like a standby beside a slow takeover", strict=True)
+@ONE_IS_LEFT
+def test_or_if_the_one_that_is_left_needs_its_vote(tmp_path: Path, others: list[object]) -> None:
     target = taking_turns(tmp_path / "toy", "time.sleep(3600 * me + 10 * is_later)")
     status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
     assert status == 0, errors

@@ -135,16 +135,15 @@ class Testbed(Deployment):
         self.loading_s += passed_s if self.is_loading else 0.0
 
     def _is_needed_to_lead(self, port: ControlPort) -> bool:
-        """Whether a replica was the last to serve the switches, and those that have been running
-        since then are too few to take over without it.
+        """Whether a replica was the last to serve the switches, and no other has been running
+        since then. Whichever serves them next must then have been restarted, and silent until then,
+        so to wait excuses no slow takeover.
         """
         if not self._served_last(port):
             return False
         until_s = port.served_until_s
         heirs = {it.number for it in self.replicas if it.main.started_s < until_s} - {port.replica}
-        heirs = set(filter(self.is_reachable, heirs))
-        # A standby in a pair can only be meant to take over alone.
-        return not (heirs if len(self.replicas) == 2 else self.is_majority(heirs.__contains__))
+        return not any(map(self.is_reachable, heirs))
 
     def _set_speeds(self) -> None:
         orders, everyone = self.policy.orders.timers, [it.id for it in self.supervisor.members]
@@ -385,11 +384,19 @@ class Testbed(Deployment):
     def why_unread(self, probed: list[ControlPort]) -> str:
         """Names a replica that has yet to read its probe, or returns "". A standby need not read,
         but the last replica to serve the switches is no standby until another has taken over.
+        To read is not enough if none of them speaks.
         """
         for port in [each for each in probed if not each.has_read_probe()]:
             if not port.is_standing_by or self._served_last(port):
                 return f"replica {port.replica} had stopped reading from its switches"
-        return ""
+        return "the controller has said nothing on its new connections" if self._is_mute() else ""
+
+    def _is_mute(self) -> bool:
+        """Whether no replica speaks to a switch any longer, though no fault stands in the way."""
+        is_hindered = self.cut_channels or self.exchange.conditions.are_any
+        if is_hindered or self.exchange.holds_any or self.target.openflow.own_switches:
+            return False
+        return self.are_all_in_service and all(port.is_mute for port in self.control_ports)
 
     def _served_last(self, port: ControlPort) -> bool:
         return port is max(self.control_ports, key=lambda each: each.served_until_s)

@@ -47,6 +47,35 @@ def test_a_log_that_is_emptied_and_filled_between_two_looks_is_read_anew(
     assert lines == ["appended"]
 
 
+def lines_after_overwriting(path: Path, old: str, *pieces: str) -> list[str]:
+    path.write_text(old)
+    lines = list[str]()
+    with closing(LogFile(path, lines.append)) as log, path.open("r+") as stream:
+        log.read()
+        lines.clear()
+        for piece in pieces:
+            stream.write(piece)
+            stream.flush()
+            log.read()
+    return lines
+
+
+@pytest.mark.parametrize(
+    "pieces",
+    [["lost\n"], ["up\n"], ["lost\n", "leaving\n"], ["a line that is longer than both\n", "on\n"]],
+)
+def test_a_log_that_is_overwritten_in_place_gives_its_new_lines_and_no_old_one(
+    tmp_path: Path, pieces: list[str]
+) -> None:
+    lines = lines_after_overwriting(tmp_path / "log", "born\nleading\n", *pieces)
+    assert lines == "".join(pieces).splitlines()
+
+
+@pytest.mark.xfail(reason="it looks like a log that was only touched", strict=True)
+def test_even_a_line_that_is_written_over_its_like(tmp_path: Path) -> None:
+    assert lines_after_overwriting(tmp_path / "log", "ready\n", "ready\n") == ["ready"]
+
+
 def logging_to_a_file(target: Target) -> Target:
     command = ("sh", "-c", '"$@" >> {state_dir}/log 2>&1; exit $?', "sh", *target.command)
     return replace(target, command=command, logs=("{state_dir}/log",))

@@ -114,6 +114,12 @@ class ControlPort:
         return any(self._in_use())
 
     @property
+    def is_mute(self) -> bool:
+        """Whether the replica has connections, and has spoken on none of them."""
+        connections = self._connections.values()
+        return bool(connections) and not any(each.has_spoken for each in connections)
+
+    @property
     def served_until_s(self) -> float:
         """When the replica last had a switch's connection in use. It is infinite while it has."""
         return inf if self.is_serving else self._last_served_s

@@ -19,6 +19,9 @@ from contextlib import suppress
 from pathlib import Path
 
 _BUSY_STATES = b"RD"
+# The timekeeper stops a thread for a moment at many system calls. A traced process that has been
+# sent SIGSTOP shows the same state, but its CPU clock stands still.
+_BUSY_STATES_AFTER_WORK = b"RDt"
 _STAT_BYTES = 512
 _THREAD_COUNT_FIELD = 17  # of /proc/PID/stat, counted from the state
 _CPU_FIELDS = slice(11, 15)
@@ -39,9 +42,10 @@ class _Thread:
         with suppress(OSError):
             self._children = os.open(f"{folder}/children", os.O_RDONLY)
 
-    def is_runnable(self) -> bool:
+    def is_runnable(self, has_run: bool) -> bool:
+        """`has_run` says that its process tree has used some CPU since the last look."""
         stat = os.pread(self._stat, _STAT_BYTES, 0)
-        return stat[stat.rindex(b")") + 2] in _BUSY_STATES
+        return stat[stat.rindex(b")") + 2] in (_BUSY_STATES_AFTER_WORK if has_run else _BUSY_STATES)
 
     def threads_in_its_process(self) -> int:
         stat = os.pread(self._stat, _STAT_BYTES, 0)
@@ -85,7 +89,8 @@ class IdleProbe:
 
     def _is_idle(self) -> bool:
         before_ns = self._cpu_ns()
-        if any(thread.is_runnable() for thread in self._threads.values()):
+        has_run, self._cpu_at_last_look_ns = before_ns != self._cpu_at_last_look_ns, before_ns
+        if any(thread.is_runnable(has_run) for thread in self._threads.values()):
             return False
         # Only a process that has run can have made a thread or a child.
         if before_ns != self._cpu_when_whole_ns:
@@ -97,12 +102,13 @@ class IdleProbe:
 
     def _is_crowd_idle(self, heard: int) -> bool:
         now_ns, cpu_ns = time.monotonic_ns(), self._cpu_ns()
+        has_run = cpu_ns != self._cpu_at_last_look_ns
         has_worked = cpu_ns - self._cpu_at_last_look_ns > _BUSY_SHARE * (
             now_ns - self._last_look_ns
         )
         self._last_look_ns, self._cpu_at_last_look_ns = now_ns, cpu_ns
         suspects = {*self._counts, *self._restless}
-        if has_worked or any(self._threads[each].is_runnable() for each in suspects):
+        if has_worked or any(self._threads[each].is_runnable(has_run) for each in suspects):
             return False
         if self._has_grown(suspects):
             self._look_again()
@@ -110,7 +116,7 @@ class IdleProbe:
         if heard == self._heard_at_census and now_ns < self._census_due_ns:
             return True
         for number, thread in self._threads.items():
-            if thread.is_runnable():
+            if thread.is_runnable(has_run):
                 self._restless.append(number)
                 return False
         if now_ns >= self._census_due_ns:

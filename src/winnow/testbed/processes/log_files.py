@@ -15,6 +15,7 @@ from winnow.trace.crashes import SHORTENED_LINE
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
 _MAX_LINE_BYTES = 64 << 10
 _READ_BYTES = 1 << 20
+_HEAD_BYTES = 64 << 10  # how much of a log file is watched for being overwritten
 
 
 class LineReader:
@@ -84,15 +85,17 @@ class _Tripwire:
 
 
 class LogFile:
-    """Follows a log file as `tail -F` does. It need not exist yet, and may be emptied or
-    rotated.
+    """Follows a log file as `tail -F` does. It need not exist yet, and may be emptied,
+    overwritten or rotated.
     """
 
     def __init__(self, path: Path, on_line: Callable[[str], None]) -> None:
         self._path = path
+        self._on_line = on_line
         self._lines = LineReader(on_line)
         self._stream: BinaryIO | None = None
         self._tripwire: _Tripwire | None = None
+        self._head = b""  # the start of what has been read
 
     def read(self) -> None:
         # What was written just before a rotation is still in the old file.
@@ -120,10 +123,28 @@ class LogFile:
             with suppress(OSError, ValueError):  # if it cannot be mapped, its size must do
                 self._tripwire = _Tripwire(self._stream)
         data = self._stream.read(_READ_BYTES)
-        if self._tripwire and self._tripwire.is_tripped():
+        head = os.pread(self._stream.fileno(), len(self._head), 0)
+        if len(head) < len(self._head) or (self._tripwire and self._tripwire.is_tripped()):
             self.close()  # it is read from its start when it has been opened again
-        elif data:
+            return
+        if head != self._head:
+            self._feed_changed_lines(head)
+        self._head = head + data[: _HEAD_BYTES - len(head)]
+        if data:
             self._lines.feed(data)
+
+    def _feed_changed_lines(self, head: bytes) -> None:
+        """Hands on the lines that were written over old ones. The others may be left over from an
+        earlier life of the writer, and must not count again.
+        """
+        *lines, unfinished = head.split(b"\n")
+        changed, offset = LineReader(self._on_line), 0
+        for line in lines:
+            if not self._head.startswith(line + b"\n", offset):
+                changed.feed(line + b"\n")
+            offset += len(line) + 1
+        if len(head) < _HEAD_BYTES:
+            self._lines.unfinished = unfinished
 
     def close(self) -> None:
         if self._tripwire:
@@ -131,3 +152,4 @@ class LogFile:
         if self._stream:
             self._stream.close()
         self._stream, self._tripwire, self._lines.unfinished = None, None, b""
+        self._head = b""
