@@ -8,4 +8,6 @@
 
 **Fix.** The tests first hand each switch to its home replica, by cutting its other channels for a second. The trigger waits until replica 2 has logged each move. Every assertion stands, and there is still one try. With both changes the trigger fired in 8 of 8 recordings, made at once on three busy cores, and with the first alone in 10 of 10.
 
+The example in Osprey's README, which is run as a test too, later failed for the same reason. It now begins with the same steps, from `masters-at-home.jsonl`, and fired in 25 of 25 recordings, five at once on three cores.
+
 **Test.** `tests/targets/test_osprey.py::test_a_trigger_fires_its_bug`.

@@ -8,12 +8,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from bench.second_controller.causes import REPLICAS, SETTLE, Line
+from bench.second_controller.causes import Line
 from bench.second_controller.on_etcd import PLOTS, OspreyCase
 from bench.second_controller.trial import Trial
 from tests.cli.test_commands import as_json
 from winnow.trace.targets.target_file import load_target
-from winnow.trace.topologies.topology_file import load_topology
 
 OSPREY = Path(__file__).parents[2] / "targets" / "osprey"
 BUGS = {
@@ -32,18 +31,7 @@ def mastership_at_home() -> list[Line]:
     Osprey waits only half a second for a replica to start, which a busy machine often exceeds.
     A replica that loses a switch for a while goes to the end of that switch's queue.
     """
-    others = [
-        {"switch": switch, "replica": replica}
-        for switch in load_topology("leaf-spine:8").switches
-        for replica in range(REPLICAS)
-        if replica != switch % REPLICAS
-    ]
-    return [
-        *({"do": "channel-down", **channel} for channel in others),
-        {**SETTLE, "wait": 1.0},
-        *({"do": "channel-up", **channel} for channel in others),
-        {**SETTLE, "wait": 1.0},
-    ]
+    return list(map(json.loads, (OSPREY / "masters-at-home.jsonl").read_text().splitlines()))
 
 
 def write_scenario(bugs: Iterable[str], path: Path) -> Path:
