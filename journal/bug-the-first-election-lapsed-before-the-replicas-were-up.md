@@ -13,4 +13,6 @@ So until the winner's controller has spoken to a switch, its rivals' clocks run 
 Once the controller had not slept for a quarter of `grace`, Winnow looked at its threads in `/proc`, and took a stopped one for idle. That false idle time used up the ordering's limit.
 A thread that the timekeeper has stopped now counts as busy, if its processes have used any CPU since the last look. In the same setting the named replica then won 74 times in 74.
 
-**Test.** `tests/replay/test_elections.py::test_it_names_the_first_winner_though_the_replicas_take_long_to_start`.
+**The rivals were held for too long.** An independent check of the fix found that a winner which needs a rival's vote before it speaks then lost 1 election in 6. The rivals are no longer held while the winner listens and the controller is idle.
+
+**Test.** `test_or_though_the_winner_needs_a_rivals_vote_before_it_speaks`, and `tests/replay/test_elections.py::test_it_names_the_first_winner_though_the_replicas_take_long_to_start`.

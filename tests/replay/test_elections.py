@@ -81,6 +81,32 @@ time.sleep(3600)
     assert elected(trace) == [winner]
 
 
+def test_or_though_the_winner_needs_a_rivals_vote_before_it_speaks(tmp_path: Path) -> None:
+    """A replica can vote after 20 ms. If the ordering lapses, replica 1 wins."""
+    code = b"""
+import fcntl, os, socket, sys, time
+replica, port = map(int, sys.argv[1:])
+listener = socket.create_server(("127.0.0.1", port))
+time.sleep(0.02)
+open(f"vote{replica}", "w").close()
+while not (os.path.exists("vote0") or os.path.exists("vote1")):
+    time.sleep(0.02)
+time.sleep(0.5 if replica == 1 else 0.8)
+fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX)
+print(f"replica {replica} is serving")
+listener.accept()[0].sendall(bytes((4, 0, 0, 8, 0, 0, 0, 0)))
+time.sleep(3600)
+"""
+    target = replace(
+        KESTREL,
+        command=("{python}", "-S", "{here}/voter.py", "{replica}", "{openflow_port}"),
+        files=(TargetFile("voter.py", code),),
+        check=replace(KESTREL.check, invariants=("crash",)),
+    )
+    trace = run(tmp_path, target, SETTLE | {"order": [winning(2, since=1)]})
+    assert elected(trace) == [2]
+
+
 def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Path) -> None:
     recorded = run(tmp_path, KESTREL, *(line for _ in range(8) for line in failover()))
     replayer = Replayer(recorded)

@@ -155,6 +155,8 @@ class Testbed(Deployment):
             self._gained_s.clear()
         self._write_off_lost_time(everyone)
         silent = (it for it in self.control_ports if not (self.has_started or it.has_spoken))
+        # One that listens and is asleep may be waiting for a rival's vote.
+        silent = (it for it in silent if not (it.has_been_reached and self.is_still))
         not_up = {ProcessId(it.replica, self.layout.controller) for it in silent}
         state = self.is_still, self.is_in_service, self._gained_s, not_up
         self.clock.set_speeds(speeds_for(orders, everyone, self._leads, *state))

@@ -59,7 +59,8 @@ def speeds_for(
     `leads` says whether a process is a leader. If two of the `orders` apply to one process, the
     later one counts. `gained_s` is how far each clock has got ahead since they came into force,
     without the time that it lost while its leader could be heard. `not_up` has the
-    controllers that have not yet spoken to a switch, while the run starts.
+    controllers that have not yet spoken to a switch, while the run starts, unless they listen and
+    all is idle.
     """
     everyone = list(processes)
     leaders = list(filter(leads, everyone))
