@@ -23,7 +23,7 @@ from chaos.rhythm import RETRY_S, Rhythm
 from chaos.webhook import Receiver
 
 _RECENT = 60
-# Such a search takes some 550 replays, and one is set aside after 400.
+# Such a search takes some 700 replays, and one is set aside after 400.
 _LONG_WIRES = 46
 _LONG_JOBS = 2
 _POURERS = 4

@@ -55,6 +55,7 @@ KINDS: dict[str, Callable[[int], Bug]] = {
     "a timer": lambda seed: Bug(1000, (frozenset([100 + seed % 50, 900]),), timer_s=3.0),
     "4 of 1,000": partial(_bug, Bug, 1000, 4),
     "10 of 300": partial(_bug, Bug, 300, 10),
+    "46 of 66": partial(_bug, Bug, 66, 46),
     "90%": partial(_bug, Bug, 200, 4, rate=0.9),
     "70%": partial(_bug, Bug, 200, 4, rate=0.7),
     "50%": partial(_bug, Bug, 200, 4, rate=0.5),

@@ -509,3 +509,10 @@ def test_the_kinds_that_earlier_results_needed_are_guessed_first() -> None:
     for kinds, is_guessed in (((), False), (("move", "move"), True)):
         (first,) = Search(outline, Limits(topology=False, needed_kinds=kinds)).plan(1).start
         assert (50 in first.subsequence.inputs) == is_guessed
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_bug_that_needs_most_of_its_inputs_still_sheds_the_others(seed: int) -> None:
+    bug = planted(seed, size=46, inputs=66)
+    run = Run(bug, seed, slots=8, limits=Limits(replays=1000, topology=False))
+    assert set(result_of(run).subsequence.inputs) == bug.causes[0]

@@ -22,6 +22,10 @@ Member = TypeVar("Member", bound=Hashable)
 # The least and the greatest chance that a cut is given. The miss of a longer shot would hardly move
 # the belief, so it would be tried again and again. Parts that are safer than this all go at once.
 _LEAST_CHANCE, _SAFE_CHANCE = 0.2, 0.7
+# A belief expects few parts to be needed. If most are, it blames every miss on a few, and goes on
+# trusting wide cuts of the rest. So cuts are halved, as in delta debugging, each time that misses
+# with this much blame have led to nothing. For a bug that always comes, that is about two dozen.
+_BLAME_TO_HALVE = 48.0
 
 
 class Parts(Generic[Member]):
@@ -77,15 +81,21 @@ class Cutter(Generic[Member]):
     """
 
     def __init__(
-        self, parts: Parts[Member], trials: Iterable[Trial], standard: Standard, cost: float = 0.0
+        self,
+        parts: Parts[Member],
+        trials: Iterable[Trial],
+        standard: Standard,
+        cost: float = 0.0,
+        fruitless_misses: int = 0,
     ) -> None:
         """`trials` are the shortened traces that were replayed so far.
 
         `cost` is the time that each kept input adds to a replay, where a replay with no inputs
-        costs 1.
+        costs 1. `fruitless_misses` counts the misses since a new shortened trace last hit.
         """
         self.parts = parts
         self._miss_blame, self._cost = standard.blame(0, 1), cost
+        self._halvings = int(fruitless_misses * self._miss_blame / _BLAME_TO_HALVE)
         self._blames: dict[bytes, float] = defaultdict(float)
         outcomes, running = {}, []
         for trial in trials:
@@ -113,6 +123,7 @@ class Cutter(Generic[Member]):
         costs, odds = 1 + self._cost * kept, np.clip(chances, 1e-9, 1 - 1e-9)
         entropy = -odds * np.log(odds) - (1 - odds) * np.log(1 - odds)
         last = int((entropy / costs * (chances >= _LEAST_CHANCE)).argmax())
+        last >>= self._halvings
         # A belief keeps one chance for each part, so it cannot hold "one of these, but who knows
         # which". It might then ask for the same wide cut for ever, and so that cut is halved.
         while last and self._blames[np.sort(order[: last + 1]).tobytes()] >= 2 * self._miss_blame:

@@ -31,7 +31,9 @@ def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         # The hits of larger candidates mislead, as they do if the trace holds a second cause.
         trials = [each for each in trials if not each.hits or each.size.inputs < lead.size.inputs]
     standard = acceptance.standard_for_inputs(lead.size.inputs - 1)
-    weighing = trials, standard, pacing.input_cost_s / pacing.empty_cost_s
+    last_hit = max((each.rank for each in bench.evidence.leads), default=lead.rank)
+    fruitless = sum(each.misses for each in missed if each.rank > last_hit)
+    weighing = trials, standard, pacing.input_cost_s / pacing.empty_cost_s, fruitless
     cutters = [Cutter(groups.pairs, *weighing)]
     if _has_no_cut(cutters[0]):
         cutters = [Cutter(groups.singles, *weighing)]
