@@ -29,6 +29,7 @@ from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
 from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
+from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.supervisor import Supervisor
 from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.recording import Recording
@@ -73,6 +74,7 @@ class Deployment:
         self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
         self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
+        self.memory = MemoryWatch()
         self._build_machines(workspace)
         self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
@@ -179,6 +181,7 @@ class Deployment:
     def _note_exit(self, member: Member) -> None:
         process = member.process
         assert process and process.exit_status is not None
+        self.memory.require_another_cause(str(member), process.exit_status)
         self._cut_connections(member)
         name = member.id.name if self.target.processes else ""
         log, status = list(process.log), process.exit_status

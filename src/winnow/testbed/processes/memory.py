@@ -1,0 +1,39 @@
+"""Notices that the kernel has killed a process because memory had run out."""
+
+import re
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+from winnow.testbed.errors import ControllerError
+
+COUNTERS = Path("/proc/vmstat")
+_KILLS = re.compile(r"^oom_kill (\d+)", re.MULTILINE)
+_KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)  # the second is how a shell passes it on
+
+
+class MemoryWatch:
+    """The kernel counts such kills for the whole machine, and does not say whom they hit."""
+
+    def __init__(self) -> None:
+        self._kills_before = _kills_so_far()
+
+    def require_another_cause(self, who: str, exit_status: int | None) -> None:
+        """Ends the run if a process that ended in this way may have been killed for lack of memory.
+
+        Nobody can say who had used it up, so the controller is neither blamed nor excused.
+        """
+        if exit_status not in _KILLED or self._kills_before is None:
+            return
+        if (_kills_so_far() or 0) > self._kills_before:
+            raise ControllerError(
+                f"{who} was killed when the machine's memory had run out, which may be the "
+                "controller's doing or another program's; run it again with more memory free"
+            )
+
+
+def _kills_so_far() -> int | None:
+    with suppress(OSError):
+        if found := _KILLS.search(COUNTERS.read_text()):
+            return int(found[1])
+    return None
