@@ -11,4 +11,19 @@ Only the first question was answered. All four nights were at `3fb6627`, on fres
 | the same with `kestrel16` | 451765 | 68 failures in 7 unsorted entries; no result |
 
 With the bugs on, three searches shared the part of two workers that was not fuzzing. Each got 110 to 150 s of a worker, in which it made 37 to 91 replays, and none had ended when the time was up.
-No earlier commit was run under the same load, so this does not show whether searches have become slower. The last count of entries is still [the one from before the change](one-entry-for-each-bug.md#the-figures), and is likely to be too low now.
+No earlier commit was run under the same load, so this does not show whether searches have become slower.
+
+## Longer nights
+
+Two more nights ran at `d608b4d`, as `python -m bench.nightly SUBJECT --minutes 22 --workers 3 --wait-s 120 --sample 30`. The whole farm had three cores. Tests shared them for about half of Heron's night, and for the last minutes of the check of Kestrel's list.
+
+| | `kestrel16`, seed 497880 | `heron`, seed 973853 |
+|---|---|---|
+| Failures; results; failures left unsorted | 183; 7; 142 | 138; 5; 133 |
+| Entries, for so many bugs; entries that mix two | 6 for 6; none | 5 for 5; none |
+| Planted bugs listed | 6 of 10 | 5 of 8 |
+| Sampled duplicates under the wrong bug | 0 of 27, and 3 more did not fail again | there were no duplicates |
+| From a bug's first failure to its result, in the geometric mean | 752 s | 879 s |
+
+So a night on so small a farm does list its bugs, and rightly, but slowly. With about one result for each bug, it says little about how many entries a long night would have.
+[The earlier nights](one-entry-for-each-bug.md#the-figures) had eight workers and gave searches a larger share, so their 116 s cannot be compared with these times.
