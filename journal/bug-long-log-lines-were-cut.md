@@ -6,7 +6,7 @@
 
 **Cause.** One limit served both what is kept of a log and what is searched in it.
 
-**Fix.** Patterns see 64 KiB of a line, and so does the reading of a crash for the last hundred lines. A value that runs into that limit is not taken for a state, and the run warns. A pattern is tried on a long line only if the line has the pattern's plain text, since one that begins with `.*` would take seconds to fail. An older trace's crash is compared as before if its last lines were cut.
+**Fix.** Patterns see 64 KiB of a line, and so does the reading of a crash for the last hundred lines. A value that runs into that limit is not taken for a state, and the run warns. A pattern is tried on a long line only if the line has the pattern's plain text, since one that begins with `.*` would take seconds to fail. An independent check of this fix found ordinary patterns that still took tens of seconds, so one that begins with a repeat is now tried only once in each run of such characters. An older trace's crash is compared as before if its last lines were cut.
 
 **Still open.** What lies past 64 KiB is not seen, so a replica's earlier value stays in force. Some limit is needed against a controller that never ends its line.
 

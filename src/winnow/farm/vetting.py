@@ -7,6 +7,7 @@ that none of those which read a trace can be made to take long.
 """
 
 import asyncio
+import math
 import sys
 import time
 from collections.abc import Callable
@@ -31,12 +32,18 @@ def _within_the_limit(check: Callable[[bytes], Result], data: bytes) -> Result:
     def look_at_the_time(*_: object) -> None:
         # The thread's clock costs a system call to read, and the other does not.
         if time.monotonic() > not_before_s and time.thread_time() > give_up_s:
+            # Python drops a hook that raises, and a finalizer that is running swallows the error.
+            # So a second hook, which never raises, puts this one back at the next call.
+            sys.settrace(lambda *_: sys.setprofile(look_at_the_time))
             remedy = "simplify its target or topology"
             raise BadInputError(f"it takes more than {LONGEST_CPU_S:.0f} s to check ({remedy})")
 
     # A thread cannot be cancelled, but Python calls this at each call of a function in it.
+    tracer = sys.gettrace()
     sys.setprofile(look_at_the_time)
     try:
         return check(data)
     finally:
+        not_before_s = math.inf
+        sys.settrace(tracer)
         sys.setprofile(None)

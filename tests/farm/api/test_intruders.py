@@ -25,6 +25,7 @@ from winnow.farm.machines.keys import machine_named_in
 from winnow.farm.records import tokens
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import UnavailableError
+from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace
 from winnow.trace.hashing import blob_id
@@ -143,6 +144,30 @@ def test_a_request_that_is_slow_to_check_in_any_way_is_refused(
         url, headers = f"{farm.url}/v1/{route}", {"Authorization": "Bearer s"}
         response = httpx.post(url, content=body, headers=headers, timeout=60)
     assert (response.status_code, "to check" in response.text) == (400, True)
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_even_if_its_time_runs_out_while_a_finalizer_runs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(vetting, "LONGEST_CPU_S", 0.05)
+
+    def work() -> None:
+        until_s = time.thread_time() + 0.2
+        while time.thread_time() < until_s:
+            pass
+
+    class Garbage:
+        def __del__(self) -> None:
+            work()
+
+    def check(_data: bytes) -> None:
+        Garbage()
+        work()
+
+    with pytest.raises(BadInputError, match="to check"):
+        asyncio.run(vetting.vet(check, b""))
+    assert asyncio.run(vetting.vet(len, b"sound")) == 5
 
 
 @pytest.mark.parametrize("route", ["trace", "bundle", "campaign"])

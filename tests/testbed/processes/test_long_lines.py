@@ -1,7 +1,10 @@
 """What a controller says far into one line of its log counts like the rest."""
 
 import json
+import random
+import re
 import time
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -101,3 +104,42 @@ def test_a_crash_whose_line_an_earlier_version_cut_still_comes_back() -> None:
     summary = Summary(0, 0, 0, 0, 0, Violation("crash", (then,)), log_tails=(line[:4096],))
     recorded = with_crash_read_anew(replace(summary, crash_rules=1)).violation
     assert recorded and same_violation(recorded, crash_violation(0, 3, [line]))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "line"),
+    [
+        (r"(?P<k>.*) is (?P<v>\d+)", "aa:bb " * 10_000 + " is up"),
+        (r"(?P<k>\w+) (?P<v>\d+)", "deadbeef" * 7500 + " x"),
+        (r"(?i).*leader is (?P<v>\d+)", "aa:bb " * 10_000),
+    ],
+    ids=["its text is there", "its text is a blank", "any case"],
+)
+def test_nor_does_one_whose_plain_text_cannot_rule_the_line_out(pattern: str, line: str) -> None:
+    began_s = time.process_time()
+    assert LinePattern(pattern).search(line) is None
+    assert time.process_time() - began_s < 0.5
+
+
+def test_a_pattern_finds_just_what_python_finds() -> None:
+    chance = random.Random(1)
+    starts = [
+        r".*",
+        r"a+",
+        r"\w+?",
+        r"[^b]*",
+        r"(?P<k>.+)",
+        r"(?i:A+)",
+        r"(a+|b)",
+        r"(?:ab)+",
+        r"a{2,}",
+        r"a{1,2}",
+        r"(a+)b\1",
+        r"a++",
+    ]
+    for start, rest in product(starts, ["", "b", r"\b b", "(?<=a)b$", "a|b", "(b*) "]):
+        ours, pythons = LinePattern(start + rest), re.compile(start + rest)
+        for _ in range(200):
+            line = "".join(chance.choices("aab A", k=chance.randrange(9)))
+            found, wanted = ours.search(line), pythons.search(line)
+            assert (found and found.regs) == (wanted and wanted.regs), (start + rest, line)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from itertools import groupby
 from pathlib import Path
-from re import _parser
+from re import _compiler, _parser
 from typing import BinaryIO
 
 from winnow.trace.crashes import SHORTENED_LINE
@@ -16,6 +16,7 @@ from winnow.trace.crashes import SHORTENED_LINE
 _MAX_LINE_BYTES = 64 << 10
 _READ_BYTES = 1 << 20
 _HEAD_BYTES = 64 << 10  # how much of a log file is watched for being overwritten
+_ONE_CHARACTER = (_parser.ANY, _parser.IN, _parser.LITERAL, _parser.NOT_LITERAL)
 
 
 class LineReader:
@@ -37,13 +38,32 @@ def is_cut(line: str) -> bool:
     return len(line) > SHORTENED_LINE and len(line.encode()) >= _MAX_LINE_BYTES
 
 
+def _compile_for_long_lines(pattern: str) -> re.Pattern[str]:
+    """Gives a pattern that finds the same, but does not try one run of characters again and again.
+
+    A pattern that begins as ".*" or "[a-z]+" does, and fails at the start of a run, fails all along
+    that run too. So it is made to look behind it, which takes the square out of its time.
+    """
+    parts = tree = _parser.parse(pattern)
+    while parts and parts[0][0] is _parser.SUBPATTERN:
+        parts = parts[0][1][-1]
+    is_repeat = parts and parts[0][0] in (_parser.MAX_REPEAT, _parser.MIN_REPEAT)
+    if is_repeat and "GROUPREF" not in repr(tree):
+        _, most, body = parts[0][1]
+        is_one_character = len(body) == 1 and body[0][0] in _ONE_CHARACTER
+        if is_one_character and most is _parser.MAXREPEAT:
+            parts.insert(0, (_parser.ASSERT_NOT, (-1, body)))
+    compiled: re.Pattern[str] = _compiler.compile(tree)
+    return compiled
+
+
 class LinePattern:
     """A target's regular expression for the lines of a log."""
 
     def __init__(self, pattern: str) -> None:
-        self._pattern = re.compile(pattern)
-        # A pattern such as ".*leader is" takes seconds to fail on a long line. So the plain text
-        # that every match must have is looked for first.
+        self._pattern = _compile_for_long_lines(pattern)
+        # A pattern may still take seconds to fail on a long line. So the plain text that every
+        # match must have is looked for first.
         parts = () if self._pattern.flags & re.IGNORECASE else _parser.parse(pattern)
         runs = groupby(parts, key=lambda part: part[0] is _parser.LITERAL)
         self._texts = ["".join(chr(code) for _, code in run) for is_text, run in runs if is_text]
