@@ -42,7 +42,8 @@ Usage = namedtuple("Usage", "free")
 class OneStore:
     """With a small disk. It stands for all five, as it would if it had a bucket."""
 
-    def __init__(self, farm: Farm, port: int) -> None:
+    def __init__(self, farm: Farm, port: int, server: BlobServer | None = None) -> None:
+        self.server = server
         self.farm = farm
         self.port = port
 
@@ -81,7 +82,7 @@ async def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterato
     server = BlobServer(config, "store1", BlobFolder(tmp_path, RESERVE_BYTES), judge)
     async with TestServer(server.application()) as serving:
         assert serving.port is not None
-        yield OneStore(farm, serving.port)
+        yield OneStore(farm, serving.port, server)
 
 
 async def test_idle_uploads_of_one_machine_hold_up_neither_users_nor_other_machines(
@@ -228,6 +229,10 @@ async def test_a_store_whose_own_slots_are_stuck_is_not_whole(
     access = store.farm.coordinator.access
     supervisor = BlobSupervisor(access, tmp_path, "store1", tmp_path)
     async with store.idle_uploads(access, SAVES_AT_ONCE), store.client(access) as blobs:
+        # On a stalled machine the uploads may begin only now, and are then not stuck yet.
+        assert store.server is not None
+        if not store.server._saves.is_jammed(0.1):
+            await asyncio.sleep(0.5)
         monkeypatch.setattr("winnow.farm.blobs.server.SILENCE_S", 0.1)
         (supervisor.stock,) = (await stocks_of(blobs)).values()
     assert "can take no trace" in supervisor.complaint()
