@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from itertools import groupby
 from pathlib import Path
-from re import _compiler, _parser
+from re import _compiler, _parser  # type: ignore[attr-defined]
 from typing import BinaryIO
 
 from winnow.trace.crashes import SHORTENED_LINE
