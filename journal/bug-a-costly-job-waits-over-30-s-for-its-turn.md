@@ -7,8 +7,8 @@
 **Cause.** Only for a minute after a loss did waiting jobs go first. After that a job got its fair share of workers' time, so costly replays came seldom, and the check of a log takes a turn too. That job had one turn for such a check, and its next 19 s later.
 
 **Fix.** For as long as the farm has fewer workers than it had, up to an hour, a job that has started no replay for 18 s goes first. That does not hold on a crowded farm, where it would give a flood of jobs all the workers.
-A worker that is sick but keeps calling is not missing. So after the first minute of such a fault, as on a sound farm, a job gets just its share.
+The same holds while a worker keeps calling but rests, has failed its latest task, or is avoided for a hang.
 
-**Test.** `test_a_job_with_costly_replays_starts_one_every_30_s_for_as_long_as_a_loss_lasts`. The first case was not run again on a real farm.
+**Test.** `test_a_job_with_costly_replays_starts_one_every_30_s_for_as_long_as_a_loss_lasts`, and `test_and_for_as_long_as_sick_workers_keep_calling`. The first case was not run again on a real farm.
 
-**Cost.** While workers are missing, and for an hour after some have been taken away for good, a job with costly replays or a small share can get well over its share.
+**Cost.** While workers are missing or sick, and for an hour after some have been taken away for good, a job with costly replays or a small share can get well over its share.

@@ -9,6 +9,6 @@ The other way round, a sick machine took a long campaign between two retries, an
 
 **Fix.** A job of replays writes a held answer to its log, and a campaign to its record. A campaign waits for up to an hour while the machine keeps calling. Campaigns that need another machine are passed over.
 
-**Test.** `test_a_held_answer_outlasts_its_coordinator`, and the last three tests of `tests/farm/simulation/test_sick_campaigns.py`.
+**Test.** `test_a_held_answer_outlasts_its_coordinator`, and three tests of `tests/farm/simulation/test_sick_campaigns.py`. `test_a_sick_machine_that_vanishes_before_its_retries_fails_no_campaign` is expected to fail.
 
-**Cost.** Each held answer, and each retry of a campaign, is one more write to the ledger. If the machine is gone for 120 s before its retries, nobody can tell whose fault it was, and the campaign still ends with no verdict.
+**Cost.** Each held answer, and each retry of a campaign, is one more write to the ledger. If the machine is gone for 120 s before its retries, nobody can tell whose fault it was, and the campaign still ends with no verdict. That is open. To drop the answer would pass a build that fails to start now and then, which `test_such_a_run_counts_if_its_machine_is_lost_before_it_can_be_retried` forbids with the very same answers.

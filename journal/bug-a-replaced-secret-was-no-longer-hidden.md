@@ -6,8 +6,8 @@
 
 **Cause.** `machines` was not among the hidden paths. And a file was hidden by a mount over it, which Linux drops in every sandbox once the file is replaced.
 
-**Fix.** `machines` is hidden. In place of the folder of a hidden file, a sandbox has an empty one, in which each other entry is shown by itself.
+**Fix.** `machines` is hidden. In place of the folder of a hidden file, a sandbox has an empty one, in which each other entry is shown by itself. Where that cannot be done, the worker does not start, and says which secret to move.
 
-**Test.** `test_a_shown_folder_gives_away_no_key_even_once_the_configuration_is_written_anew`.
+**Test.** `test_a_shown_folder_gives_away_no_key_even_once_the_configuration_is_written_anew`, and the two tests that follow it.
 
-**Cost.** A job does not see entries that are added to such a folder after its sandbox has started. A folder that is `writable`, cannot be listed or has over 500 entries is not shown in this way, so keep no secret directly in one.
+**Cost.** A job does not see entries that are added to such a folder after its sandbox has started. Inside a `writable` folder, what a job adds beside a secret is not kept. A worker does not start with a secret directly in a folder that is listed under `writable`, or in a shown one that cannot be listed or has over 500 entries.

@@ -11,3 +11,5 @@
 **Test.** `tests/cli/farm/test_stored_builds.py::test_the_trace_of_a_clean_campaign_goes_with_the_retention`, and `test_a_worker_cannot_have_another_file_deleted_by_calling_it_a_clean_run`.
 
 **Cost.** A coordinator reads each such trace once, and writes one entry to the ledger.
+
+The coordinator at first tried only once to note such a trace, so a short loss of the quorum left it for ever. It now keeps trying for a day and a half (`test_a_clean_runs_trace_goes_with_the_retention_though_the_stores_were_out_as_it_ended`). If it dies meanwhile, the trace stays, [as junk does](bug-junk-is-never-removed.md).

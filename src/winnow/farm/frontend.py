@@ -35,6 +35,8 @@ from winnow.trace.file import Cover, parse_cover
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
+_PAUSES_FOR_A_CLEAN_RUN_S = [2.0**doublings for doublings in range(17)]  # a day and a half in all
+
 CREATE_AT_ONCE = 32
 EXAMINE_AT_ONCE = 2
 MAX_NAME_LENGTH = 200
@@ -176,8 +178,16 @@ class Frontend:
     async def take_clean_run(self, campaign: str, trace: str) -> None:
         """Puts the trace of a clean run, which a worker saved to be checked, under the retention.
 
-        The worker may have pointed at any file, so only what a fuzzer made is taken.
+        The worker may have pointed at any file, so only what a fuzzer made is taken. Nothing else
+        names the trace, so this keeps trying through an outage of the stores.
         """
+        for pause_s in _PAUSES_FOR_A_CLEAN_RUN_S:
+            with suppress(store.UnavailableError, store.UnknownOutcomeError):
+                return await self._take_clean_run(campaign, trace)
+            await asyncio.sleep(pause_s)
+        return await self._take_clean_run(campaign, trace)
+
+    async def _take_clean_run(self, campaign: str, trace: str) -> None:
         with suppress(BadInputError):
             data, cover, _ = await self._fetch_a_workers(trace)
             if cover.header.made_by == "fuzz":

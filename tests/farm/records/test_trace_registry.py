@@ -174,6 +174,26 @@ def test_a_worker_cannot_have_another_file_deleted_by_calling_it_a_clean_run(mad
     asyncio.run(story())
 
 
+def test_a_clean_runs_trace_goes_with_the_retention_though_the_stores_were_out_as_it_ended(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def story() -> None:
+        frontend, storage = _frontend()
+        trace, get = parse_trace(TRACE), storage.blobs.get
+        fuzzed = encode_trace(replace(trace, header=replace(trace.header, made_by="fuzz")))
+        blob = await storage.blobs.put(fuzzed)
+
+        async def fail_once(_blob_id: str) -> bytes:
+            monkeypatch.setattr(storage.blobs, "get", get)
+            raise UnavailableError("no quorum")
+
+        monkeypatch.setattr(storage.blobs, "get", fail_once)
+        await frontend.take_clean_run("job", blob)
+        assert await frontend.registry.sweep(time.time() + 1) == 1
+
+    asyncio.run(story())
+
+
 @pytest.mark.parametrize("most_in_use", [0, 10])
 def test_the_first_sweeps_after_a_restart_delete_what_is_due(
     monkeypatch: pytest.MonkeyPatch, most_in_use: int

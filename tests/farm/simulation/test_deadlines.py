@@ -8,11 +8,14 @@ from itertools import pairwise
 
 import pytest
 
-from bench.farm.standin import Planted, hungry_trace, plan_for_ever, standin_trace
+from bench.farm.standin import Planted, StandinPerformer, hungry_trace, plan_for_ever, standin_trace
+from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_crowding import starve, submit
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
+from winnow.farm.messages import Failed, Outcome, Task
 from winnow.farm.store.bus import SILENCE_S
+from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
 
 
@@ -143,10 +146,20 @@ def test_jobs_with_small_shares_resume_within_30_s_on_a_crowded_farm(
     world.run(story())
 
 
-def longest_wait_of_a_slow_job_s(replay_s: float, monkeypatch: pytest.MonkeyPatch) -> float:
+def longest_wait_of_a_slow_job_s(
+    replay_s: float, monkeypatch: pytest.MonkeyPatch, keep_calling: bool = False
+) -> float:
     """In the 150 s after a loss that leaves it a third of a worker."""
     world = World(seed=0)
     monkeypatch.setattr(Search, "plan", plan_for_ever)
+    honest, sick = StandinPerformer.perform, list[object]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if current_machine() in sick:
+            return Failed("its disk is full", "worker")
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
 
     async def story() -> float:
         await world.start(coordinators=1, workers=5)
@@ -157,7 +170,8 @@ def longest_wait_of_a_slow_job_s(replay_s: float, monkeypatch: pytest.MonkeyPatc
         await asyncio.sleep(30)
         lost_s = world.now_s
         for node in world.workers[:2]:
-            node.machine.is_dead = True
+            node.machine.is_dead = not keep_calling
+            sick.append(node.machine)
         await asyncio.sleep(150)
         starts = (each for each in world.sightings if each.job == slow and each.event == "start")
         moments_s = [lost_s, *(each.at_s for each in starts if each.at_s > lost_s), world.now_s]
@@ -177,3 +191,7 @@ def test_a_job_with_costly_replays_starts_one_every_30_s_for_as_long_as_a_loss_l
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     assert longest_wait_of_a_slow_job_s(15.0, monkeypatch) <= 30
+
+
+def test_and_for_as_long_as_sick_workers_keep_calling(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert longest_wait_of_a_slow_job_s(15.0, monkeypatch, keep_calling=True) <= 30

@@ -220,3 +220,50 @@ def test_other_jobs_avoid_a_worker_that_hangs_but_not_one_whose_job_hung(
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
+
+
+def test_what_one_coordinator_has_learned_of_a_hanging_worker_spares_the_others(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    deadline = property(lambda assignment: assignment.began_s + 160)
+    monkeypatch.setattr(assignments.Assignment, "deadline_s", deadline)
+    world, honest, machines = World(seed=1), StandinPerformer.perform, list[object]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Fuzz):
+            machines.append(current_machine())
+            if machines[-1] is machines[0]:
+                await asyncio.Event().wait()
+        return await honest(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        await _start(world, range(1))
+        await asyncio.sleep(190)
+        await _ended(world, await _start(world, range(1, 25)), within_s=120)
+        assert machines.count(machines[0]) == 1
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-held-answer-was-forgotten.md")
+def test_a_sick_machine_that_vanishes_before_its_retries_fails_no_campaign(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, machines = World(seed=1), list[object]()
+    world.trusts_one_machine = False
+
+    def spoilt(_work: Fuzz) -> Outcome | None:
+        machines.append(current_machine())
+        if len(machines) == 2:
+            world.kill_current_machine()
+        return DEAF if machines[-1] is machines[0] else None
+
+    async def story() -> list[Job]:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        return await _ended(world, await _start(world, range(1)))
+
+    _spoil(monkeypatch, spoilt, after_s=1)
+    assert [job.state for job in world.run(story())] == ["done"]

@@ -4,6 +4,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, cast
 
@@ -123,6 +124,38 @@ def test_a_shown_folder_gives_away_no_key_even_once_the_configuration_is_written
         for name in ("worker.json", "store.json", "machines/w3.key"):
             write_private(farm / name, b"hunter2")
         assert it.communicate(b"\n")[0] == (b"" if hides_all else b"declared\n")
+
+
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
+def test_nor_does_a_folder_inside_a_writable_one(kind: str, secret: Path, tmp_path: Path) -> None:
+    config = WorkerConfig(access=cast(Any, None), sandbox=kind, writable=(str(tmp_path),))
+    sandbox = sandbox_for(config, secret, tmp_path / "worker")
+    scratch, script = sandbox.make_scratch(), f"echo; read _; cat {secret}"
+    command, pipe = sandbox.command(scratch, ["sh", "-c", script]), subprocess.PIPE
+    with subprocess.Popen(command, env=sandbox.environment(scratch), stdin=pipe, stdout=pipe) as it:
+        assert it.stdout and it.stdout.readline()
+        write_private(secret, b"hunter2")
+        secret.chmod(0o644)
+        assert it.communicate(b"\n")[0] == b""
+
+
+@pytest.mark.parametrize("why", ["is writable", "has over 500 entries", "cannot be listed"])
+def test_a_worker_does_not_start_with_a_secret_that_it_could_not_keep_hidden(
+    why: str, secret: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def list_unless_it_is_the_secrets(folder: Path) -> Iterator[Path]:
+        if folder == secret.parent:
+            raise PermissionError
+        return iterdir(folder)
+
+    shown, iterdir = [secret.parent], Path.iterdir
+    for number in range(500 if "500" in why else 0):
+        secret.with_name(str(number)).touch()
+    if "listed" in why:  # root can list any folder
+        monkeypatch.setattr(Path, "iterdir", list_unless_it_is_the_secrets)
+    writable = shown if "writable" in why else []
+    with pytest.raises(BadInputError, match=why):
+        choose_sandbox("auto", [secret], tmp_path / "worker", shown, writable)
 
 
 def test_with_no_sandbox_a_worker_runs_only_if_its_operator_says_so(

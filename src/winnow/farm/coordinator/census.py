@@ -38,6 +38,7 @@ class Census:
     def __init__(self) -> None:
         self.trusts_one_machine = False
         self.revoked: Collection[str] = ()  # machines, by an operator
+        self.hung_elsewhere: set[str] = set()  # the other coordinators' `hung_here`
         self._seen_s: dict[Place, float] = {}
         self._passed_s: dict[Place, float] = {}
         self._hung_until_s: dict[str, float] = {}  # these two by worker
@@ -59,6 +60,10 @@ class Census:
     @property
     def hung(self) -> set[str]:
         """The workers that jobs should do without, if they can, since a task has hung there."""
+        return self.hung_here | self.hung_elsewhere
+
+    @property
+    def hung_here(self) -> set[str]:
         return {worker for worker, until_s in self._hung_until_s.items() if self._now_s < until_s}
 
     def doubt_for_a_hang(self, place: Place) -> None:

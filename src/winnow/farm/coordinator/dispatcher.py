@@ -255,7 +255,8 @@ class Dispatcher:
         passed_over = sum(worker.is_passed_over for worker in self._idle.values())
         idle -= passed_over
         places, names = sample_of(sound), list(self._called_s)
-        return HeadCount(len(calls), idle, len(sound), resting, passed_over, places, names)
+        hung = sorted(self.scheduler.census.hung_here)
+        return HeadCount(len(calls), idle, len(sound), resting, passed_over, places, names, hung)
 
     def _reckon(self, now_s: float) -> None:
         """Works out each job's share of the workers anew, and marks as urgent those that have
@@ -283,14 +284,16 @@ class Dispatcher:
 
     def _count_missing_workers(self, now_s: float) -> None:
         workers, (most, had_s) = self.scheduler.count_by_name(), self._most_workers
-        misses_workers = workers < most and now_s - had_s < MISSED_FOR_S
+        are_gone = workers < most and now_s - had_s < MISSED_FOR_S
+        if not are_gone:
+            self._most_workers = workers, now_s
+        misses_workers = are_gone or self.scheduler.has_sick_workers
         if misses_workers:
             jobs = (it for it in self.scheduler.claims if it.demand and it.group != CAMPAIGNS)
             # Only a search knows what its replays cost. Any other job may need a whole worker.
             round_s = sum(each.cost_s or CROWDED_ROUND_S for each in jobs)
             self._is_crowded = round_s > CROWDED_ROUND_S * self.scheduler.workers
         else:
-            self._most_workers = workers, now_s
             if self._misses_workers and self._has_hurried:
                 self.scheduler.forget_debts()
             self._has_hurried = False

@@ -143,6 +143,7 @@ class HeadCount(Struct, frozen=True):
     passed_over: int = 0  # idle because the waiting tasks bar them; not among the `idle`
     places: list[Place] = []  # a few of the sound workers, for the census
     names: list[str] = []  # of every worker that has called lately, even if it has since moved on
+    hung: list[str] = []  # the workers that its jobs avoid, since a task has hung there
 
 
 class Bulletin(Struct, frozen=True):
@@ -230,6 +231,7 @@ class Scheduler:
         self.resting = sum(heads.resting for heads in counts)
         self.passed_over = sum(heads.passed_over for heads in counts)
         self.census.note((place for heads in counts for place in heads.places), now_s)
+        self.census.hung_elsewhere = {name for heads in counts[1:] for name in heads.hung}
         self.census.note_callers([heads.names for heads in counts])
         self._gather()
         self._divide()
@@ -237,6 +239,11 @@ class Scheduler:
     def forget_debts(self) -> None:
         for claim in self.own.values():
             claim.owed_s = 0.0
+
+    @property
+    def has_sick_workers(self) -> bool:
+        """Whether some workers keep calling, and yet do no work."""
+        return bool(self.resting or self.sound < self.workers or self.census.hung)
 
     def count_by_name(self) -> int:
         """How many workers the farm has, for display.

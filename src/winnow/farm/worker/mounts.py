@@ -86,24 +86,37 @@ class Mounts:
 
 
 def _show_entry_by_entry(folder: Path, by_place: dict[Path, list[str]]) -> None:
-    """Puts an empty folder in place of a read-only one, and shows in it what that has now.
+    """Puts an empty folder in place of one with a hidden file, and shows in it what that has now.
 
     Linux drops a mount that covers a file once that file is replaced, as `winnow configure` does.
-    A sandbox that showed the folder itself would then show the new secrets.
+    A sandbox that showed the folder itself would then show the new secrets. So where this cannot
+    be done, there must be no sandbox.
     """
-    around = next((by_place[it] for it in (folder, *folder.parents) if it in by_place), [""])
-    if around[0] != "--ro-bind":
+    around = next((it for it in (folder, *folder.parents) if it in by_place), folder)
+    binding, *source = by_place.get(around, [""])
+    if source != [str(around)]:  # it is hidden already, or the scratch folder covers it
         return
+    if binding == "--bind" and around == folder:
+        raise _cannot_hide(folder, "is writable")
     try:
         entries = [each for each in folder.iterdir() if each.suffix != ".draft"]
-    except OSError:  # it may be entered, and not listed
-        return
-    if len(entries) <= _MOST_NEIGHBOURS:
-        by_place[folder] = ["--tmpfs"]
-        for entry in entries:
-            is_link = entry.is_symlink()
-            words = ["--symlink", str(entry.readlink())] if is_link else ["--ro-bind", str(entry)]
-            by_place.setdefault(entry, words)
+    except PermissionError:  # it may be entered all the same
+        raise _cannot_hide(folder, "cannot be listed") from None
+    if len(entries) > _MOST_NEIGHBOURS:
+        raise _cannot_hide(folder, f"has over {_MOST_NEIGHBOURS} entries")
+    by_place[folder] = ["--tmpfs"]
+    for entry in entries:
+        words = (
+            ["--symlink", str(entry.readlink())] if entry.is_symlink() else [binding, str(entry)]
+        )
+        by_place.setdefault(entry, words)
+
+
+def _cannot_hide(folder: Path, why: str) -> OSError:
+    return PermissionError(
+        f"a secret lies directly in {folder}, which {why}, so jobs could read it once it is "
+        "replaced; move it into a folder of its own"
+    )
 
 
 def system_paths(*, for_an_install: bool) -> list[Path]:
