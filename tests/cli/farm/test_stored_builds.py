@@ -329,6 +329,18 @@ def test_a_night_under_a_new_name_replays_the_open_bugs_but_not_another_programs
     assert night(other, "v1", statuses=(0,))["known"] == []
 
 
+def test_and_goes_on_doing_so_once_the_new_name_has_a_bug_of_its_own(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    bug = bug_found_in(compiled_build(tmp_path / "v1", "crash", "ctl"), "v1")
+    renamed = compiled_build(tmp_path / "v2", "crash", "ctl-2")
+    job = as_json("submit", crash_trace(renamed, tmp_path / "new.trace"))["job"]
+    assert as_json("status", job, "--wait")["state"] == "done"
+    as_json("mute", as_json("bugs", job)["bug"]["bug"], "--reason", "it is harmless")
+    report = night(renamed, "v2", statuses=(1,))
+    assert (bug, "still-there") in [(it["bug"]["bug"], it["finding"]) for it in report["known"]]
+
+
 def test_a_night_of_a_variant_with_more_replicas_passes_though_another_has_a_fixed_bug(
     farm: LocalFarm, tmp_path: Path
 ) -> None:

@@ -73,17 +73,19 @@ class KnownBugs:
         """Replays every known bug of this controller on the new build, and records which are fixed
         or back.
 
-        Under a name that has no bug yet, it replays those that this controller has had under other
-        names. It records nothing of them, since the new name may be a branch's.
+        It also replays those that this controller has had under its former names, or under any
+        other while this name has no bug. It records nothing of them, since it may be a branch's.
         """
         listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
         bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
-        if all(bug.state == "unsorted" for bug in listing.bugs):
-            others = [
-                it for it in self._client.bugs().bugs if it.state not in ("unsorted", "muted")
-            ]
-            are_own = _for_each(others, self._is_of_this_controller, deadline_s)
-            bugs = [*compress(others, are_own)]
+        others = [
+            bug
+            for bug in self._client.bugs().bugs
+            if bug.target != self._stored.target and bug.state not in ("unsorted", "muted")
+        ]
+        if others and any(bug.state != "unsorted" for bug in listing.bugs):
+            others = self._of_former_names(others)
+        bugs += compress(others, _for_each(others, self._is_of_this_controller, deadline_s))
 
         def recheck(bug: Bug) -> Recheck:
             try:
@@ -145,6 +147,17 @@ class KnownBugs:
         An unfixed one last seen in it does not.
         """
         return bug.state == "fixed" or bug.last_build != self._stored.build
+
+    def _of_former_names(self, bugs: Sequence[Bug]) -> list[Bug]:
+        """Those that are older than this name's first night, if their name has had no night since.
+
+        One that has is of a living branch, whose own nights look after its bugs.
+        """
+        nights = [(job.submitted_unix_s, job.target) for job in self._client.jobs(kind="night")]
+        own = (at_unix_s for at_unix_s, name in nights if name == self._stored.target)
+        since_unix_s = min(own, default=math.inf)
+        living = {name for at_unix_s, name in nights if at_unix_s > since_unix_s}
+        return [bug for bug in bugs if bug.target not in living and bug.first_unix_s < since_unix_s]
 
     def _is_of_this_controller(self, bug: Bug) -> bool:
         traces = TracesOfBug(traces_of_bug(self._client, bug, with_original=False, other_shapes=0))
