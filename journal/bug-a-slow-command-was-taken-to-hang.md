@@ -14,4 +14,6 @@ And `grace` left out the time in which the controller waited for a core, but not
 
 The fix at first knew a hung command by its witness, "no answer", so one that printed those very words was not tried again. An independent check of the fix found that. `test_a_command_that_says_no_answer_is_tried_again_like_any_other` shows it.
 
+The test suite then found that only an eighth of `grace` was left out at each look, though on a busy machine the looks are further apart. The rest added up, and a starved command was blamed in 3 of 3 runs on overloaded cores. All of a command's wait since the last look is now left out, and 3 of 3 pass. `test_nor_if_winnow_looks_at_it_seldom` shows it.
+
 **Cost.** A command that hangs is reported up to half of `grace` later, and one that waits for the controller gives it that much longer.

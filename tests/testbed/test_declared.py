@@ -1,7 +1,8 @@
 """Inputs and invariants that a target declares for itself."""
 
 import os
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from itertools import permutations
 from pathlib import Path
 from subprocess import Popen
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from tests.cli.test_commands import as_json, winnow
 from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
+from winnow.testbed import testbed
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.testbed.options import Options
@@ -163,6 +165,15 @@ def test_each_run_of_a_command_may_take_all_of_grace(tmp_path: Path, script: str
     assert (summary.violation, summary.unjudged) == (None, "")
 
 
+@contextmanager
+def busy(core: int, loops: int) -> Iterator[None]:
+    loop = ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
+    with ExitStack() as rivals:
+        for _ in range(loops):
+            rivals.callback(rivals.enter_context(Popen(loop, start_new_session=True)).kill)
+        yield
+
+
 @pytest.mark.parametrize(
     "work",
     [
@@ -175,10 +186,22 @@ def test_a_command_that_is_short_of_cpu_is_not_taken_to_hang(tmp_path: Path, wor
     """It shares one core with busy loops, while Winnow and the controller may use the others."""
     core = max(os.sched_getaffinity(0))
     slow = in_shell(f"! test -e {{state_dir}}/red || taskset -c {core} {work}")
-    loop = ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
-    with ExitStack() as rivals:
-        for _ in range(4):
-            rivals.callback(rivals.enter_context(Popen(loop, start_new_session=True)).kill)
+    with busy(core, loops=4):
+        assert run(tmp_path, declaring(MARKING, slow), MARK).summary.violation is None
+
+
+def test_nor_if_winnow_looks_at_it_seldom(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """On a busy machine, Winnow's own loop wakes late too."""
+    wait = testbed.Testbed._wait
+
+    def wait_longer(self: testbed.Testbed, longest_s: float) -> list[tuple[int, int]]:
+        return (self.poller.wait(0.2) if self.command else []) or wait(self, longest_s)
+
+    monkeypatch.setattr(testbed.Testbed, "_wait", wait_longer)
+    work = "{python} -S -c 'import time\nwhile time.process_time() < 0.2: pass'"
+    core = max(os.sched_getaffinity(0))
+    slow = in_shell(f"! test -e {{state_dir}}/red || taskset -c {core} {work}")
+    with busy(core, loops=12):
         assert run(tmp_path, declaring(MARKING, slow), MARK).summary.violation is None
 
 

@@ -49,7 +49,7 @@ class GraceClock:
         self._waits: dict[str, float] = {}
         self._look_every_s = testbed.target.check.grace_s / 8
         self._next_look_s = self._began_s + self._look_every_s
-        self._starved_s = 0.0
+        self._starved_s = self._looked_s = 0.0
         self._commands = _CommandWatch(testbed)
         self._excused_before_s = testbed.slowed_s + testbed.loading_s
 
@@ -79,6 +79,10 @@ class GraceClock:
             pids += machine.pids()
         before, self._waits = self._waits, cpu_waits_s(pids)
         waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
-        waits_s.append(self._commands.wait_s())
+        # A look comes late if the loop sleeps, and the command has then waited all that time.
+        looked_s, self._looked_s = self._looked_s, self._unfrozen_s()
+        commands_wait_s = min(self._commands.wait_s(), self._looked_s - looked_s)
         if not self._testbed.is_loading:  # that time is left out already
-            self._starved_s += min(max(waits_s), self._look_every_s)
+            self._starved_s += max(
+                min(max(waits_s, default=0), self._look_every_s), commands_wait_s
+            )
