@@ -93,6 +93,7 @@ class Shift:
     workers: int = 1  # that fuzz in this night
     counts: ShiftCounts = field(default_factory=ShiftCounts)
     is_over: bool = False
+    was_held_up: bool = False  # whether its machine kept the latest run from a verdict
     _begun: int = 0  # how many runs have got through their start-up
 
     def work(self, seed: int, trace: Path) -> Iterator[bytes | None]:
@@ -118,6 +119,7 @@ class Shift:
                 why = str(error) or "it was stopped"
                 summary = Summary(0, 0, 0, 0, 0, unjudged=why, is_controllers_doing=not is_machines)
             failure = trace.read_bytes() if summary.violation else None
+            self.was_held_up = summary.was_held_up and not failure
             if failure:
                 fuzzer.learn_of_failure(first_guess_in(parse_cover(failure).attachments))
                 # Other workers report only when their shifts end, so suppose that each has as many.

@@ -150,10 +150,13 @@ class Run:
         """Looks for a deadlock now, if one of the coming inputs would clear it or hide it, or if
         the recording did so for an input that then never went in.
         """
+        cuts_off = any(KINDS[line.do].cuts_off for line in inputs.values())
+        if cuts_off:
+            self.testbed.spin_watch.note_fault()
         if not self.header.probes_before_faults or self._has_seemed_deadlocked or self.is_over:
             return
         is_repeated = self.probes_from is not None and any(it >= self.probes_from for it in inputs)
-        if not (is_repeated or any(KINDS[line.do].cuts_off for line in inputs.values())):
+        if not (is_repeated or cuts_off):
             return
         probed = look_for_deadlock(self.testbed)
         if self.testbed.has_probed and self._probed_before is None:
@@ -348,7 +351,11 @@ class Run:
             summary = replace(summary, doubt=doubt)
         if summary.unjudged:
             is_excused = self.testbed.spin_watch.was_a_passing_spell(summary.unjudged)
-            summary = replace(summary, is_controllers_doing=not (self.stop().trouble or is_excused))
+            strain = self.stop()
+            is_controllers = not (strain.trouble or is_excused)
+            summary = replace(
+                summary, is_controllers_doing=is_controllers, was_held_up=strain.is_from_outside
+            )
         on_verdict(summary)
         if recording.loss:
             raise recording.loss

@@ -155,6 +155,9 @@ class Summary(Struct, frozen=True):
     speed: float = 1.0  # an old trace's `speed`, by which its times have been multiplied
     # Whether `unjudged` is the controller's doing. If not, it is the machine's or Winnow's.
     is_controllers_doing: bool = False
+    # Whether there is no verdict, and the run was surely held up from outside. Some cases are
+    # neither that nor the controller's doing, such as a controller that may have starved itself.
+    was_held_up: bool = False
     # Those that never had anything to judge, or were never checked after an input.
     idle_invariants: tuple[str, ...] = ()
     crash_rules: int = 0  # the version of the rules by which a crash was named (see crashes.py)

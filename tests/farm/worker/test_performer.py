@@ -338,7 +338,8 @@ def test_a_single_run_that_its_machine_has_spoilt_is_made_again(
 ) -> None:
     def spoilt(*given: Any) -> Summary:
         given[4].write_bytes(b"its trace")
-        return Summary(5, 1, 1, 0, 0, unjudged=why, is_controllers_doing=is_controllers_doing)
+        summary = Summary(5, 1, 1, 0, 0, unjudged=why, is_controllers_doing=is_controllers_doing)
+        return replace(summary, was_held_up=not is_controllers_doing)
 
     async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
         return child.Child(tmp_path)._answer(request)

@@ -138,7 +138,7 @@ class Child:
                 if summary.violation:
                     return replace(answer, file=self._file.read_bytes())
                 if summary.unjudged:
-                    return replace(answer, is_machines_doing=not summary.is_controllers_doing)
+                    return replace(answer, is_machines_doing=summary.was_held_up)
                 return replace(answer, clean_trace=self._file.read_bytes())
             case child_requests.WorkShift():
                 self._shift = self._work_shift(request)
@@ -173,6 +173,7 @@ class Child:
                 lesson=shift.counts,
                 clean_trace=self._file.read_bytes() if is_audited else None,
                 has_more_runs=not shift.is_over,
+                is_machines_doing=shift.was_held_up,
             )
 
     def _attempt(self, request: child_requests.RunAttempt) -> ChildAnswer:

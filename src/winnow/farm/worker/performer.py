@@ -270,9 +270,8 @@ class SandboxedPerformer:
             book = await self._blobs.get(work.book or "")
         shift = child_requests.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
         answer = await self._ask(task, shift)
-        counts = answer.lesson
-        if work.is_one_run and counts and counts.unjudged > counts.unfinished:
-            _have_it_made_again(counts.why_unjudged)
+        if work.is_one_run and answer.is_machines_doing and answer.lesson:
+            _have_it_made_again(answer.lesson.why_unjudged)
         handing_in = self._hand_in_shift(task, work, answer)
         return await (_seen_through(handing_in) if work.is_one_run else handing_in)
 

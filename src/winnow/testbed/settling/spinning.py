@@ -21,6 +21,7 @@ class SpinWatch:
         self._spinning: set[int] = set()
         self._is_habit = False
         self._has_started = False
+        self._was_cut_short = False
         self.doubt = ""
         self._busy_since: tuple[float, Hashable] | None = None
 
@@ -29,7 +30,12 @@ class SpinWatch:
 
         One that waits for a stalled disk looks just the same, so that is not held against it.
         """
-        return bool(self.doubt) and unjudged.endswith(self.doubt) and not self._spinning
+        has_passed = not (self._spinning or self._was_cut_short)
+        return bool(self.doubt) and unjudged.endswith(self.doubt) and has_passed
+
+    def note_fault(self) -> None:
+        """A fault is coming that may end a spin, which has then not passed by itself."""
+        self._was_cut_short |= bool(self.doubt and self._spinning)
 
     def note_started(self) -> None:
         self._has_started, self._is_habit = True, bool(self._spinning)

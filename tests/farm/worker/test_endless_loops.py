@@ -1,0 +1,43 @@
+"""A run in which the controller hung must not be made again until it passes."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.minimize.toy import make_target
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.worker import child, child_requests
+from winnow.testbed.settling.strain import Strain
+from winnow.trace.file import read_trace
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
+
+
+def test_an_endless_loop_that_a_restart_has_ended_is_not_put_down_to_the_machine(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    code = """
+    def bear_resets(self, *given, recv=socket.socket.recv):
+        try:
+            return recv(self, *given)
+        except OSError:
+            return b""
+    socket.socket.recv = bear_resets
+
+    def react(switch):
+        if not os.path.exists("spun"):
+            open("spun", "w").close()
+            while True:
+                pass
+    """
+    weights = "[fuzz]\nweights = { drop = 0, hold = 0, controller-pause = 0, partition = 0 }\n"
+    settings = make_target(tmp_path / "toy", code) / "target.toml"
+    settings.write_text(settings.read_text() + weights)
+    monkeypatch.setattr(Strain, "trouble", "")  # however busy this machine is
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    plan = CampaignPlan(load_target(settings), load_topology("ring:4"))
+    worker = child.Child(tmp_path)
+    answer = worker._answer(child_requests.RunFuzzer(plan, 1, 600))
+    assert answer.unjudged and not answer.file
+    assert not answer.is_machines_doing, answer.unjudged
+    assert read_trace(worker._file).summary.is_controllers_doing  # so a timed night counts it too
