@@ -144,8 +144,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A bug that had only moved was called fixed, with no word of what was tried](bug-a-moved-bug-was-called-fixed.md)
 - [A bug that hangs on a race between timers seldom comes back (open)](bug-races-between-timers-seldom-replay.md)
 - [A bug's page erased a newer ticket and owner](bug-an-old-page-erased-a-ticket.md)
+- [A build that could never start again passed its night, as if its machine were sick or busy](bug-a-build-that-spoilt-its-sandbox-passed-a-night.md)
 - [A build that crashed, hung or did no work was called fixed](bug-a-broken-build-was-called-fixed.md)
+- [A build with no majority passed for fixed](bug-a-build-with-no-majority-passed-for-fixed.md)
 - [A bundle of 33 kB took 2 GiB of a worker's memory](bug-a-bundle-took-a-workers-memory.md)
+- [A bundle's absolute links led to a later build](bug-a-bundles-links-led-to-a-later-build.md)
 - [A campaign that outgrew its trace had its honest workers taken for liars](bug-a-campaign-outgrew-its-trace.md)
 - [A check of an old release closed a bug of the latest night's build](bug-a-former-name-kept-its-build-current.md)
 - [A check stayed with the wrong bug after a split, and was lost when a merge was undone](bug-a-check-stayed-behind-when-its-failure-left.md)
@@ -154,26 +157,39 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
 - [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
 - [A controller could hide files from the limit on its disk](bug-a-controller-hid-files-from-the-disk-limit.md)
+- [A controller could read other machines' keys, and after `winnow configure` the other secrets too](bug-a-replaced-secret-was-no-longer-hidden.md)
 - [A controller that goes by one of the kernel's rarer times fails while idle time is skipped (open)](bug-the-kernels-other-times-are-not-skipped.md)
+- [A controller that loaded for long was taken to write without end](bug-a-slow-start-was-taken-for-endless-writing.md)
+- [A controller that the machine killed for lack of memory was said to have crashed](bug-a-kill-for-lack-of-memory-was-a-crash.md)
 - [A controller that went by `/proc/uptime` failed while idle time was skipped](bug-the-uptime-was-not-skipped.md)
 - [A controller that went by the times of files failed while idle time was skipped](bug-the-times-of-files-were-not-skipped.md)
 - [A coordinator that had lost only the blobs stopped its nights](bug-a-half-lost-coordinator-stops-its-nights.md)
 - [A copy that could not be opened counted as sound for ever, and its store said that it was whole](bug-a-copy-that-cannot-be-opened.md)
-- [A crash that needs the probe for a deadlock, and then an input, never comes back](bug-a-crash-that-needs-the-probe-and-then-an-input.md)
+- [A crash that needs the probe for a deadlock, and then an input, never came back](bug-a-crash-that-needs-the-probe-and-then-an-input.md)
 - [A crash that the closing probe set off could never be minimized](bug-the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
 - [A crash that the probe before a fault set off could never be minimized](bug-the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md)
+- [A deleted trace blocked a true fix while a store was away](bug-a-deleted-trace-blocked-a-true-fix-while-a-store-was-away.md)
 - [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
 - [A failure was listed under another bug, with no word of doubt](bug-one-bug-hides-another.md)
-- [A finding holds its worker while the stores are nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
+- [A finalizer swallowed the limit on the time of a check](bug-a-finalizer-swallowed-the-limit-on-a-check.md)
+- [A finding held its worker while the stores were nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
+- [A finding that the farm refused after it had lost its disks was never sent again](bug-a-refused-finding-was-never-sent-again.md)
 - [A flood that lost TTL hid a loop that set it anew](bug-a-flood-hid-a-loop-that-set-the-ttl.md)
+- [A forged settle could hide a command](bug-a-settle-could-hide-a-command.md)
+- [A held answer was forgotten with its coordinator, or counted only because its machine was busy](bug-a-held-answer-was-forgotten.md)
 - [A job could lock the builds of other jobs, which were then blamed](bug-a-job-locked-the-builds-of-others.md)
 - [A job could stand still for over 30 s after a loss, while the only worker that could serve it rested](bug-a-needed-worker-rests.md)
+- [A job failed if its bundle was cleared away between two replays](bug-a-bundle-was-cleared-away-under-a-waiting-job.md)
 - [A job of replays that was accepted during a sweep lost its trace](bug-the-retention-took-a-new-jobs-trace.md)
 - [A job stood still a minute after a loss](bug-a-job-stood-still-a-minute-after-a-loss.md)
 - [A job whose tasks could not be done kept trying at full speed, and did not say why](bug-an-outage-keeps-a-job-spinning.md)
-- [A job with costly replays can wait over 30 s for its turn while machines are lost](bug-a-costly-job-waits-over-30-s-for-its-turn.md)
-- [A laxer limit in a variable passes for a fix](bug-a-laxer-limit-in-a-variable-passes-for-a-fix.md)
+- [A job with costly replays could wait over 30 s for its turn while machines are lost](bug-a-costly-job-waits-over-30-s-for-its-turn.md)
+- [A laxer limit in a variable passed for a fix](bug-a-laxer-limit-in-a-variable-passes-for-a-fix.md)
 - [A line of slashes froze every coordinator](bug-a-line-of-slashes-froze-every-coordinator.md)
+- [A linked folder was left out of a target in silence](bug-a-linked-folder-was-left-out.md)
+- [A log that was emptied and filled again lost its first lines](bug-a-log-that-was-filled-anew-lost-its-first-lines.md)
+- [A log that was overwritten in place was not read (partly open)](bug-a-log-that-was-overwritten-in-place-was-not-read.md)
+- [A long deadlock between two settles went unseen](bug-a-deadlock-between-two-settles-went-unseen.md)
 - [A machine that had once filled its quota never got a failing trace of over 1 MiB in again](bug-a-quota-kept-a-trace-out-for-ever.md)
 - [A merge forgot that its bugs were fixed, so `regress` stopped replaying them](bug-a-merge-forgot-that-bugs-were-fixed.md)
 - [A merge took a bug of the same shape and build out of the check](bug-a-merged-bug-of-the-same-shape-was-never-replayed.md)
@@ -188,14 +204,27 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A night passed with a bug that it had just split off](bug-a-night-passed-the-bug-that-it-split-off.md)
 - [A night that could count no more situations said that new ones had stopped](bug-a-full-book.md)
 - [A night that ran out of time recorded a fix, and buried a failure that still failed](bug-a-fix-was-recorded-though-a-failure-was-not-judged.md)
+- [A night under a new name passed an open bug, and could take another program's bugs for its own](bug-a-night-under-a-new-name-passed-an-open-bug.md)
 - [A night was called clean though its runs were not made, or could not have failed](bug-a-night-passes-without-its-work.md)
+- [A night was clean though the stores had no room for its failure](bug-a-night-was-clean-though-its-failure-was-turned-away.md)
 - [A night's key was accepted for another night, and a revoked token waited for ever](bug-a-nights-key-and-token.md)
 - [A node lost the bus and lived on, or died of one connection or one message](bug-a-node-lived-on-deaf.md)
+- [A partition lets datagrams through, and the run did not say so](bug-a-partition-lets-datagrams-through.md)
+- [A pause of one worker's machine made a sound build's night exit with 1](bug-a-paused-worker-failed-a-night.md)
+- [A port that another program had taken was blamed on the controller](bug-a-taken-port-was-blamed-on-the-controller.md)
+- [A probe that ran out of CPU was called the controller's doing](bug-a-starved-probe-was-the-controllers-doing.md)
 - [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
+- [A recorded invariant missed a dump that it had asked for](bug-a-recorded-invariant-missed-a-fresh-dump.md)
+- [A replay's process crashed as it collected its parent's garbage](bug-a-replays-process-collected-its-parents-garbage.md)
 - [A replica that was deadlocked, or never came back from a restart, counted as finished](bug-a-deadlocked-replica-counted-as-finished.md)
+- [A replica with a ticking main loop was taken for deadlocked on a large network](bug-a-ticking-replica-was-taken-for-deadlocked.md)
+- [A restart that took much CPU was taken for spinning](bug-a-costly-restart-was-taken-for-spinning.md)
 - [A restart wiped out a deadlock, and the run was called clean (partly open)](bug-a-restart-wiped-out-a-deadlock.md)
+- [A restarted controller that never spoke again was called clean](bug-a-restarted-controller-that-never-spoke-was-clean.md)
+- [A restarted leader excused a slow takeover](bug-a-restarted-leader-excused-a-slow-takeover.md)
 - [A restarted replica that was still loading was taken for deadlocked (partly open)](bug-a-replica-that-was-still-loading-was-taken-for-deadlocked.md)
 - [A restore brought back deleted traces, and could lose one that it had put back](bug-a-restore-and-the-retention.md)
+- [A restore dropped copies that it had not replaced](bug-a-restore-dropped-copies-that-it-had-not-replaced.md)
 - [A restore from a store's own file left out its last writes](bug-a-restore-left-out-a-stores-last-writes.md)
 - [A restore to a new farm brought back the tokens that a rotation had voided](bug-a-restore-revived-voided-tokens.md)
 - [A result stated a rate that only the search's own load gave it](bug-a-rate-that-needed-the-searchs-own-load.md)
@@ -204,25 +233,31 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A retention turned "still there" into "fixed", and stopped `regress`](bug-a-retention-closed-a-bug.md)
 - [A revoked token could download for as long as its coordinator was cut off](bug-a-revoked-token-read-from-a-cut-off-coordinator.md)
 - [A revoked token finished an upload, and got a job](bug-a-revoked-token-finished-its-upload.md)
+- [A run in which the controller hung was made again until it passed](bug-a-hang-was-run-again-until-it-passed.md)
 - [A run whose `members` command failed was called clean](bug-a-failed-members-command-passed-for-clean.md)
 - [A sandboxed job outlived its kill](bug-a-job-outlived-its-kill.md)
-- [A search can hang at its exit after two interrupts](bug-a-second-interrupt-hangs-a-search.md)
 - [A search can slip to another bug without saying so](bug-a-search-slips-in-silence.md)
+- [A search could hang at its exit after two interrupts, or lose both](bug-a-second-interrupt-hangs-a-search.md)
 - [A search ignored Ctrl-C or SIGTERM that came while it started a replay](bug-a-search-ignored-a-signal.md)
-- [A search that certifies nothing may hand over no trace, though it had a hit](bug-a-search-hands-over-no-trace-though-it-had-a-hit.md)
+- [A search spent its whole budget and removed nothing, if most of the inputs were needed](bug-a-search-that-needed-most-inputs-removed-none.md)
+- [A search that certified nothing handed over no trace, though it had the log of a hit](bug-a-search-hands-over-no-trace-though-it-had-a-hit.md)
 - [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
 - [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
+- [A standalone file lacked the bundle of its invariants](bug-a-standalone-file-lacked-the-recorded-bundle.md)
 - [A standby excuses the only serving replica, though that is deadlocked](bug-a-standby-excuses-a-deadlocked-leader.md)
 - [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)
 - [A starving job could have the one worker that it may not use stopped again and again](bug-pre-emption-frees-the-wrong-worker.md)
 - [A stolen admin token outlived `--rotate-secrets`](bug-tokens-outlived-a-rotation.md)
+- [A store that missed a restore doubles its blobs](bug-a-store-that-missed-a-restore-doubles-its-blobs.md)
 - [A store whose VM was reverted could vote without noticing](bug-a-reverted-store-could-vote.md)
 - [A store with a large ledger was killed, or given up, while it worked](bug-a-store-with-a-large-ledger-was-killed-at-work.md)
 - [A story said that an input followed a message which never came](bug-an-input-followed-a-message-that-never-came.md)
 - [A story said that timing did not matter, and two exports did not keep their promise](bug-a-story-and-two-exports-were-false.md)
+- [A target was judged with an earlier target's helper module](bug-a-helper-module-outlived-its-run.md)
 - [A target with large files never got a result](bug-large-files-got-no-result.md)
 - [A test of dead ends failed on a busy machine](bug-a-test-of-dead-ends-failed-under-load.md)
+- [A test of late violations needed an idle machine](bug-a-test-of-late-violations-needed-an-idle-machine.md)
 - [A test of ports counted on a machine with few farms](bug-a-test-of-ports-counted-on-an-empty-machine.md)
 - [A test of reverts no longer noticed a reverted store that went on voting](bug-a-test-of-reverts-had-lost-its-laggards.md)
 - [A test of the fuzzer failed by chance](bug-a-test-of-the-fuzzer-failed-by-chance.md)
@@ -236,19 +271,30 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A worker that had lost only the blobs kept taking tasks](bug-a-worker-without-the-blobs-kept-taking-tasks.md)
 - [A worker that hangs held up the same job again and again](bug-a-hanging-worker-held-up-a-job-again-and-again.md)
 - [A worker whose disk hung kept its task, and so its job, for ever](bug-a-hung-worker-keeps-its-task.md)
+- [A worker whose transfers all stalled took the stores to be in reach](bug-a-stalled-upload-counted-as-in-reach.md)
 - [A worker's notes said that a replay was for a certificate whenever its log was kept](bug-a-workers-notes-called-any-logged-replay-a-batch.md)
 - [Added stores could put two of a blob's three copies on one machine](bug-two-copies-on-one-machine.md)
 - [After a loss, jobs with large shares kept the others waiting for over 30 s](bug-large-shares-went-first-after-a-loss.md)
 - [After a restart, the retention deleted nothing until it had read its whole past again](bug-the-retention-stopped-after-a-restart.md)
 - [After a restore, a worker replayed the trace of a job that was gone](bug-a-worker-replayed-a-dropped-jobs-trace.md)
-- [After a second restore, an old tombstone can still delete a trace](bug-a-second-restore-is-in-reach-of-an-old-tombstone.md)
+- [After a second restore, an old tombstone could still delete a trace](bug-a-second-restore-is-in-reach-of-an-old-tombstone.md)
+- [After the folder of installs was removed to free its room, the next job failed](bug-a-sandbox-kept-showing-removed-installs.md)
 - [After the retention was raised, the farm still deleted a trace by the old one](bug-a-longer-retention-still-deleted.md)
+- [An earlier build did not fit in a trace's header](bug-an-earlier-build-did-not-fit-in-the-header.md)
 - [An earlier version's result of another crash was kept in place of the true one](bug-an-earlier-versions-false-result-was-kept.md)
 - [An empty entry in PYTHONPATH showed controllers the folder of their worker](bug-pythonpath-showed-the-workers-folder.md)
 - [An error in one job could end a coordinator or a worker, or be met again for ever](bug-one-jobs-error-ends-a-node.md)
 - [An invariant that raised `CancelledError` looked like a violation](bug-a-cancelled-invariant-looked-like-a-violation.md)
+- [An invariant that was added to `rules.py` kept every fix from passing](bug-an-added-invariant-kept-every-fix-from-passing.md)
+- [An invariant that was checked only before the first input was not called idle](bug-an-invariant-that-ran-only-at-the-start-was-not-idle.md)
 - [An invariant whose script lay in the bundle came from the new build](bug-an-invariant-in-a-bundle-came-from-the-new-build.md)
+- [An invariant's command that was only slow was taken to hang](bug-a-slow-command-was-taken-to-hang.md)
+- [An invariant's program was built from the new source](bug-a-checker-was-built-from-the-new-source.md)
 - [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
+- [An overloaded worker made a sound controller's campaign report a violation, or fail](bug-an-overloaded-worker-failed-a-campaign.md)
+- [Another crash was certified if a buffer buried the complaint, or a log file lacked its last newline](bug-a-buffer-buried-the-complaint.md)
+- [Another crash was certified if the controller logged JSON, or padded its lines](bug-crashes-in-json-or-padded-logs-were-all-one.md)
+- [Another crash was certified, because unfolding a line of JSON hid a part of it](bug-unfolding-a-log-line-hid-part-of-it.md)
 - [Another crash was certified, if harmless lines stood before or after its complaint](bug-a-complaint-was-hidden-by-the-lines-round-it.md)
 - [Any trouble of the old build excused any trouble of the new one](bug-any-trouble-of-the-old-build-excused-the-new.md)
 - [Campaigns starved searches that were each due less than a worker](bug-campaigns-starved-searches-with-small-shares.md)
@@ -261,6 +307,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Half of a fix was taken out, and a night and `regress` did not notice](bug-half-of-a-fix-was-taken-out-unnoticed.md)
 - [Junk that a workers' machine has written is never removed](bug-junk-is-never-removed.md)
 - [Later results pushed a bug's return out of the check](bug-later-results-pushed-a-return-out-of-the-check.md)
+- [Log lines were cut at 4,096 bytes before anything read them](bug-long-log-lines-were-cut.md)
 - [Merging an open bug into a fixed one closed both of their issues](bug-a-merge-closed-both-issues.md)
 - [One bug with no result stopped `winnow tickets` for all](bug-a-bug-with-no-result-stopped-all-tickets.md)
 - [One connection with no token wedged a coordinator](bug-one-connection-wedged-a-coordinator.md)
@@ -276,17 +323,20 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [One machine's word could bring a fixed bug back](bug-one-forged-hit.md)
 - [One record that could not be read kept every later job's history in the ledger](bug-one-unreadable-record-stopped-all-archiving.md)
 - [One sick machine ended campaigns as failed](bug-one-sick-machine-failed-campaigns.md)
+- [One sick machine made a sound controller's timed night exit with 3](bug-a-sick-machine-spoilt-a-timed-night.md)
 - [One sick worker could leave a sound trace uncertified, or fail its job](bug-one-sick-worker-ends-a-job.md)
 - [One store whose disk had become read-only held up four sound ones](bug-a-read-only-disk-held-up-four-sound-stores.md)
 - [One store with a full or damaged disk held up four sound ones](bug-one-full-or-damaged-disk-held-up-four-sound-stores.md)
 - [One trace stopped every coordinator, for good](bug-one-trace-stopped-every-coordinator-for-good.md)
 - [Osprey's tests took its masters for granted](bug-ospreys-tests-took-its-masters-for-granted.md)
 - [Replays that could not run were taken for misses, and used a search up](bug-an-outage-ended-a-search.md)
+- [Restarting the workers with SIGTERM failed a night's campaigns](bug-a-polite-restart-failed-a-nights-shifts.md)
+- [Results failed with their bug switched off, and the benchmark could not say why](bug-a-benchmark-switched-off-the-wrong-bug.md)
 - [Stores called five sound disks empty or damaged, and asked for an operator](bug-sound-disks-were-called-damaged.md)
 - [Stores counted as whole though every copy of one of their blobs was damaged](bug-whole-with-a-lost-blob.md)
 - [Summing up a bug with millions of failures holds a coordinator's loop](bug-summing-up-a-bug-holds-a-coordinator.md)
 - [The Action blamed a change for an old bug, once the base had been merged into it](bug-the-action-blamed-a-change-that-had-merged-its-base.md)
-- [The Action runs one installed program for every commit](bug-the-action-ran-one-installed-program-for-every-commit.md)
+- [The Action ran one installed program for every commit](bug-the-action-ran-one-installed-program-for-every-commit.md)
 - [The GitHub Action blamed an innocent change if its base had moved on](bug-the-action-blamed-a-change-whose-base-had-moved.md)
 - [The GitHub Action passed a new bug that hid behind a common one](bug-the-action-passes-a-hidden-bug.md)
 - [The GitHub Action passed every new bug if git could not read the checkout](bug-the-action-passed-when-git-failed.md)
@@ -297,30 +347,41 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The check of a flood that decrements the TTL ran out of its budget](bug-a-flood-that-loses-ttl-ran-out-of-budget.md)
 - [The clock that skips idle time made sound controllers fail](bug-the-skipping-clock-crashed-sound-controllers.md)
 - [The coordinators' TLS key outlived a rotation](bug-a-tls-key-outlived-a-rotation.md)
+- [The ordering of the first election lapsed before the replicas were up](bug-the-first-election-lapsed-before-the-replicas-were-up.md)
 - [The playbook's machines did not work as the documents said](bug-the-playbook-and-its-documents.md)
+- [The probe before a fault covered only sixteen switches](bug-the-probe-before-a-fault-covered-sixteen-switches.md)
 - [The pytest plugin passed a scenario whose command had failed](bug-pytest-passed-a-scenario-whose-command-failed.md)
 - [The pytest plugin passed over results that were links to nowhere](bug-pytest-passed-over-links-to-nowhere.md)
 - [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bug-a-winner-made-up-for-time-from-before-the-lease.md)
+- [The retention never freed a clean campaign's trace](bug-the-retention-never-freed-a-clean-campaigns-trace.md)
 - [The retention never freed a trace that a restore had brought back](bug-the-retention-never-freed-a-restored-trace.md)
 - [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bug-one-folder-storage-did-not-sync.md)
+- [The stores were whole on a bucket that refused writes](bug-whole-on-a-bucket-that-refused-writes.md)
+- [The stores were whole though every copy of a trace had vanished](bug-whole-though-every-copy-had-vanished.md)
 - [The webhook was not told that a bug came back, if an earlier return had been split off](bug-the-webhook-missed-a-return-after-a-split.md)
 - [Three sound stores wait for all five after a third fault has passed](bug-three-stores-wait-after-a-third-fault.md)
 - [Three stores waited for all five, if two were lost just as an epoch began](bug-three-stores-waited-after-a-loss-as-an-epoch-began.md)
 - [Three tests counted on winning a race of 5 ms](bug-three-tests-counted-on-winning-a-race.md)
 - [To revoke a machine with many workers could hold up one coordinator after another](bug-a-revocation-held-up-a-long-search.md)
 - [Trouble with a file gave the wrong exit status, or threw a run away](bug-wrong-exit-statuses-and-runs-thrown-away.md)
-- [Two complaints that differ only in a path are one crash, after a caught exception](bug-another-path-in-a-complaint-is-taken-for-noise.md)
+- [Two complaints that differ only in a path were one crash, after a caught exception](bug-another-path-in-a-complaint-is-taken-for-noise.md)
 - [Two exits with different plain complaints were taken for one crash](bug-two-plain-complaints-were-one-crash.md)
+- [Two sick machines failed a sound campaign, and kept a true fix from passing](bug-two-sick-machines-failed-a-job.md)
 - [Two small uploads kept every trace out of a coordinator](bug-two-small-uploads-kept-every-trace-out.md)
 - [Two stores lost a NATS route for good, and all five said that they were whole](bug-a-route-between-two-stores-was-lost-for-good.md)
+- [Two stores that came back empty while a store was being added left a trace with one copy](bug-stores-with-the-old-list-left-one-copy.md)
 - [Two tests of deadlocks needed an idle machine](bug-two-tests-of-deadlocks-needed-an-idle-machine.md)
 - [What an earlier commit had written was misread, and nothing noticed](bug-records-of-earlier-commits-were-misread.md)
 - [Winnow's own check of the invariants stopped the heartbeats](bug-a-slow-check-stopped-the-heartbeats.md)
+- [Winnow's own clone renamed a target that had no `name`](bug-a-clone-renamed-a-target.md)
 - [With a retention, a bug that was split off could never be called fixed](bug-a-retention-kept-a-split-bug-from-being-fixed.md)
 - [`--max-seconds` ended with no result for a bug that came every time](bug-a-short-budget-gave-no-result.md)
+- [`--revoke` reported success and shut nobody out, if a host's name looked like an identity](bug-a-host-named-like-an-identity-was-not-revoked.md)
 - [`bisect --good` blamed an innocent commit](bug-bisect-blamed-an-innocent-commit.md)
 - [`bisect --good` destroyed uncommitted work when git had started it](bug-bisect-destroyed-uncommitted-work.md)
 - [`bisect --good` judged every commit with the newest one's submodules](bug-bisect-kept-the-newest-submodules.md)
+- [`fixed` passed a bug whose other failures it had not replayed](bug-fixed-skipped-a-bugs-other-failures.md)
+- [`fixed` passed the very same build, since its invariant looked in the wrong folder](bug-an-invariant-looked-in-the-wrong-folder.md)
 - [`fixed` stated a confidence that it did not have](bug-fixed-stated-a-false-confidence.md)
 - [`fuzz --keep-going` forgot failures that it had never reported](bug-keep-going-forgot-unreported-failures.md)
 - [`make test` failed without packages that the README did not name](bug-make-test-failed-without-packages.md)
@@ -333,3 +394,5 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`winnow restore` replaced a farm that was in use, without `--replace`](bug-a-restore-took-a-used-farm-for-new.md)
 - [`winnow tickets` left an issue closed, overruled a person, or changed another's issue](bug-tickets-turned-the-wrong-way.md)
 - [`winnow up` stopped a farm that was still checking a large ledger](bug-up-gave-up-on-a-large-ledger.md)
+- [pytest passed a scenario in which no input was ever judged](bug-pytest-passed-a-scenario-that-was-never-judged.md)
+- [pytest passed over a broken link such as `bugs-1.x`](bug-pytest-passed-over-a-link-with-a-dot.md)

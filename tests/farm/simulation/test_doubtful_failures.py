@@ -113,3 +113,18 @@ def test_a_true_bug_that_showed_once_across_a_pause_and_never_replays_fails_its_
 
     _fail_in_doubt(world, monkeypatch, 1, 0.3, "clean")
     world.run(story())
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-paused-worker-failed-a-night.md")
+def test_a_sound_controller_that_failed_only_for_a_shortage_of_cpu_passes_its_campaign(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Nothing tells it from a bug that seldom replays."""
+
+    async def story() -> Job:
+        await world.start(coordinators=2, workers=4)
+        (ended,) = await _ended(world, await _start(world, range(1)))
+        return ended
+
+    _fail_in_doubt(world, monkeypatch, 1, 0, "clean")
+    assert world.run(story()).reason == "no violation in 1000 events"

@@ -308,6 +308,16 @@ def test_a_complaint_that_the_controller_survived_does_not_make_its_crash_the_sa
     [
         ("no route\nheard from a peer", "no route"),
         ("ERROR request qhzkwa failed\nno route", "ERROR request mbxrte failed\nno route"),
+        *(
+            (log.replace("WORD", "qhzkwa"), log.replace("WORD", "mbxrte"))
+            for log in (
+                '{"level":"fatal","event":"WORD","msg":"no route"}',
+                '{"level":"fatal","text":"no route","ctx":"request WORD"}',
+                "session WORD opened by WORD\n"
+                + "".join(f"closing part a{letter}\n" for letter in "abcdefghijklmnopqrstuvwxyz")
+                + "no route",
+            )
+        ),
     ],
 )
 def test_noise_that_looks_like_a_complaint_makes_no_other_crash(one: str, other: str) -> None:
