@@ -42,6 +42,28 @@ def test_a_program_that_the_target_carries_is_not(command: str) -> None:
     assert not is_doubted(command, "tests/json/test_routes.py")
 
 
+def is_doubted_with_install(command: str, **env: str) -> bool:
+    target = Target("acme", tuple(command.split()), files=FILES, install=("true",), env=env)
+    return bool(doubt_about(target, PurePosixPath("ci/target.toml"), ["src/routes.c"]))
+
+
+def test_an_install_vouches_only_for_a_program_that_may_come_from_it() -> None:
+    for command in ("acme", "nohup acme --plugins {installed}", "sh start", "{python} -m acme"):
+        assert is_doubted_with_install(command)
+    assert is_doubted_with_install("acme", PYTHONPATH="{installed}")
+    assert not is_doubted_with_install("acme", PATH="{installed}/bin:/usr/bin")
+    assert not is_doubted_with_install("{python} -m acme", PYTHONPATH="{installed}")
+    for command in ("nohup {installed}/acme", "java -cp {installed} Acme", "sh start {installed}"):
+        assert not is_doubted_with_install(command)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bug-the-action-ran-one-installed-program-for-every-commit.md"
+)
+def test_nor_for_one_that_a_script_starts_with_libraries_from_it() -> None:
+    assert is_doubted_with_install("sh start", LD_LIBRARY_PATH="{installed}")
+
+
 def test_but_a_package_that_it_imports_from_outside_is() -> None:
     launcher = TargetFile("run.py", b"from routing.app import main")
     assert is_doubted("{python} run.py", "src/routing/paths.py", launcher)

@@ -1,6 +1,8 @@
 """A recorded invariant's command sees the new build as it saw the old one, and is still itself."""
 
+import gzip
 import json
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -64,6 +66,54 @@ def test_nor_if_the_recorded_helper_finds_no_dump_and_is_content(tmp_path: Path)
     (old / "helper.sh").write_text("! grep -s stale routes.dump")
     (new / "helper.sh").write_text("true")
     assert api.replay(record(old, DOWN), target=new).reproduced
+
+
+def reporting(folder: Path, script: str, react: str, helper: str = "checks/harm") -> Path:
+    """Its script saves a report by renaming it, so a file comes and goes at every check."""
+    judged_by(folder, "sh check.sh", react, top='files = ["check*"]')
+    (folder / "check.sh").write_text(f"echo > report.$$; mv report.$$ report; {script}")
+    (folder / helper).parent.mkdir()
+    (folder / helper).write_text("test ! -e harm")
+    return folder
+
+
+@pytest.mark.parametrize("change", ["rm -r checks", ": > checks/harm", "touch checks/skip"])
+def test_nor_does_a_change_to_a_file_that_the_script_never_opens(
+    tmp_path: Path, change: str
+) -> None:
+    script = "[ -e checks/skip ] || [ ! -s checks/harm ] || sh checks/harm"
+    old, new = (reporting(tmp_path / name, script, HARM) for name in ("old", "new"))
+    subprocess.run(["sh", "-c", change], cwd=new, check=True)
+    assert api.replay(record(old, DOWN), target=new).reproduced
+
+
+def test_a_fix_may_move_a_helper_of_a_script_that_saves_a_report(tmp_path: Path) -> None:
+    trace = record(reporting(tmp_path / "old", "sh checks/harm", HARM), DOWN)
+    assert_mended(trace, reporting(tmp_path / "new", "sh checkers/harm", "pass", "checkers/harm"))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-recorded-invariant-missed-a-fresh-dump.md")
+def test_a_fix_may_add_a_file_though_the_script_insists_on_a_fresh_dump(tmp_path: Path) -> None:
+    verdict = "grep -q sound routes.dump"
+    trace = record(dumping(tmp_path / "old", verdict, has_bug=True), DOWN)
+    (dumping(tmp_path / "new", verdict, has_bug=False) / "unused.sh").touch()
+    assert api.replay(trace, target=tmp_path / "new").counts.clean
+
+
+@pytest.mark.parametrize(
+    "steps", ["gunzip data.gz", "test ! -s notes && echo once >> notes && install check.sh check"]
+)
+def test_each_builds_prepare_has_its_files_to_itself(tmp_path: Path, steps: str) -> None:
+    def preparing(name: str, react: str) -> Path:
+        top = f'files = ["*.sh", "*.gz", "notes"]\nprepare = {json.dumps(["sh", "-c", steps])}'
+        script = "./check" if "check" in steps else "sh check.sh"
+        folder = judged_by(tmp_path / name, script, react, top=top)
+        (folder / "check.sh").write_text("#!/bin/sh\ntest ! -e harm")
+        (folder / "data.gz").write_bytes(gzip.compress(b"data", mtime=0))
+        (folder / "notes").touch()
+        return folder
+
+    assert_mended(record(preparing("old", HARM), DOWN), preparing("new", "pass"))
 
 
 def test_a_fix_may_rename_a_variable_that_it_reads(tmp_path: Path) -> None:

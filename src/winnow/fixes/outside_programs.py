@@ -7,10 +7,12 @@ source, is the same for every commit. Each then seems to have today's bugs.
 import re
 import sys
 from collections.abc import Iterable
+from itertools import dropwhile
 from pathlib import PurePosixPath
 
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import placeholders_in
+from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Target
 
 _DOCUMENTS = {".md", ".rst", ".adoc", ".png", ".jpg", ".svg", ".pdf"}
@@ -18,6 +20,8 @@ _SETTINGS = (".conf", ".cfg", ".ini", ".yaml", ".yml")
 _INTERPRETER = re.compile(r"\{python\}|(.*/)?(python[\d.]*|java|node|perl|ruby|php|lua)")
 _SHELL = re.compile(r"(.*/)?(ba|da|z)?sh")
 _SHELL_SCRIPT = re.compile(rb"#!.*\b(ba|da|z)?sh\b")
+# A word that comes before the real program: a wrapper, or its option, number or variable.
+_WRAPPING = re.compile(r"(.*/)?(env|nice|nohup|setsid|stdbuf|taskset|timeout)|-.*|\d[^/]*|\w+=.*")
 _WORD = re.compile(r"[\w./{}-]+")
 _IMPORT = re.compile(rb"^[ \t]*(?:from|import)[ \t]+(\w+)", re.MULTILINE)
 
@@ -27,8 +31,9 @@ def doubt_about(target: Target, target_file: PurePosixPath, changed: Iterable[st
 
     The paths are relative to the top of the repository.
     """
-    commands = [each.command for each in Layout(target).processes.values()]
-    outside = next((each for each in commands if not _is_carried(each, target)), None)
+    processes = Layout(target).processes.values()
+    commands = [each.command for each in processes]
+    outside = next((each.command for each in processes if not _is_carried(each, target)), None)
     files = [file.path for file in target.files]
     if outside:  # which may have been built from a carried file, unless that only configures it
         words = {word for each in commands for word in _WORD.findall(" ".join(each))}
@@ -46,12 +51,17 @@ def doubt_about(target: Target, target_file: PurePosixPath, changed: Iterable[st
     return ""
 
 
-def _is_carried(command: tuple[str, ...], target: Target) -> bool:
+def _is_carried(process: ProcessSpec, target: Target) -> bool:
     """Whether a command plainly runs a program from the target's files, bundle or install."""
+    command = [*dropwhile(_WRAPPING.fullmatch, process.command)] or [*process.command]
     program, is_shell = command[0], bool(_SHELL.fullmatch(command[0]))
+    env = target.env | process.env
+    leads = [*process.command, *env.values()]
     if is_shell or _INTERPRETER.fullmatch(program):
         program = next((word for word in command[1:] if not word.startswith("-")), "")
-    if {"bundle", "installed"} & {*placeholders_in(program)}:
+    elif "/" not in program:  # only the search path can lead to it
+        leads = [env.get("PATH", ""), *(each for each in leads if each.startswith("PATH="))]
+    if _names_own_software(program):
         return True
     path = program.removeprefix("{here}/").removeprefix("./")
     module = path.replace(".", "/")
@@ -60,7 +70,11 @@ def _is_carried(command: tuple[str, ...], target: Target) -> bool:
     # A shell script only starts another program.
     if not is_shell and any(not _SHELL_SCRIPT.match(content) for content in named):
         return True
-    return bool(target.bundle or target.install) and not program.startswith("/")
+    return any(map(_names_own_software, leads)) and not program.startswith("/")
+
+
+def _names_own_software(text: str) -> bool:
+    return bool({"bundle", "installed"} & {*placeholders_in(text)})
 
 
 def _modules_from_outside(target: Target) -> set[str]:

@@ -96,6 +96,16 @@ def test_but_not_one_to_the_system_nor_one_that_a_root_file_system_means_for_its
     assert {name: (bundles.unpacked_folder(bundle) / name).readlink() for name in links} == links
 
 
+@pytest.mark.parametrize("log", ["out.log", "dist/out.log"])
+def test_nor_one_to_an_open_stream_wherever_that_leads_just_now(tmp_path: Path, log: str) -> None:
+    (dist := tmp_path / "project/dist").mkdir(parents=True)
+    with (dist.parent / log).open("w") as stream:
+        (dist / "access.log").symlink_to(written := Path(f"/dev/fd/{stream.fileno()}"))
+        bundle = _bundle_of(dist.parent)
+    bundles.unpack_bundle(bundle, bundles.archive_of(bundle))
+    assert (bundles.unpacked_folder(bundle) / "access.log").readlink() == written
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-bundles-links-led-to-a-later-build.md")
 def test_a_path_in_one_of_its_files_freezes_the_code_there_too(tmp_path: Path) -> None:
     """As `pip install --editable` writes into a virtual environment."""

@@ -55,7 +55,13 @@ class Judge(NamedTuple):
         with self.folder.watching_new_code():
             live_failure = run(self.live_contexts)
         # The new build's own scripts may convict it, but never acquit it.
-        return (failure or live_failure) if self.folder.new_code_was_read else live_failure
+        if failure and (self.folder.new_code_was_read or self.folder.listings_differ):
+            return failure
+        if live_failure and may_retry and self.folder.dropped:  # it may only have missed a helper
+            with self.folder.lending_dropped(), self.folder.watching_new_code():
+                last_failure = run(self.live_contexts)
+            return live_failure if self.folder.new_code_was_read else last_failure
+        return live_failure
 
 
 def judges_for(testbed: Testbed, author: Target) -> list[Judge]:

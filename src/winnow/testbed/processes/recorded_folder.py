@@ -11,6 +11,7 @@ for a dump does not see that file here. judges.py says what is done then.
 
 import glob
 import os
+import shutil
 from collections.abc import Iterator, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -38,12 +39,14 @@ class RecordedFolder:
         self._live = live
         self.path = parent / live.name  # a complaint that quotes a path reads as it did
         unpack_files(recorded, self.path)
-        for file in set(recorded.files) & set(build.files):  # either side may write to these
-            _link(live / file.path, self.path / file.path)
+        self._unlinked = {file.path for file in set(recorded.files) & set(build.files)}
         self._live_before = _stamps_in(live)
         # The paths of the files that the new build has changed or dropped.
         self.own = {file.path for file in set(recorded.files) - set(build.files)}
         self._new_builds_own = {file.path for file in set(build.files) - set(recorded.files)}
+        self.dropped = self.own - self._new_builds_own
+        # A command can tell such builds apart without reading a file, which leaves no sign.
+        self.listings_differ = _listing(recorded) != _listing(build)
         self._built: set[str] = set()
         # For each machine, copies of the programs that the recorded `prepare` left in {state_dir}.
         self.programs_of_state: dict[int, dict[str, Path]] = {}
@@ -55,11 +58,39 @@ class RecordedFolder:
         for paths in (self._built, self.own, self._new_builds_own):
             paths.add(path)
 
+    def link_unchanged(self) -> None:
+        """Shares the files that both builds have, since either side may write to them.
+
+        That waits until a judge needs them. One build's `prepare` must not write to the other's
+        files, and gzip refuses a file that has a second link.
+        """
+        while self._unlinked:
+            path = self._unlinked.pop()
+            if (self._live / path).is_file():
+                with suppress(FileNotFoundError):
+                    _link(self._live / path, self.path / path)
+
+    @contextmanager
+    def lending_dropped(self) -> Iterator[None]:
+        """Within the block, the live folder has copies of the files that the new build lacks."""
+        lent = []
+        for path in self.dropped:
+            copy = self._live / path
+            if missing := [each for each in (copy, *copy.parents) if not os.path.lexists(each)]:
+                with suppress(FileNotFoundError, NotADirectoryError, FileExistsError):
+                    copy.parent.mkdir(parents=True, exist_ok=True)
+                    lent.append(missing[-1])
+                    shutil.copy(self.path / path, copy)
+        yield
+        for each in reversed(lent):
+            _remove(each)
+
     @contextmanager
     def shared(self) -> Iterator[None]:
         """Brings in what the run has written. Afterwards, the run gets the files that were made
         or removed here within the block.
         """
+        self.link_unchanged()
         for neighbour in self._live.parent.iterdir():  # for a path that begins with ".."
             with suppress(FileExistsError):
                 (self.path.parent / neighbour.name).symlink_to(neighbour)
@@ -102,6 +133,10 @@ class RecordedFolder:
         are_noted = all(map(_forget_reads, files))
         yield
         self.new_code_was_read = not are_noted or any(map(_was_read, files))
+
+
+def _listing(build: Target) -> set[tuple[str, bool, bool]]:
+    return {(file.path, file.executable, bool(file.content)) for file in build.files}
 
 
 def _forget_reads(file: Path) -> bool:

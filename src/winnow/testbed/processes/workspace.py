@@ -88,7 +88,8 @@ class Workspace:
 
     def _load_function(self, name: str) -> Callable[[Any], str | None]:
         file, _, function_name = name.rpartition(":")
-        here = Path(self.places_of(self._target.author_of(name))["here"])
+        author = self._target.author_of(name)
+        here = Path(self.places_of(author)["here"])
         recorded = here / RECORDED_FILES / file
         path = recorded if recorded.exists() else here / file
         spec = importlib.util.spec_from_file_location("winnow_invariant", path)
@@ -105,6 +106,8 @@ class Workspace:
             raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
 
         def judge(network: Any) -> str | None:
+            if author is not self._target:
+                self.folder_of(author).link_unchanged()
             with imports.in_force():
                 return function(network)
 

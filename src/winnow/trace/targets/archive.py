@@ -45,11 +45,17 @@ def inner_destination(link: Path, folder: Path) -> str | None:
     Every copy of the folder would otherwise run whatever is built in the original later.
     """
     written = link.readlink()
-    if written.is_absolute():
+    if is_fixed_place(written):
         for place in (real_path(written.parent) / written.name, real_path(written)):
             if Path(os.path.normpath(place)).is_relative_to(folder):
                 return os.path.relpath(place, link.parent)
     return None
+
+
+def is_fixed_place(path: Path) -> bool:
+    """Whether a path is absolute, and unlike /dev/stdout means the same to every process."""
+    own = ("/proc", "/dev/fd", "/dev/stdin", "/dev/stdout", "/dev/stderr")
+    return path.is_absolute() and not any(map(path.is_relative_to, own))
 
 
 def real_path(path: Path) -> Path:

@@ -98,7 +98,7 @@ def links_into(tree: Path, folder: Path) -> Iterator[Path]:
     """
     for link in (Path(each.path) for each in archive.members_of(folder) if each.is_symlink()):
         written, place = link.readlink(), archive.real_path(link)
-        leads_out = written.is_absolute() and not archive.inner_destination(link, folder)
+        leads_out = archive.is_fixed_place(written) and not archive.inner_destination(link, folder)
         is_in_tree = leads_out and place.is_relative_to(tree) and place.exists()
         if is_in_tree and not os.path.lexists(f"{folder}{written}"):
             yield link
