@@ -168,6 +168,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A crash that needs the probe for a deadlock, and then an input, never came back](bug-a-crash-that-needs-the-probe-and-then-an-input.md)
 - [A crash that the closing probe set off could never be minimized](bug-the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
 - [A crash that the probe before a fault set off could never be minimized](bug-the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md)
+- [A deleted check passed for a fix](bug-a-deleted-check-passed-for-a-fix.md)
 - [A deleted trace blocked a true fix while a store was away](bug-a-deleted-trace-blocked-a-true-fix-while-a-store-was-away.md)
 - [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
 - [A failure was listed under another bug, with no word of doubt](bug-one-bug-hides-another.md)
@@ -186,6 +187,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A job with costly replays could wait over 30 s for its turn while machines are lost](bug-a-costly-job-waits-over-30-s-for-its-turn.md)
 - [A laxer limit in a variable passed for a fix](bug-a-laxer-limit-in-a-variable-passes-for-a-fix.md)
 - [A line of slashes froze every coordinator](bug-a-line-of-slashes-froze-every-coordinator.md)
+- [A link to standard output had a bundle refused](bug-a-link-to-standard-output-refused-a-bundle.md)
 - [A linked folder was left out of a target in silence](bug-a-linked-folder-was-left-out.md)
 - [A log that was emptied and filled again lost its first lines](bug-a-log-that-was-filled-anew-lost-its-first-lines.md)
 - [A log that was overwritten in place was not read (partly open)](bug-a-log-that-was-overwritten-in-place-was-not-read.md)
@@ -214,6 +216,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A port that another program had taken was blamed on the controller](bug-a-taken-port-was-blamed-on-the-controller.md)
 - [A probe that ran out of CPU was called the controller's doing](bug-a-starved-probe-was-the-controllers-doing.md)
 - [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
+- [A recorded invariant in Python missed the files that the run wrote](bug-a-recorded-function-missed-the-runs-files.md)
 - [A recorded invariant missed a dump that it had asked for](bug-a-recorded-invariant-missed-a-fresh-dump.md)
 - [A replay's process crashed as it collected its parent's garbage](bug-a-replays-process-collected-its-parents-garbage.md)
 - [A replica that was deadlocked, or never came back from a restart, counted as finished](bug-a-deadlocked-replica-counted-as-finished.md)
@@ -288,6 +291,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An invariant that was added to `rules.py` kept every fix from passing](bug-an-added-invariant-kept-every-fix-from-passing.md)
 - [An invariant that was checked only before the first input was not called idle](bug-an-invariant-that-ran-only-at-the-start-was-not-idle.md)
 - [An invariant whose script lay in the bundle came from the new build](bug-an-invariant-in-a-bundle-came-from-the-new-build.md)
+- [An invariant's command that loops for ever can pass for starved](bug-a-command-that-loops-can-pass-for-starved.md)
 - [An invariant's command that was only slow was taken to hang](bug-a-slow-command-was-taken-to-hang.md)
 - [An invariant's program was built from the new source](bug-a-checker-was-built-from-the-new-source.md)
 - [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
@@ -364,6 +368,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Three tests counted on winning a race of 5 ms](bug-three-tests-counted-on-winning-a-race.md)
 - [To revoke a machine with many workers could hold up one coordinator after another](bug-a-revocation-held-up-a-long-search.md)
 - [Trouble with a file gave the wrong exit status, or threw a run away](bug-wrong-exit-statuses-and-runs-thrown-away.md)
+- [Two builds prepared the same files](bug-two-builds-prepared-the-same-files.md)
 - [Two complaints that differ only in a path were one crash, after a caught exception](bug-another-path-in-a-complaint-is-taken-for-noise.md)
 - [Two exits with different plain complaints were taken for one crash](bug-two-plain-complaints-were-one-crash.md)
 - [Two sick machines failed a sound campaign, and kept a true fix from passing](bug-two-sick-machines-failed-a-job.md)

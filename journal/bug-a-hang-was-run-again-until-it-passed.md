@@ -6,8 +6,12 @@
 
 **Cause.** [The fix for overloaded workers](bug-an-overloaded-worker-failed-a-campaign.md) made a run again whenever its lack of a verdict was not surely the controller's doing. A controller that starves itself looks so. And a loop that one of Winnow's own restarts had ended was taken for a busy spell that had passed.
 
-**Fix.** A single run is made again only on evidence of trouble from outside: other programs crowded Winnow out, or it was frozen while the controller was not short of CPU. A loop that lasts until a fault cuts a replica off has not passed, so a timed night holds it against the controller too.
+**Fix.** A single run is made again only if it lacks a verdict for want of CPU, no replica has spun, and there is evidence of trouble from outside: other programs crowded Winnow out. A loop that lasts until a fault cuts a replica off has not passed, so a timed night holds it against the controller too.
 
-**Test.** `tests/farm/worker/test_endless_loops.py` and `tests/farm/worker/test_runaway_controllers.py`.
+The first form of this fix let any pause in a run excuse a loop, as another independent check found.
 
-**Cost.** A sound controller's single run ends with no verdict if the controller was starved and Winnow was not, or if the disk was full. A trace's summary has the new field `was_held_up`.
+**Still open.** A timed night puts a run with no verdict down to its machine if there was any trouble in that run, and passes if enough others were clean. The controller's own load can be that trouble. To hold every starved run against the build would fail sound nights on loaded farms, and no finer rule has been tried yet.
+
+**Test.** `tests/farm/worker/test_endless_loops.py` and `tests/farm/worker/test_runaway_controllers.py`. `tests/night/test_runaway_shift.py` is expected to fail.
+
+**Cost.** A sound controller's single run ends with no verdict if the controller was starved and Winnow was not, if a pause spoilt it in another way, or if the disk was full. A trace's summary has the new field `was_held_up`.

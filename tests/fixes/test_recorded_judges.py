@@ -159,3 +159,30 @@ def test_nor_does_one_that_only_a_script_names(tmp_path: Path) -> None:
 
     trace = record(wrapped("old", "test ! -e harm"), DOWN)
     assert api.replay(trace, target=wrapped("new", "true")).reproduced
+
+
+_TOO_EARLY = pytest.mark.xfail(strict=True, reason="it is imported before the files are shared")
+
+
+@pytest.mark.parametrize(
+    "how", ["made", "renamed", pytest.param("opened at import", marks=_TOO_EARLY)]
+)
+def test_a_recorded_function_sees_what_the_controller_writes_beside_it(
+    tmp_path: Path, how: str
+) -> None:
+    def logging(name: str) -> Path:
+        react = "with open('audit.log', 'a') as log: log.write('harm')"
+        if how == "renamed":
+            react = f"{react.replace('audit.log', 'new')}\nos.rename('new', 'audit.log')"
+        top = "" if how == "made" else 'files = ["audit.log"]'
+        folder = build(tmp_path / name, f"{react}  # {name}", top=top, invariant="check.py:sound")
+        (folder / "audit.log").touch()
+        rule = "import pathlib\npath = pathlib.Path(__file__).with_name('audit.log')\n"
+        if how == "opened at import":
+            rule += "log = path.open()\ndef sound(_): log.seek(0); return log.read() or None"
+        else:
+            rule += "def sound(_): return path.exists() and path.read_text() or None"
+        (folder / "check.py").write_text(rule)
+        return folder
+
+    assert api.replay(record(logging("old"), DOWN), target=logging("new")).reproduced

@@ -148,6 +148,16 @@ def test_a_command_that_hangs_is_a_violation(tmp_path: Path) -> None:
     assert violation and violation.witnesses[0].place == "no answer"
 
 
+@pytest.mark.xfail(strict=False, reason="a command that is awake is taken to wait for a core")
+def test_so_is_one_that_loops_over_children_that_it_does_not_wait_for(tmp_path: Path) -> None:
+    loop = "import os, signal\nsignal.signal(signal.SIGCHLD, signal.SIG_IGN)\nwhile True:\n"
+    loop += "  os.fork() or os._exit(sum(range(10**6)) * 0)\n"
+    loop += "  try: os.wait()\n  except OSError: pass"
+    hangs = in_shell(f"! test -e {{state_dir}}/red || {{python}} -S -c '{loop}'")
+    violation = verdict(tmp_path, declaring(MARKING, hangs), MARK)
+    assert violation and violation.witnesses[0].place == "no answer"
+
+
 @pytest.mark.parametrize(
     ("script", "on"),
     [

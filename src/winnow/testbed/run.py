@@ -23,6 +23,7 @@ from winnow.testbed.processes.installs import install
 from winnow.testbed.recording import Recording
 from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
+    STARVED,
     Settled,
     is_judged,
     look_for_deadlock,
@@ -353,9 +354,10 @@ class Run:
             is_excused = self.testbed.spin_watch.was_a_passing_spell(summary.unjudged)
             strain = self.stop()
             is_controllers = not (strain.trouble or is_excused)
-            summary = replace(
-                summary, is_controllers_doing=is_controllers, was_held_up=strain.is_from_outside
-            )
+            # Trouble at some time in the run does not explain a loop or a deadlock.
+            is_starved = summary.unjudged.endswith(STARVED) and not self.testbed.spin_watch.doubt
+            was_held_up = is_starved and strain.is_by_others
+            summary = replace(summary, is_controllers_doing=is_controllers, was_held_up=was_held_up)
         on_verdict(summary)
         if recording.loss:
             raise recording.loss

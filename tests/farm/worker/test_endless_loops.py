@@ -1,5 +1,6 @@
 """A run in which the controller hung must not be made again until it passes."""
 
+import dataclasses
 from pathlib import Path
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from tests.minimize.toy import make_target
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.worker import child, child_requests
+from winnow.testbed.run import Run
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target_file import load_target
@@ -41,3 +43,28 @@ def test_an_endless_loop_that_a_restart_has_ended_is_not_put_down_to_the_machine
     assert answer.unjudged and not answer.file
     assert not answer.is_machines_doing, answer.unjudged
     assert read_trace(worker._file).summary.is_controllers_doing  # so a timed night counts it too
+
+
+def test_nor_is_one_that_outlasts_a_pause_of_the_machine(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    code = """
+    def react(switch):
+        while True:
+            pass
+    """
+    weights = "drop = 0, hold = 0, controller-crash = 0, controller-pause = 0, partition = 0"
+    settings = make_target(tmp_path / "toy", code) / "target.toml"
+    settings.write_text(f"{settings.read_text()}[fuzz]\nweights = {{ {weights} }}\n")
+    stop = Run.stop
+
+    def stop_as_if_once_frozen(self: Run) -> Strain:
+        strain = stop(self)
+        stalls = strain.stalls._replace(frozen_s=3.0)
+        return dataclasses.replace(strain, stalls=stalls, is_controller_starved=False)
+
+    monkeypatch.setattr(Run, "stop", stop_as_if_once_frozen)
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    plan = CampaignPlan(load_target(settings), load_topology("ring:4"))
+    answer = child.Child(tmp_path)._answer(child_requests.RunFuzzer(plan, 1, 100))
+    assert answer.unjudged and not answer.is_machines_doing, answer.unjudged

@@ -58,7 +58,7 @@ class RecordedFolder:
         for paths in (self._built, self.own, self._new_builds_own):
             paths.add(path)
 
-    def link_unchanged(self) -> None:
+    def _link_unchanged(self) -> None:
         """Shares the files that both builds have, since either side may write to them.
 
         That waits until a judge needs them. One build's `prepare` must not write to the other's
@@ -85,17 +85,21 @@ class RecordedFolder:
         for each in reversed(lent):
             _remove(each)
 
-    @contextmanager
-    def shared(self) -> Iterator[None]:
-        """Brings in what the run has written. Afterwards, the run gets the files that were made
-        or removed here within the block.
-        """
-        self.link_unchanged()
+    def catch_up(self) -> None:
+        """Brings in what the run has written."""
+        self._link_unchanged()
         for neighbour in self._live.parent.iterdir():  # for a path that begins with ".."
             with suppress(FileExistsError):
                 (self.path.parent / neighbour.name).symlink_to(neighbour)
         before, self._live_before = self._live_before, _stamps_in(self._live)
         self._carry(self._live, self.path, before, self._live_before)
+
+    @contextmanager
+    def shared(self) -> Iterator[None]:
+        """Catches up. Afterwards, the run gets the files that were made or removed here within the
+        block.
+        """
+        self.catch_up()
         # Only inodes count. A linked file also changes when the controller writes to it, and to
         # link it back could undo a later rename.
         own_before = _inodes_in(self.path)

@@ -107,7 +107,7 @@ class Workspace:
 
         def judge(network: Any) -> str | None:
             if author is not self._target:
-                self.folder_of(author).link_unchanged()
+                self.folder_of(author).catch_up()
             with imports.in_force():
                 return function(network)
 

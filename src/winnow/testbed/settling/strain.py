@@ -97,12 +97,6 @@ class Strain:
         return bool(self.trouble) and self.usage.is_crowded and not self.is_disk_full
 
     @property
-    def is_from_outside(self) -> bool:
-        """Whether there was trouble that the controller's own load does not explain."""
-        is_frozen = bool(self.stalls.frozen_s) and not self.is_controller_starved
-        return bool(self.trouble) and (self.is_by_others or is_frozen)
-
-    @property
     def _upset(self) -> str:
         if self.is_disk_full:
             return "the disk that holds the run's temporary folder is full"
