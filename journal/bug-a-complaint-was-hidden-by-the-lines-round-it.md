@@ -17,7 +17,7 @@ A silent exit then still passed for one with a complaint. Now, if no fresh repor
 So are two whose complaints differ in one word, speak of no error and are followed by a farewell, and two whose paths differ [as those of temporary files do](bug-another-path-in-a-complaint-is-taken-for-noise.md).
 A trace from before these rules has no such lines, so only its reports and its status count.
 
-**Test.** `test_another_complaint_is_another_crash_whatever_stands_round_it` and `test_harmless_lines_round_a_complaint_make_no_other_crash` in `tests/testbed/processes/test_crash.py`. `test_a_silent_exit_is_another_crash_than_one_with_a_complaint` is there too. `test_a_complaint_that_looks_like_noise_still_makes_another_crash` is expected to fail.
+**Test.** `test_another_complaint_is_another_crash_whatever_stands_round_it` and `test_harmless_lines_round_a_complaint_make_no_other_crash` in `tests/testbed/processes/test_crash.py`. `test_a_silent_exit_is_another_crash_than_one_with_a_complaint` is there too. `test_a_complaint_that_looks_like_noise_still_makes_another_crash` and `test_or_under_fewer_lines_in_the_trace_of_an_earlier_version` are expected to fail.
 
 **Cost.** `last_words` have the new fields `new_lines` and `said`. One crash is taken for two if both logs end with a harmless line of their own, which each says only once, and a result may then keep a needless input.
 So it may if a caught exception with a stack comes just before the complaint, since that may as well be the cause.

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import astuple, replace
 
 from winnow.testbed.processes.crash import crash_violation
-from winnow.trace.crashes import TAIL_LINES, with_crash_read_anew
+from winnow.trace.crashes import TAIL_LINES, with_crash_read_anew, without_last_words
 from winnow.trace.events import Summary
 from winnow.trace.sameness import same_violation
 from winnow.trace.violation import LastWords, Violation, Witness
@@ -515,3 +515,13 @@ def loaded(count: int) -> str:
 def test_a_complaint_counts_under_a_full_buffer_of_different_lines(count: int) -> None:
     assert is_one_crash(f"no route\nWORD\n{loaded(count)}", "link fault", "")
     assert not is_one_crash(f"WORD\n{loaded(count)}", "no route", "the lease went backwards")
+
+
+@pytest.mark.xfail(reason="the earlier version did not keep the complaint", strict=True)
+def test_or_under_fewer_lines_in_the_trace_of_an_earlier_version() -> None:
+    log = f"no route\n{loaded(TAIL_LINES)}".splitlines()
+    stored = without_last_words(crash_violation(0, 1, log))
+    summary = Summary(0, 0, 0, 0, 0, stored, log_tails=("\n".join(log[-TAIL_LINES:]),))
+    old = with_crash_read_anew(summary).violation
+    assert old and same_violation(old, crash_violation(0, 1, log))
+    assert not same_violation(old, crash(f"the lease went backwards\n{loaded(TAIL_LINES)}"))
