@@ -6,10 +6,17 @@
 
 **Cause.** Winnow diverts `connect` on TCP sockets, and nothing else. The reference did not say so for a partition.
 
-**Fix.** Once the processes have started, Winnow looks whether one has a UDP socket on a declared port. A run with a partition then warns. If no TCP connection has been made either, the partition counts as an input that failed. So a replay on another build has no verdict, unless the recording had nothing to cut either.
+**Fix.** The first fix only warned. Now a partition gives each process's UDP sockets a mark, which is their type of service, and a socket filter that drops the marks of those that it is cut off from.
+Winnow does that to the sockets that exist, and looks for new ones while the partition lasts. The reaper does it at each `connect` and each `sendto` with an address, so a socket that is made for one datagram is caught too.
+That needs no root and no second proxy, and a datagram keeps its sender's address.
 
-**Still open.** The datagrams do get through. A controller that has heartbeats on UDP and data on TCP meets half a partition, and is blamed if it cannot live with that. A build that moves only some of its traffic to UDP, or moves it to an undeclared port, may be taken for a fix. To cut datagrams would need a stop at every `sendto`, and a second kind of proxy. To leave such partitions out, or unjudged, would hide the bugs of every controller that has Raft on TCP and only gossip on UDP.
+Where Winnow may not borrow another process's socket, a run with a UDP socket on a declared port warns, and its partition counts as an input that failed. So a replay on another build has no verdict, unless the recording's partition failed too or had nothing to cut. That now holds for a build that has moved only some of its traffic to UDP as well.
 
-**Test.** `tests/testbed/channels/test_datagrams.py`. There, `test_a_partition_stops_datagrams_too` is expected to fail.
+**Still open.** A datagram gets through if `sendmsg` sends it from a socket that Winnow has not seen yet, or from a port that is not declared and with a type of service of its own. So does one that reaches a socket before Winnow has found that, unless `sendto` sent it to a declared port.
+That takes one iteration of Winnow's loop, or 0.1 s if no process had used UDP before. To close those gaps, every `sendmsg` and `bind` would have to stop, since a seccomp filter cannot tell TCP from UDP. That would slow most controllers down, and a signal could make their `bind` fail.
+Where no socket may be borrowed, a controller that cannot live with half a partition is still blamed, with the warning.
 
-**Cost.** Each run reads `/proc/net/udp` once.
+**Test.** `tests/testbed/channels/test_datagrams.py`. There, the last case of `test_however_they_are_sent_and_only_until_it_heals` is expected to fail.
+
+**Cost.** Each `sendto` with an address waits for the reaper. During a partition, a run reads `/proc/net/udp` ten times a second, or at each iteration if the controller uses UDP, which takes about 0.25 ms. A partition replaces a UDP socket's own filter and type of service.
+An older trace whose failure needed datagrams to cross a partition no longer replays.

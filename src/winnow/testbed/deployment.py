@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from winnow.fabric.checking.invariants import Checker
 from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.channels.control import ControlPort
+from winnow.testbed.channels.datagrams import Datagrams
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.owners import sockets_of
 from winnow.testbed.channels.poller import Poller
@@ -89,8 +90,10 @@ class Deployment:
 
     def _build_machines(self, workspace: Workspace) -> None:
         target, options, resources = self.target, self.options, self.resources
-        addresses = Addresses(self.layout, target.lists, resources.enter_context(Ports()))
-        self.addresses = addresses
+        reserved = resources.enter_context(Ports())
+        self.addresses = addresses = Addresses(
+            self.layout, target.lists, reserved, workspace.folder
+        )
         ports = (each.front_port for each in addresses.endpoints)
         self.clock.start(ports, options.real_time, options.orders_timers)
         around = Surroundings(
@@ -109,6 +112,7 @@ class Deployment:
             self._note_exit,
         )
         self.proxy = Proxy(addresses, self.machines, self.exchange)
+        self.datagrams = Datagrams(addresses, self.supervisor.members, self.exchange)
         self.control_ports: list[ControlPort] = []
         for number, replica in enumerate(self.replicas):
             where = f"between a switch and replica {number}"

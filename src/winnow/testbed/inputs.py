@@ -33,11 +33,9 @@ def act(testbed: Testbed, line: Line) -> bool:
             return testbed.supervisor.set_paused(replica, line.process, is_pause)
         case Line(do="partition" | "channel-slow", replica=int(replica)):
             is_alone = len(testbed.machines[replica].members) == 1  # so there is nothing within it
-            return not (is_alone and line.peer == replica) and testbed.exchange.conditions.impose(
-                line
-            )
+            return not (is_alone and line.peer == replica) and _change_conditions(testbed, line)
         case Line(do="heal" | "channel-restore"):
-            return testbed.exchange.conditions.lift(line)
+            return _change_conditions(testbed, line)
         case Line(do="channel-down" | "channel-up", switch=int(switch), replica=int(replica)):
             return _set_channel(testbed, switch, replica, line.do == "channel-up")
         case Line(do="channel-reset", switch=int(switch), replica=int(replica)):
@@ -81,6 +79,15 @@ def _wipe(testbed: Testbed, machine: Machine, process: str | None) -> None:
     for member in killed:
         member.is_due = True
     testbed.tend()
+
+
+def _change_conditions(testbed: Testbed, line: Line) -> bool:
+    conditions = testbed.exchange.conditions
+    is_fault = line.do in ("partition", "channel-slow")
+    changed = conditions.impose(line) if is_fault else conditions.lift(line)
+    if changed and line.do in ("partition", "heal"):
+        testbed.datagrams.follow_partitions()
+    return changed
 
 
 def _reset_channel(testbed: Testbed, switch: int, replica: int) -> bool:

@@ -52,7 +52,7 @@ _CRASHED_WHEN_PROBED = (
     "is not among the trace's events"
 )
 _LETS_DATAGRAMS_THROUGH = (
-    "the controller's processes also talk over UDP, which goes on during a partition "
+    "the controller's processes also talk over UDP, which Winnow cannot cut on this system "
     "(see docs/faults.md)"
 )
 _ENDED_UNJUDGED = (
@@ -92,7 +92,6 @@ class Run:
         self._checked_after: dict[str, int] = {}
         self._has_seemed_deadlocked = False
         self._failed_inputs: list[int] = []
-        self._uses_datagrams = False
         self._strain: Strain | None = None
         self._usage_before = Usage.so_far()
 
@@ -145,7 +144,6 @@ class Run:
         is_watched = self.header.probes_before_faults and self.testbed.options.watches_out_grace
         self.testbed.watches_between_settles = is_watched
         self.testbed.spin_watch.note_started()
-        self._uses_datagrams = self.testbed.proxy.is_bypassed()
 
     def begin_burst(self, inputs: Mapping[int, Line]) -> None:
         """Looks for a deadlock now, if one of the coming inputs would clear it or hide it, or if
@@ -203,7 +201,8 @@ class Run:
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
         if changed and KINDS[line.do].cuts_off and line.replica == master:
-            self._master_was_cut_off |= line.do != "partition" or testbed.proxy.is_in_use(line)
+            cuts_traffic = testbed.datagrams.are_in_use or testbed.proxy.is_in_use(line)
+            self._master_was_cut_off |= line.do != "partition" or cuts_traffic
         failed_before = testbed.failed_commands
         inputs.finish(testbed, line)
         self._declared_inputs.finish(line)
@@ -213,10 +212,9 @@ class Run:
         # A command that failed because it crashed the controller has worked, so it does not count.
         if testbed.failed_commands > failed_before and not testbed.crash:
             self._note_failed(number, f"the command of input {number} failed")
-        if line.do == "partition" and changed and self._uses_datagrams:
+        if line.do == "partition" and changed and testbed.datagrams.have_leaked:
             recording.warn(_LETS_DATAGRAMS_THROUGH)
-            if not testbed.proxy.has_been_called:
-                self._note_failed(number, f"the partition of input {number} cannot cut UDP")
+            self._note_failed(number, f"the partition of input {number} cannot cut UDP")
 
     def _note_failed(self, number: int, what: str) -> None:
         self._failed_inputs.append(number)

@@ -271,6 +271,7 @@ class Testbed(Deployment):
         if flushes:
             self.poller.flush()
         self.proxy.tend()
+        self.datagrams.tend()
         if network.changes != self._changes:
             self._changes, self.changed_s = network.changes, now_s
             self.quiet.wrote()

@@ -1,4 +1,4 @@
-"""Winnow sits only on TCP connections, so a partition does not stop datagrams."""
+"""Datagrams do not pass through Winnow, but a partition stops them all the same."""
 
 from pathlib import Path
 
@@ -7,11 +7,15 @@ from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.replay.driver import Replayer
+from winnow.testbed.options import Options
+from winnow.testbed.processes import diverting
 from winnow.trace.events import StateChange, Trace
 from winnow.trace.file import read_trace
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import StatePattern, Target
 
 PARTITION = {"do": "partition", "replica": 0}
+HEAL = {"do": "heal", "replica": 0}
+WAIT = {"do": "settle", "wait": 1}
 # The toy's news goes over UDP, by the same addresses.
 OVER_UDP = """
     class Listener(asyncio.DatagramProtocol):
@@ -43,6 +47,131 @@ def why_unjudged(folder: Path, trace: Trace, build: Target) -> str:
     return read_trace(folder / "log").summary.unjudged
 
 
+@pytest.fixture
+def undiverted(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As on a system that does not let Winnow borrow another process's sockets."""
+    monkeypatch.setenv(diverting.SWITCH_VARIABLE, "0")
+
+
+def test_a_partition_stops_datagrams_too(tmp_path: Path) -> None:
+    trace = run(tmp_path, over_udp(), PARTITION, LINK_DOWN, WAIT)
+    assert "heard" not in {each.name for each in all_of(trace, StateChange)}
+    assert not (trace.summary.warnings or trace.summary.failed_inputs)
+
+
+# Each replica greets the others 20 times a second. A file names the phase of the test, and a
+# greeting is logged if it was both sent and received in that phase.
+GREETING = """
+    import contextlib, socket
+
+    def phase():
+        return min([each.name for each in Path().glob("phase-*")], default="")
+
+    def udp():
+        return socket.socket(family, socket.SOCK_DGRAM)
+
+    def listen():
+        said = own.recv(99).decode()
+        if said.startswith(phase() or "none"):
+            print(said, "to", replica)
+
+    async def greet():
+        while True:
+            for number, address in enumerate(addresses):
+                if number != replica:
+                    data = f"{phase()} from {replica}".encode()
+                    with contextlib.suppress(ConnectionError), udp() as fresh:
+                        SEND
+            await asyncio.sleep(0.05)
+
+    host = os.environ.get("HOST", "127.0.0.1")
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    addresses = [(host, int(each.split(":")[1])) for each in peers]
+    own, other, lasting = udp(), udp(), [udp() for _ in peers]
+    own.bind((host, peer_port))
+    other.bind((host, 0))
+    for each, address in zip(lasting, addresses):
+        each.connect(address)
+    asyncio.get_running_loop().add_reader(own, listen)
+    greeter = asyncio.create_task(greet())
+"""
+ANY_PORT = "other.sendmsg([data], [], 0, address)"
+EVERY_WAY = {"01", "02", "10", "12", "20", "21"}
+
+
+def greeting(send: str, **env: str) -> Target:
+    target = toy(3, 0.5, 30, **env)
+    (file,) = target.files
+    code = GREETING.replace("SEND", send)
+    source = file.content.decode().replace("    tls = None\n", f"{code}    tls = None\n")
+    source = source.replace("peers[1:] if replica == 0 else ()", "()")
+    pattern = r"phase-(?P<phase>\w+) from (?P<sender>\d) to (?P<receiver>\d)"
+    files = (replace(file, content=source.encode()),)
+    return replace(target, files=files, states=(StatePattern("greeted", pattern),))
+
+
+def phase(name: str, *lines: object) -> list[object]:
+    """Lines that let the replicas greet each other for a while, under this name."""
+    begin, end = (
+        {"do": "run", "replica": 0, "command": [verb, f"phase-{name}"]} for verb in ("touch", "rm")
+    )
+    return [begin, *lines, WAIT, end]
+
+
+def ways_in(trace: Trace, name: str) -> set[str]:
+    greetings = (dict(each.groups) for each in all_of(trace, StateChange))
+    return {each["sender"] + each["receiver"] for each in greetings if each["phase"] == name}
+
+
+@pytest.mark.parametrize(
+    ("send", "host"),
+    [
+        ("own.sendto(data, address)", "127.0.0.1"),
+        (ANY_PORT, "127.0.0.1"),
+        (ANY_PORT, "::ffff:127.0.0.1"),
+        ("os.write(lasting[number].fileno(), data)", "127.0.0.1"),
+        ("fresh.sendto(data, address)", "127.0.0.1"),
+        ("fresh.connect(address); fresh.send(data)", "127.0.0.1"),
+        pytest.param(
+            "fresh.sendmsg([data], [], 0, address)",
+            "127.0.0.1",
+            marks=pytest.mark.xfail(strict=True, reason="no call shows Winnow the socket in time"),
+        ),
+    ],
+)
+def test_however_they_are_sent_and_only_until_it_heals(
+    tmp_path: Path, send: str, host: str
+) -> None:
+    lines = [PARTITION, *phase("cut"), HEAL, *phase("healed")]
+    trace = run(tmp_path, greeting(send, HOST=host), *lines)
+    assert ways_in(trace, "cut") == {"12", "21"}
+    assert ways_in(trace, "healed") == EVERY_WAY
+
+
+@pytest.mark.parametrize(
+    ("keys", "lost"),
+    [
+        ({"peer": 1}, {"01", "10"}),
+        ({"way": "out"}, {"01", "02"}),
+        ({"way": "in", "channel": "peer"}, {"10", "20"}),
+    ],
+)
+def test_a_narrower_partition_stops_only_its_own(
+    tmp_path: Path, keys: dict[str, object], lost: set[str]
+) -> None:
+    lines = [PARTITION | keys, *phase("cut")]
+    trace = run(tmp_path, greeting(ANY_PORT), *lines, options=Options(real_time=True))
+    assert ways_in(trace, "cut") == EVERY_WAY - lost
+
+
+def test_a_replica_that_restarts_during_a_partition_is_still_cut_off(tmp_path: Path) -> None:
+    crash, start = ({"do": f"controller-{verb}", "replica": 2} for verb in ("crash", "start"))
+    lines = [crash, PARTITION | {"replica": 2}, *phase("cut", start, SETTLE)]
+    trace = run(tmp_path, greeting("own.sendto(data, address)"), *lines)
+    assert ways_in(trace, "cut") == {"01", "10"}
+
+
+@pytest.mark.usefixtures("undiverted")
 @pytest.mark.parametrize("target", [toy(3, 0.5), over_udp(), over_udp(keeps_tcp=True)])
 def test_a_run_says_if_its_partition_lets_datagrams_through(tmp_path: Path, target: Target) -> None:
     summary = run(tmp_path, target, PARTITION, LINK_DOWN).summary
@@ -50,21 +179,22 @@ def test_a_run_says_if_its_partition_lets_datagrams_through(tmp_path: Path, targ
     assert any("UDP" in each for each in summary.warnings) == (target != toy(3, 0.5))
 
 
+@pytest.mark.usefixtures("undiverted")
 def test_a_build_is_not_cleared_because_it_has_moved_out_of_the_partitions_reach(
     tmp_path: Path,
 ) -> None:
     trace = run(tmp_path, toy(3, 0.5), LINK_DOWN, SETTLE, PARTITION)
     assert "UDP" in why_unjudged(tmp_path, trace, over_udp())
-    assert "UDP" not in why_unjudged(tmp_path, trace, over_udp(keeps_tcp=True))
+    assert "UDP" in why_unjudged(tmp_path, trace, over_udp(keeps_tcp=True))
 
 
-def test_but_one_that_was_always_out_of_it_is_judged(tmp_path: Path) -> None:
+def test_where_datagrams_are_stopped_such_a_build_is_judged(tmp_path: Path) -> None:
+    trace = run(tmp_path, toy(3, 0.5), LINK_DOWN, SETTLE, PARTITION)
+    assert "UDP" not in why_unjudged(tmp_path, trace, over_udp())
+
+
+@pytest.mark.usefixtures("undiverted")
+def test_and_so_is_one_that_was_always_out_of_reach(tmp_path: Path) -> None:
     trace = run(tmp_path, over_udp(MODE="crash"), PARTITION, LINK_DOWN)
     older = replace(trace, summary=replace(trace.summary, failed_inputs=()))
     assert not any("UDP" in why_unjudged(tmp_path, each, over_udp()) for each in (trace, older))
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-partition-lets-datagrams-through.md")
-def test_a_partition_stops_datagrams_too(tmp_path: Path) -> None:
-    trace = run(tmp_path, over_udp(), PARTITION, LINK_DOWN, {"do": "settle", "wait": 1})
-    assert "heard" not in {each.name for each in all_of(trace, StateChange)}

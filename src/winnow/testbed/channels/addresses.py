@@ -7,6 +7,7 @@ allow that, callers are told the front port instead.
 """
 
 from collections.abc import Mapping
+from pathlib import Path
 from typing import NamedTuple
 
 from winnow.testbed.channels.ports import LOOPBACK, Ports
@@ -30,10 +31,13 @@ class Endpoint(NamedTuple):
 
 
 class Addresses:
-    def __init__(self, layout: Layout, lists: Mapping[str, str], ports: Ports) -> None:
+    def __init__(
+        self, layout: Layout, lists: Mapping[str, str], ports: Ports, folder: Path
+    ) -> None:
+        self._folder = folder
         self.layout = layout
         self._lists = lists
-        self._is_diverted = diverting.is_possible()
+        self.is_diverted = diverting.is_possible()
         self.openflow_ports = [ports.reserve() for _ in layout.groups]
         self._api_ports = [ports.reserve() for _ in layout.groups]
         self.endpoints = [
@@ -84,16 +88,23 @@ class Addresses:
         return ports
 
     def _address_of(self, endpoint: Endpoint) -> str:
-        return f"{LOOPBACK}:{endpoint.real_port if self._is_diverted else endpoint.front_port}"
+        return f"{LOOPBACK}:{endpoint.real_port if self.is_diverted else endpoint.front_port}"
 
     def routes_for(self, caller: ProcessId) -> dict[str, str]:
-        """The environment variable that says which of this process's connections must be diverted
-        to Winnow's proxy. The wrapper that starts the process reads it.
+        """The environment variables that say which of this process's connections must be diverted
+        to Winnow's proxy. The wrapper that starts the process reads them.
 
         A process's calls to its own ports are not diverted, since they would cross no network.
         """
         others = [each for each in self.endpoints if each.owner != caller]
-        if not (others and self._is_diverted):
+        if not (others and self.is_diverted):
             return {}
         pairs = (f"{each.real_port}:{each.front_port}" for each in others)
-        return {diverting.ROUTES_VARIABLE: " ".join([self._sources[caller], *pairs])}
+        return {
+            diverting.ROUTES_VARIABLE: " ".join([self._sources[caller], *pairs]),
+            diverting.RULES_VARIABLE: str(self.rules_file(caller)),
+        }
+
+    def rules_file(self, process: ProcessId) -> Path:
+        """Where that wrapper reads which datagrams a partition stops (see datagrams.py)."""
+        return self._folder / f"datagrams-{process.machine}-{process.name}.rules"

@@ -54,6 +54,10 @@ class Conditions:
         return bool(self._cuts or self._delays or self._backlogs)
 
     @property
+    def is_any_cut(self) -> bool:
+        return bool(self._cuts)
+
+    @property
     def is_slow(self) -> bool:
         return bool(self._delays)
 

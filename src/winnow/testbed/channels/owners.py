@@ -54,7 +54,13 @@ def sockets_of(pid: int) -> Iterator[str]:
     The names of its other open files are yielded too, and do no harm to a caller that looks for an
     inode.
     """
+    return (inode for _, inode in descriptors_of(pid))
+
+
+def descriptors_of(pid: int) -> Iterator[tuple[int, str]]:
+    """Yields the same, each with the number by which the process knows it."""
     with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as descriptors:
         for descriptor in descriptors:
             with suppress(OSError):
-                yield os.readlink(descriptor).removeprefix("socket:[").rstrip("]")  # noqa: PTH115
+                what = os.readlink(descriptor)  # noqa: PTH115
+                yield int(descriptor.name), what.removeprefix("socket:[").rstrip("]")

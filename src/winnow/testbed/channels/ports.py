@@ -7,7 +7,7 @@ that claim when the run ends, however it ends.
 
 import secrets
 import socket
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
 from pathlib import Path
@@ -54,10 +54,10 @@ class Ports(ExitStack):
         raise StartError(f"no port is free from {_PORTS[0]} to {_PORTS[-1]}")
 
 
-def datagram_sockets_on(ports: Collection[int]) -> set[str]:
-    """The inodes of the UDP sockets that are bound to any of these ports."""
+def datagram_sockets() -> dict[str, int]:
+    """The port of each UDP socket on this machine, by its inode."""
     rows = _rows_of("udp", "udp6")
-    return {row[_INODE_COLUMN] for row in rows if int(row[1].partition(":")[2], 16) in ports}
+    return {row[_INODE_COLUMN]: int(row[1].partition(":")[2], 16) for row in rows}
 
 
 def _rows_of(*tables: str) -> list[list[str]]:

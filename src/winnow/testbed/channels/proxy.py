@@ -14,7 +14,7 @@ from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.conditions import affects
 from winnow.testbed.channels.owners import far_inode, sockets_of
 from winnow.testbed.channels.poller import OpenWire, Wire
-from winnow.testbed.channels.ports import LOOPBACK, datagram_sockets_on
+from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.channels.relay import Relay
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.processes.machine import Machine
@@ -100,16 +100,6 @@ class Proxy:
         """
         ways = (way for relay in self._latest.values() for way in (relay.request, relay.reply))
         return any(affects(line, way) for way in ways)
-
-    @property
-    def has_been_called(self) -> bool:
-        return bool(self._latest)
-
-    def is_bypassed(self) -> bool:
-        """Whether a process takes UDP datagrams on a declared port. No fault applies to those."""
-        inodes = datagram_sockets_on({each.real_port for each in self.addresses.endpoints})
-        pids = (pid for machine in self.machines for pid in machine.pids())
-        return bool(inodes) and not inodes.isdisjoint(it for pid in pids for it in sockets_of(pid))
 
     def complaints(self) -> list[str]:
         return sorted({relay.complaint for relay in self._relays} - {""})

@@ -13,8 +13,10 @@ that starts each process:
 
 The kernel stops each `connect` for the reaper (seccomp_unotify(2)), and lends it the socket
 (pidfd_getfd(2)). That needs no root, no namespace and no library in the process, so it reaches Go
-and static programs too. No other call is stopped. journal/sitting-between-processes.md has the
-alternatives.
+and static programs too. journal/sitting-between-processes.md has the alternatives.
+
+The only other call that is stopped is a `sendto` that names an address. During a partition, that
+and `connect` put a UDP socket under the rules which channels/datagrams.py has made.
 
 The reaper loads this file at every start, so it imports only standard modules that load quickly.
 """
@@ -27,21 +29,26 @@ import sys
 
 # The reaper is told "SOURCE_ADDRESS PORT:WINNOWS_PORT ..." in this variable.
 ROUTES_VARIABLE = "WINNOW_ROUTES"
+# This one names the file with the process's rules for datagrams. The first partition makes it.
+RULES_VARIABLE = "WINNOW_DATAGRAM_RULES"
 # If this variable is 0, no connection is diverted, as on a machine that does not allow it.
 SWITCH_VARIABLE = "WINNOW_DIVERT"
 COMPLAINT = "winnow: a connection may have gone past Winnow"
 
-# For each processor: its AUDIT_ARCH, and the numbers of `connect` and `seccomp`.
-_NUMBERS = {"x86_64": (0xC000003E, 42, 317), "aarch64": (0xC00000B7, 203, 277)}
+# For each processor: its AUDIT_ARCH, and the numbers of `connect`, `seccomp` and `sendto`.
+_NUMBERS = {"x86_64": (0xC000003E, 42, 317, 44), "aarch64": (0xC00000B7, 203, 277, 206)}
 _PIDFD_GETFD = 438
 _PR_SET_NO_NEW_PRIVS = 38
 _SET_MODE_FILTER, _GET_ACTION_AVAIL = 1, 2
 _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32
 _ALLOW, _NOTIFY = 0x7FFF0000, 0x7FC00000
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
-_NOTICE = struct.Struct("=QI20xQQQ24x")  # its id, the thread, and connect's three arguments
+_NOTICE = struct.Struct("=QI4xi12x5Q8x")  # its id, the thread, the call's number and arguments
 _ANSWER = struct.Struct("=QqiI")  # its id, the result, the error, flags
 _INET, _INET6, _SOL_SOCKET, _SO_TYPE, _STREAM = 2, 10, 1, 3, 1
+_SO_PROTOCOL, _UDP, _SO_ATTACH_FILTER = 38, 17, 26
+_IP_TOS, _IPV6_TCLASS = (0, 1), (41, 67)  # each with its level
+_RULES_HEAD = struct.Struct("=HH")  # the mark, and how many ports come before the filter
 _V4_IN_V6 = bytes(10) + b"\xff\xff"
 _LOOPBACK = bytes((127, 0, 0, 1))
 # The reaper is under the filter too. It passes this as a sixth argument, to be let through.
@@ -68,7 +75,7 @@ def is_possible() -> bool:
         return False
     try:
         with open(os.devnull) as any_file:  # noqa: PTH123
-            os.close(_borrow(os.getpid(), any_file.fileno()))
+            os.close(borrow(os.getpid(), any_file.fileno()))
     except OSError:
         return False
     return True
@@ -82,7 +89,7 @@ def _is_ptrace_forbidden() -> bool:
         return False
 
 
-def _borrow(pid: int, descriptor: int) -> int:
+def borrow(pid: int, descriptor: int) -> int:
     process = os.pidfd_open(pid)
     copy = _syscall(_PIDFD_GETFD, process, descriptor, 0)
     os.close(process)
@@ -91,22 +98,47 @@ def _borrow(pid: int, descriptor: int) -> int:
     return copy
 
 
+def pack_rules(mark: int, ports_out_of_reach: list[int], socket_filter: bytes) -> bytes:
+    ports = struct.pack(f"={len(ports_out_of_reach)}H", *ports_out_of_reach)
+    return _RULES_HEAD.pack(mark, len(ports_out_of_reach)) + ports + socket_filter
+
+
+def _unpack_rules(rules: bytes) -> tuple[int, tuple[int, ...], bytes]:
+    mark, count = _RULES_HEAD.unpack_from(rules)
+    ports = struct.unpack_from(f"={count}H", rules, _RULES_HEAD.size)
+    return mark, ports, rules[_RULES_HEAD.size + 2 * count :]
+
+
+def confine(udp_socket: int, rules: bytes) -> bool:
+    """Gives a socket its process's mark and filter, and returns whether that worked."""
+    mark, _, socket_filter = _unpack_rules(rules)
+    for option in (_IP_TOS, _IPV6_TCLASS):  # an IPv6 socket can send both, and any other only one
+        _libc.setsockopt(udp_socket, *option, struct.pack("i", mark), 4)
+    code = ctypes.create_string_buffer(socket_filter)
+    program = struct.pack("HP", len(socket_filter) // 8, ctypes.addressof(code))
+    return not _libc.setsockopt(udp_socket, _SOL_SOCKET, _SO_ATTACH_FILTER, program, len(program))
+
+
 class Diverter:
-    """Intercepts the `connect` calls of this process's children, with a seccomp filter.
+    """Intercepts some calls of this process's children, with a seccomp filter.
 
     Once this object is made, each such call waits until `serve` has dealt with it.
     """
 
-    def __init__(self, routes: str) -> None:
+    def __init__(self, routes: str, rules_file: str) -> None:
+        self._rules_file = rules_file
         source, *pairs = routes.split()
         self._source = bytes(map(int, source.split(".")))
         self._ports = {int(pair.split(":")[0]): int(pair.split(":")[1]) for pair in pairs}
-        architecture, self._connect, seccomp = _NUMBERS[os.uname().machine]
+        architecture, self._connect, seccomp, sendto = _NUMBERS[os.uname().machine]
         load, jump_if_equal, answer = 0x20, 0x15, 0x06
         instructions = (
             (load, 0, 0, 4),
-            (jump_if_equal, 0, 5, architecture),
+            (jump_if_equal, 0, 8, architecture),
             (load, 0, 0, 0),
+            (jump_if_equal, 0, 2, sendto),
+            (load, 0, 0, 56),  # the size of the address
+            (jump_if_equal, 4, 3, 0),
             (jump_if_equal, 0, 3, self._connect),
             (load, 0, 0, 56),  # the sixth argument
             (jump_if_equal, 1, 0, _OWN_CALL),
@@ -128,19 +160,52 @@ class Diverter:
         )
 
     def serve(self) -> None:
-        """Deals with one intercepted `connect` call.
-
-        It is either diverted to Winnow's proxy, or let through unchanged.
-        """
+        """Deals with one intercepted call, which is either made for the caller or let through."""
         notice = bytearray(_NOTICE.size)
         try:
             fcntl.ioctl(self.descriptor, _RECEIVE, notice)
-            call, thread, descriptor, address_at, _ = _NOTICE.unpack(notice)
-            error = self._connect_for(thread, descriptor & 0xFFFFFFFF, address_at)
-            answer = (0, _CONTINUE) if error is None else (error, 0)
-            fcntl.ioctl(self.descriptor, _SEND, bytearray(_ANSWER.pack(call, 0, *answer)))
+            call, thread, number, descriptor, *arguments = _NOTICE.unpack(notice)
+            descriptor &= 0xFFFFFFFF
+            if number == self._connect:
+                self._apply_rules(thread, descriptor, None)
+                result = self._connect_for(thread, descriptor, arguments[0])
+            else:
+                _, size, _, address_at = arguments
+                result = size if self._apply_rules(thread, descriptor, address_at) else None
+            answer = (0, 0, _CONTINUE) if result is None else (max(result, 0), min(result, 0), 0)
+            fcntl.ioctl(self.descriptor, _SEND, bytearray(_ANSWER.pack(call, *answer)))
         except OSError:
             return  # the caller has died meanwhile
+
+    def _read_rules(self) -> bytes:
+        try:
+            with open(self._rules_file, "rb") as file:  # noqa: PTH123
+                return file.read()
+        except OSError:
+            return b""
+
+    def _apply_rules(self, thread: int, descriptor: int, address_at: int | None) -> bool:
+        """Puts a UDP socket under the rules of the partitions in force. Returns True instead if it
+        is about to send to a declared port that is cut off, which may be too new to have a filter.
+        """
+        if not (rules := self._read_rules()):
+            return False
+        try:
+            wanted = _address_in(thread, address_at) if address_at else None
+            copy = borrow(_process_of(thread), descriptor)
+        except (OSError, OverflowError):
+            return False
+        try:
+            if not is_udp(copy):
+                return False
+            if wanted and wanted[1] in _unpack_rules(rules)[1]:
+                return True
+            # Winnow may change the rules meanwhile, and the old ones must not be left in force.
+            while confine(copy, rules) and (latest := self._read_rules()) not in (rules, b""):
+                rules = latest
+            return False
+        finally:
+            os.close(copy)
 
     def _connect_for(self, thread: int, descriptor: int, address_at: int) -> int | None:
         """Connects the caller's socket to Winnow's proxy, and returns 0 or an error number negated.
@@ -150,7 +215,7 @@ class Diverter:
             wanted = _address_in(thread, address_at)
             if wanted is None or wanted[1] not in self._ports:
                 return None
-            copy = _borrow(_process_of(thread), descriptor)
+            copy = borrow(_process_of(thread), descriptor)
         except PermissionError as error:
             os.write(2, f"{COMPLAINT}: {error.strerror}\n".encode())
             return None
@@ -158,7 +223,7 @@ class Diverter:
             return None  # a bad argument, which the kernel will report
         family, port = wanted
         try:
-            if not _is_stream(copy):
+            if _option(copy, _SO_TYPE) != _STREAM:
                 return None
             # This fails if the caller has already bound the socket. The proxy then asks the kernel
             # which process the caller is (see channels/owners.py).
@@ -195,7 +260,11 @@ def _process_of(thread: int) -> int:
         return int(status.read().partition(b"\nTgid:")[2].split()[0])
 
 
-def _is_stream(descriptor: int) -> bool:
-    kind, size = ctypes.c_int(), ctypes.c_int(4)
-    _libc.getsockopt(descriptor, _SOL_SOCKET, _SO_TYPE, ctypes.byref(kind), ctypes.byref(size))
-    return kind.value == _STREAM
+def is_udp(descriptor: int) -> bool:
+    return _option(descriptor, _SO_PROTOCOL) == _UDP
+
+
+def _option(descriptor: int, name: int) -> int:
+    value, size = ctypes.c_int(), ctypes.c_int(4)
+    _libc.getsockopt(descriptor, _SOL_SOCKET, name, ctypes.byref(value), ctypes.byref(size))
+    return value.value

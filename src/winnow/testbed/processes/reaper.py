@@ -76,7 +76,8 @@ def _make_diverter() -> "Diverter | None":
         return None
     # The module is imported by its path, since a Python started with -S sees no installed package.
     sys.path.append(__file__.rpartition("/")[0])
-    diverter: Diverter = __import__("diverting").Diverter(os.environ.pop("WINNOW_ROUTES"))
+    routes, rules_file = os.environ.pop("WINNOW_ROUTES"), os.environ.pop("WINNOW_DATAGRAM_RULES")
+    diverter: Diverter = __import__("diverting").Diverter(routes, rules_file)
     return diverter
 
 
