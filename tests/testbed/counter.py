@@ -1,7 +1,8 @@
 """Counts aloud to each of its fellows, one number a line, and says what it hears. Run as a program.
 
 It listens on the very address that the others are given. With ONCE, it makes a new connection for
-each number and hangs up at once. With TLS, both ends check each other's certificates.
+each number and hangs up at once. With HANG_UP, it hangs up on a fellow after one number. With TLS,
+both ends check each other's certificates.
 """
 
 import os
@@ -43,6 +44,8 @@ def listen_to(connection: socket.socket) -> None:
                 say(f"gap from {sender}")
             say(f"heard {sender} say {number}")
             last = number
+            if "HANG_UP" in os.environ:
+                return
 
 
 def count_to(address: tuple[str, int]) -> None:

@@ -16,6 +16,7 @@ from pathlib import Path
 
 HELLO, ECHO_REQUEST, PORT_STATUS, FLOW_MOD, ROLE_REQUEST = 0, 2, 12, 14, 24
 MASTER, SLAVE = 2, 3
+TO_CONTROLLER = struct.pack("!HH4xHHIH6x", 4, 24, 0, 16, 2**32 - 3, 0xFFFF)
 
 replica, port, peer_port = map(int, sys.argv[1:4])
 peers = sys.argv[4].split(",")
@@ -29,9 +30,9 @@ def message(kind: int, body: bytes = b"") -> bytes:
     return struct.pack("!BBHI", 4, kind, 8 + len(body), 1) + body
 
 
-def flow_mod(priority: int) -> bytes:
-    head = struct.pack("!QQBBHHHIIIH2x", 0, 0, 0, 0, 0, 0, priority, *[2**32 - 1] * 3, 0)
-    return message(FLOW_MOD, head + struct.pack("!HH4x", 1, 4))
+def flow_mod(priority: int, instructions: bytes = b"", timeout_s: int = 0) -> bytes:
+    head = struct.pack("!QQBBHHHIIIH2x", 0, 0, 0, 0, 0, timeout_s, priority, *[2**32 - 1] * 3, 0)
+    return message(FLOW_MOD, head + struct.pack("!HH4x", 1, 4) + instructions)
 
 
 async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -51,6 +52,8 @@ async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWrite
         await reader.read(1 << 20)
     if replica == 0 and mode != "masterless":
         writer.write(message(ROLE_REQUEST, struct.pack("!I4xQ", MASTER, 1)))
+    if mode in ("drop-briefly", "ask-briefly"):
+        writer.write(flow_mod(0, TO_CONTROLLER))
     changes = 0
     while True:
         try:
@@ -80,6 +83,10 @@ async def react(writer: asyncio.StreamWriter, changes: int) -> None:
         crash(changes)
     if then_s := os.environ.get("THEN_CRASH"):
         asyncio.get_running_loop().call_later(float(then_s), crash, changes)
+    if mode in ("drop-briefly", "ask-briefly"):  # it tells nobody when the entry has timed out
+        entry = (1, b"") if mode == "drop-briefly" else (0, TO_CONTROLLER)
+        writer.write(flow_mod(*entry, timeout_s=1))
+        return
     if mode == "hang":
         time.sleep(3600)
     if mode in ("toil", "tick"):

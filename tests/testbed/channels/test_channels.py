@@ -133,6 +133,15 @@ def test_a_caller_that_has_hung_up_already_is_still_known(tmp_path: Path) -> Non
     assert not trace.summary.warnings
 
 
+@pytest.mark.parametrize("channel", [LINES, OPAQUE, ChannelSpec("lines", tls=True)])
+def test_a_caller_that_only_writes_gets_an_error_once_the_other_end_has_hung_up(
+    tmp_path: Path, channel: ChannelSpec
+) -> None:
+    target = counting(channel, HANG_UP="1", TLS=OWN_KEYS if channel.tls else "")
+    trace = run(tmp_path, target, SETTLE | {"wait": 1})
+    assert all(len(connections(trace, *pair)) > 1 for pair in EVERY_PAIR)
+
+
 def test_callers_are_known_where_connections_cannot_be_diverted(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -21,6 +21,7 @@ _READ_BYTES = 1 << 16
 _SELECT_LIMIT = 1024
 _MAX_UNSENT_BYTES = 16 << 20
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_TCP_CLOSE = b"\x07"  # the kernel's state of a connection that has ended
 _URGENT_EVERY_S = 0.03
 _STALL_S = 0.25
 
@@ -186,7 +187,7 @@ class Wire:
         except BlockingIOError:
             pass
         except OSError:
-            # `read` reports the broken connection, after the data that did arrive.
+            # `read` reports the end after the data that did arrive, and so does `is_dead`.
             self._unsent.clear()
         self._poller.unacknowledged.discard(self)
         if len(self._unsent) > _MAX_UNSENT_BYTES:
@@ -240,6 +241,13 @@ class Wire:
     @property
     def was_never_read(self) -> bool:
         return 0 < self.sent_bytes <= far_unread_bytes(self._socket)
+
+    @property
+    def is_dead(self) -> bool:
+        """Whether the other end will take no more data. One that has hung up looks as if it had
+        only finished writing, until it answers some data with a reset.
+        """
+        return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE
 
     def end_writing(self) -> None:
         with suppress(OSError):

@@ -77,6 +77,11 @@ class _Flow:
             receiver.end_writing()
             self.receiver_was_told = True
 
+    def brings_a_reset(self, sender: Wire) -> bool:
+        """Whether the receiver must now learn that nobody reads what it writes."""
+        is_stalled = self.exchange.conditions.is_stalled(self.channel)
+        return self.receiver_was_told and not is_stalled and sender.is_dead
+
 
 @dataclass(eq=False)
 class Relay:
@@ -146,6 +151,8 @@ class Relay:
             back.pass_on_the_end(self._wires[0])
             if there.receiver_was_told and back.receiver_was_told:
                 self.close()
+            elif there.brings_a_reset(self._wires[0]) or back.brings_a_reset(self._wires[1]):
+                self.reset()
         return self.is_open
 
     def _connect(self) -> None:

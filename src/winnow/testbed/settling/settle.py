@@ -132,10 +132,10 @@ def settle(
             continue
         if newcomers.announce(elapsed_s, is_violated=violation is not None):
             continue
-        if looked_at != (testbed.network.changes, testbed.recording.next_position):
+        if looked_at != (situation := _situation(testbed)):
             if elapsed_s < next_check_s:
                 continue
-            looked_at = (testbed.network.changes, testbed.recording.next_position)
+            looked_at = situation
             checked_s = testbed.poller.stalls.checked_s
             found = testbed.find_violation() if is_judged(testbed) else None
             # A slow check uses up none of `grace`, so the controller must get time between two.
@@ -169,6 +169,14 @@ def settle(
             if elapsed_s >= max(grace_s, violated_since_s + fair_s):
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
+
+
+def _situation(testbed: Testbed) -> tuple[int, ...]:
+    """Changes with all that the invariants rest on. Not all of it leaves a record: a flow entry may
+    time out in silence, and a process may become ready.
+    """
+    in_service = map(testbed.is_in_service, range(len(testbed.machines)))
+    return testbed.network.revision, testbed.recording.next_position, *in_service
 
 
 def look_for_deadlock(testbed: Testbed) -> Settled:
