@@ -276,3 +276,47 @@ def test_declared_inputs_replay_shrink_and_export_like_any_other(tmp_path: Path)
     assert [line for line in lines if line["do"] != "settle"] == [MARK]
     winnow("report", minimal, "-o", tmp_path / "bug.html")
     assert "(colour red) is applied" in (tmp_path / "bug.html").read_text()
+
+
+def cuts(*pairs: tuple[int, int], **fields: str) -> list[dict[str, object]]:
+    return [{"do": "partition", "replica": one, "peer": other, **fields} for one, other in pairs]
+
+
+def at_fault(replica: int) -> Target:
+    """After `MARK`, this one of five replicas breaks the invariant."""
+    marking = replace(MARKING, on="every-replica")
+    check = in_shell(f"test {{replica}} != {replica} -o ! -e {{state_dir}}/red")
+    return declaring(marking, replace(check, on="every-replica"), replicas=5)
+
+
+TWO_FROM_THREE = [(one, other) for one in (3, 4) for other in (0, 1, 2)]
+
+
+@pytest.mark.parametrize(
+    ("replica", "partitions", "is_blamed"),
+    [
+        (1, cuts(*TWO_FROM_THREE), True),
+        (3, cuts(*TWO_FROM_THREE), False),
+        (1, cuts(*TWO_FROM_THREE[:-1]), False),  # replica 4 still reaches replica 2
+        (1, cuts(*TWO_FROM_THREE, channel="peer"), False),
+    ],
+)
+def test_in_a_split_between_pairs_the_majoritys_side_is_judged(
+    tmp_path: Path, replica: int, partitions: list[object], is_blamed: bool
+) -> None:
+    violation = verdict(tmp_path, at_fault(replica), *partitions, MARK)
+    assert (violation is not None) == is_blamed
+
+
+def test_the_states_of_that_side_are_compared(tmp_path: Path) -> None:
+    """Only replica 0 reroutes, so only it adds to the count that all have logged at their start."""
+    target = declaring(DeclaredInvariant("in-step", state="rerouted"), replicas=3)
+    command = ("sh", "-c", 'echo rerouted 0; exec "$@"', "sh", *target.command)
+    target = replace(target, command=command)
+    assert verdict(tmp_path, target, *cuts((2, 0), (2, 1)), LINK_DOWN)
+    assert not verdict(tmp_path, target, *cuts((0, 1), (0, 2)), LINK_DOWN)
+
+
+def test_an_invariant_with_nobody_to_look_at_has_judged_nothing(tmp_path: Path) -> None:
+    summary = run(tmp_path, at_fault(1), *cuts((0, 1), (2, 3), (3, 4)), MARK).summary
+    assert "tidy" in summary.idle_invariants

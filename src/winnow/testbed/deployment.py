@@ -38,6 +38,7 @@ from winnow.testbed.settling.quiet import Quiet
 from winnow.testbed.switch_processes import make_network
 from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Target
@@ -236,6 +237,20 @@ class Deployment:
         is_running = self.is_reachable(machine) and self.machines[machine].is_ready
         return is_running and not conditions.is_cut_at_all(machine)
 
+    def is_answerable(self, machine: int) -> bool:
+        """Whether the target's own invariants must hold on this machine: it is in service, or would
+        be but for a split that has left it among the majority.
+        """
+        if self.is_in_service(machine):
+            return True
+        is_running = self.is_reachable(machine) and self.machines[machine].is_ready
+        everyone, conditions = frozenset(range(len(self.replicas))), self.exchange.conditions
+        return is_running and conditions.is_cut_only_from_a_minority(machine, everyone)
+
+    def answerable_for(self, invariant: DeclaredInvariant) -> list[int]:
+        on = machines_for(invariant.on, self.target) if invariant.command else None
+        return list(filter(self.is_answerable, on or range(len(self.machines))))
+
     def is_whole(self) -> bool:
         is_clear = not (self.cut_channels or self.exchange.conditions.are_any)
         return is_clear and all(map(self.is_healthy, range(len(self.replicas))))
@@ -259,6 +274,8 @@ class Deployment:
         )
 
     def may_judge(self, invariant: DeclaredInvariant) -> bool:
+        if not self.answerable_for(invariant):
+            return False
         if invariant.needs == "majority":
             return self.has_majority()
         if invariant.needs == "uncut-majority":

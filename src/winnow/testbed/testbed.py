@@ -478,7 +478,7 @@ class Testbed(Deployment):
         with self.stand_in.on_duty():
             found = self.checker.check()
         judged = (each for each in self._state_invariants if self.may_judge(each.declared))
-        of_states = filter(None, (each.check(self.is_in_service) for each in judged))
+        of_states = filter(None, (each.check(self.is_answerable) for each in judged))
         found = found or next(of_states, None)
         if not self._overlooked:
             return found

@@ -99,6 +99,21 @@ class Conditions:
     def is_cut_at_all(self, replica: int) -> bool:
         return any(replica in (line.replica, line.peer) for line in self._cuts.values())
 
+    def is_cut_only_from_a_minority(self, replica: int, replicas: frozenset[int]) -> bool:
+        """Whether the partitions between pairs have split the replicas, with this one among a
+        majority, and separate it from nobody but the rest.
+        """
+        pairs = [line for line in self._cuts.values() if line.peer is not None]
+        apart = [{it.replica, it.peer} for it in pairs if (it.channel, it.process) == (None, None)]
+        side, others = {replica}, {each for each in replicas if not self.is_cut_off(each)}
+        if replica not in others:
+            return False
+        while more := {new for new in others - side for it in side if {it, new} not in apart}:
+            side |= more
+        ends = ({line.replica, line.peer} for line in pairs)
+        lost = {end for both in ends if replica in both for end in both} - {replica}
+        return 2 * len(side) > len(replicas) and lost <= replicas - side
+
     def silences(self, machine: int, process: str, listener: int) -> bool:
         """Whether a partition keeps all that this process sends from reaching another machine."""
         for line in self._cuts.values():

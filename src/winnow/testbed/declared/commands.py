@@ -13,7 +13,6 @@ from functools import partial
 from winnow.testbed.declared.judges import Contexts, judges_for
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import ONCE, DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
 
@@ -86,7 +85,7 @@ def _try_everywhere(
     contexts: Contexts,
 ) -> tuple[Witness, bool] | None:
     """The first failure of an invariant's command, if any, and whether the command hung."""
-    machines = list(filter(testbed.is_in_service, machines_for(invariant.on, testbed.target)))
+    machines = testbed.answerable_for(invariant)
     for machine in machines[:1] if invariant.on == ONCE else machines:
         # However late it begins, a command that takes less than `grace` is not taken to hang.
         limit_s = max(deadline_s, elapsed_s() + testbed.target.check.grace_s)

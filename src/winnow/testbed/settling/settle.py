@@ -175,8 +175,8 @@ def _situation(testbed: Testbed) -> tuple[int, ...]:
     """Changes with all that the invariants rest on. Not all of it leaves a record: a flow entry may
     time out in silence, and a process may become ready.
     """
-    in_service = map(testbed.is_in_service, range(len(testbed.machines)))
-    return testbed.network.revision, testbed.recording.next_position, *in_service
+    answerable = map(testbed.is_answerable, range(len(testbed.machines)))
+    return testbed.network.revision, testbed.recording.next_position, *answerable
 
 
 def look_for_deadlock(testbed: Testbed) -> Settled:
