@@ -8,10 +8,12 @@
 
 **Fix.** A running store remembers those of its copies of which it has seen three. If one is then on no store, under any generation, and has no tombstone, the store says `LOST` and logs its id. That ends once the blob is saved again, or the store is restarted.
 
-That list is only in memory, and one on the disk would be wiped with the copies. So once every store is whole, `winnow stores` also holds the ledger's saved traces against the listings, on disks or in a bucket. It calls a trace lost only if every store says that it has no copy, and the trace's mark in the ledger has not changed since it was read. It names a tombstone with which an operator can give the trace up, since a rolling upgrade waits for this command.
+That list is only in memory. So once every store is whole, `winnow stores` also holds every blob that the ledger names against the listings, on disks or in a bucket. At first it did so only for submitted traces, and missed results, logs and builds. It now finds the names as a backup does. A blob is lost only if the ledger names it both before and after every store has said that it has no copy.
 
-**Still open.** Only submitted traces have such marks. Results, logs, builds and the traces of campaigns are not missed if they vanish while their stores are stopped, since only the jobs and their archived histories name them. `winnow backup` reads all those, and exits with 3. The farm's page shows only what the stores themselves notice.
+A list on each store's disk was considered. It would be wiped with the disk, would lack the blobs of the last moments before a stop, would know nothing of a bucket, and would raise a false alarm on a disk that returns after its tombstones have expired.
 
-**Test.** `tests/farm/blobs/test_wholeness.py::test_nor_once_every_copy_has_vanished`, and `test_the_stores_are_not_whole_if_a_trace_vanished_while_they_were_stopped` among the tests of backups. `test_nor_if_they_vanished_while_their_stores_were_stopped` is expected to fail.
+A rolling upgrade waits for this command, and three lost disks take a tenth of all blobs with them. So `--give-up` records in the ledger all that are lost now. It replaces a tombstone that the operator had to make for each trace, and that lasted for only 90 days.
 
-**Cost.** About 70 bytes of a blob server's memory for each copy, and some more time for each comparison. On a whole farm, `winnow stores` reads every trace's marks and every listing.
+**Test.** `tests/farm/blobs/test_wholeness.py::test_nor_once_every_copy_has_vanished`, `test_the_stores_are_not_whole_if_a_trace_vanished_while_they_were_stopped` among the tests of backups, and `tests/farm/operate/test_lost_blobs.py`.
+
+**Cost.** About 70 bytes of a blob server's memory for each copy, and some more time for each comparison. On a whole farm, `winnow stores` reads the ledger and every listing. With 50,000 jobs, 5,000 archived histories, 80,000 blobs and a ledger of 418 MB, and the stores on the same three cores, that took 8 to 11 s, against 2.8 s for the traces alone. The first call took 27 s, since it fetches the archives, and remembers what they name in the operator's `~/.cache/winnow/`. A worker that reports a log which it never saved raises the alarm too. The farm's page shows only what the stores themselves notice.

@@ -252,16 +252,6 @@ async def test_nor_once_every_copy_has_vanished(tmp_path: Path, pattern: str) ->
     assert not await lost_after_a_pass(repairer)
 
 
-@pytest.mark.xfail(reason="a store keeps its list of copies only in memory", strict=True)
-async def test_nor_if_they_vanished_while_their_stores_were_stopped(tmp_path: Path) -> None:
-    peers = [Peer(name, tmp_path, b"trace") for name in ORDER[:3]]
-    await Repairer(ORDER[0], peers[0].folder, peers).repair_once()
-    for path in [*tmp_path.glob(f"*/*/{KEY}")]:
-        path.unlink()
-    peers = [Peer(name, tmp_path) for name in ORDER[:3]]
-    assert await lost_after_a_pass(Repairer(ORDER[0], peers[0].folder, peers))
-
-
 async def test_a_blob_that_was_deleted_or_never_had_three_copies_is_not_called_lost(
     tmp_path: Path,
 ) -> None:

@@ -31,7 +31,7 @@ from winnow.farm.jobs import Receipt
 from winnow.farm.launcher import copy, epochs
 from winnow.farm.operate import backup
 from winnow.farm.operate.backup import back_up, restore
-from winnow.farm.operate.lost_traces import find_lost_traces
+from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import Deleted
 from winnow.farm.store import calls
@@ -547,12 +547,12 @@ async def test_the_stores_are_not_whole_if_a_trace_vanished_while_they_were_stop
     await rig.up()
     await rig.whole(*STORES)
     said = await winnow(rig, "stores", "--wait", 60, status=3)
-    assert f"LOST: no store has trace {lost}" in said
+    assert f"LOST: no store has blob {lost}" in said
     assert kept not in said
     assert expired not in said
     # It says how to give the trace up, or else no rolling upgrade could ever be made again.
-    (tombstone,) = (word for word in said.split() if word.endswith(".deleted"))
-    copies[0].with_name(tombstone).touch()
+    assert "--give-up" in said
+    assert lost in await winnow(rig, "stores", "--wait", 60, "--give-up")
     await winnow(rig, "stores", "--wait", 60)
 
 
@@ -569,7 +569,7 @@ async def test_a_trace_that_the_retention_deletes_meanwhile_is_not_called_lost(
         return Listing()
 
     monkeypatch.setattr(StoredBlobs, "listing", sweep_first)
-    assert await find_lost_traces(rig.farm.config().store.access) == []
+    assert await find_lost_blobs(rig.farm.config().store.access) == []
     assert not holders(rig, trace)
 
 

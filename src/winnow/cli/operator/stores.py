@@ -48,12 +48,19 @@ def stores(
             " Whatever only the absent stores hold is lost for good.",
         ),
     ] = False,
+    # This ends the alarm about blobs of which no copy is left, which would hold up every rolling
+    # upgrade. It is off because a backup may still have them. Turn it on once none has. See
+    # journal/bug-whole-though-every-copy-had-vanished.md.
+    give_up: Annotated[
+        bool,
+        typer.Option("--give-up", help="Stop looking for the blobs that are called LOST now."),
+    ] = False,
 ) -> None:
     """Ask each store how it is. This needs no quorum.
 
     It exits with 3 unless every store is whole, which means that it serves and lacks no data.
     """
-    from winnow.farm.operate.lost_traces import find_lost_traces
+    from winnow.farm.operate.lost_blobs import find_lost_blobs
     from winnow.farm.operate.readiness import all_whole, hear_from_stores
 
     access = _access(folder, config)
@@ -62,21 +69,19 @@ def stores(
     reports = _run(hear_from_stores(access, wait_s))
     rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
     is_each_whole = all_whole(access, reports)
-    lost = _run(find_lost_traces(access)) if is_each_whole else []
-    whole = is_each_whole and not lost
-    result = {
-        "whole": whole,
-        "stores": [row for _, row in rows],
-        "lost": [key.blob_id for key in lost],
-    }
+    lost = _run(find_lost_blobs(access, give_up)) if is_each_whole else []
+    whole = is_each_whole and (give_up or not lost)
+    result = {"whole": whole, "stores": [row for _, row in rows], "lost": lost}
     status = Status.DONE if whole else Status.REFUSED
     lines = [line for line, _ in rows]
-    for key in lost:
-        place = "the bucket" if access.has_bucket else f"blobs/{key.blob_id[:2]}/ on any store"
+    lines += [f"{'Given up' if give_up else 'LOST'}: no store has blob {blob}" for blob in lost]
+    if lost and not give_up:
         lines.append(
-            f"LOST: no store has trace {key.blob_id}. Submit it again, from a backup's blobs/."
-            f" To give it up, put an empty file {key}.deleted in {place}."
+            "Put them back from a backup (docs/operations.md, How the stores are)."
+            " If none has them, run this with --give-up."
         )
+    if give_up and not is_each_whole:
+        lines.append("Nothing was given up, since not every store is whole.")
     if access.crowded_host is not None and not access.has_bucket:
         lines.append(
             f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"

@@ -124,9 +124,7 @@ class BlobBucket:
     async def listing(self, prefix: str) -> Listing:
         with _outages():
             names = await self._names_from(prefix)
-        # Only an operator writes a tombstone here, to give up a trace that is lost.
-        given_up = (name.removesuffix(".deleted") for name in names if name.endswith(".deleted"))
-        return Listing(frozenset(filter(Key.parse, names)), frozenset(given_up))
+        return Listing(frozenset(filter(Key.parse, names)))
 
     async def stock(self, revisions: bool) -> Stock:
         with _outages():

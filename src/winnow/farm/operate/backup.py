@@ -202,7 +202,7 @@ class _Backup:
         await self._fetch_all(self._named.all())
 
     async def _fetch_all(self, blob_ids: Iterable[str]) -> None:
-        await _for_each({*blob_ids} - self._held - self._damaged - self._gone, self._fetch)
+        await for_each({*blob_ids} - self._held - self._damaged - self._gone, self._fetch)
 
     async def _fetch(self, blob_id: str) -> None:
         path, draft = _path_in(self._folder, blob_id), self._draft.path.with_name(blob_id)
@@ -336,10 +336,10 @@ async def _put_back(
 
     paths = {each.name: each for each in source.glob("blobs/*/*") if is_blob_id(each.name)}
     # The archives go first, since they name more blobs.
-    await _for_each(map(paths.__getitem__, paths.keys() & named.archives), put)
+    await for_each(map(paths.__getitem__, paths.keys() & named.archives), put)
     others = paths.keys() - restored - unsound - named.deleted()
-    await _for_each(map(paths.__getitem__, others), put)
-    await _for_each(named.all() - restored - unsound, look_on_the_farm)
+    await for_each(map(paths.__getitem__, others), put)
+    await for_each(named.all() - restored - unsound, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing.sort()
 
@@ -399,7 +399,7 @@ def _is_sound(path: Path) -> bool:
     return False
 
 
-async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]]) -> None:
+async def for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]]) -> None:
     """Acts on the items, BLOBS_AT_ONCE at a time, and stops at the first lasting error."""
     shared = iter(items)
 

@@ -1,4 +1,4 @@
-"""Works out which blobs a copy of the ledger names. A backup is complete only with all of them.
+"""Works out which blobs the ledger names. A farm or a backup is whole only with all of them.
 
 The listings of the stores cannot show that: a blob that was lost is in none of them. Only the
 fields that name blobs are decoded here, so that the records of any release can be read. A new field
@@ -16,7 +16,10 @@ from msgspec import Struct
 
 from winnow.farm.jobs import OPEN_STATES
 from winnow.farm.store.calls import Write
+from winnow.farm.store.interface import EMPTY, Append
 from winnow.trace.hashing import is_blob_id
+
+NAMING_LOGS = ("trace.*", "bundle.*", "job.*", "search.*", "triage")
 
 
 class _TraceMark(Struct):
@@ -69,19 +72,23 @@ class _TriageEntry(Struct):
     decision: _DecisionBlobs
 
 
+_history_decoder = msgspec.msgpack.Decoder(tuple[float, _HistoryEntry])
+
+
 class NamedBlobs:
     """The blobs that a ledger names and that the farm has not deleted on purpose."""
 
     def __init__(self) -> None:
         self.newest_format = 0
         self.archives: set[str] = set()  # the histories of ended jobs, which name more blobs
-        self._for_good: set[str] = set()
+        self._for_good: dict[str, int] = {}  # with the version that last named each
         self._of_open_jobs: dict[str, str | None] = {}  # the trace of each
-        self._saved: set[str] = set()
+        self._saved: dict[str, int] = {}  # with the version of each trace's mark
         self._deleted: set[str] = set()
         self._nights: dict[str, _NightBlobs] = {}
         self._lessons: dict[str, dict[str, int]] = {}  # of open nights, with their versions
-        self._version = 0
+        self._read_up_to = EMPTY
+        self._version = EMPTY  # of the append that is being taken in
 
     def fleeting(self) -> set[str]:
         """Those that a night deletes within seconds, once it has saved newer ones."""
@@ -93,51 +100,67 @@ class NamedBlobs:
 
     def all(self) -> set[str]:
         traces = {*self._saved, *self._of_open_jobs.values()} - self._deleted
-        return self._for_good | _ids_among(traces) | self.fleeting()
+        return self._for_good.keys() | _ids_among(traces) | self.fleeting()
 
     def deleted(self) -> set[str]:
         """The traces that the retention has deleted, and that nothing else names."""
         return self._deleted - self.all()
 
+    def marked_at(self, trace: str) -> int:
+        """The version of the mark that calls this trace saved, if there is one."""
+        return self._saved.get(trace, EMPTY)
+
+    def named_at(self, blob: str) -> int:
+        return max(self._for_good.get(blob, EMPTY), self.marked_at(blob))
+
     def read_ledger(self, path: Path) -> None:
         """Takes in the rows that have been added since the last call. It blocks."""
         query = "SELECT version, record FROM appends WHERE version > ? ORDER BY version"
         with contextlib.closing(sqlite3.connect(path)) as database:
-            for version, record in database.execute(query, [self._version]):
-                write, self._version = msgspec.msgpack.decode(record, type=Write), version
+            for version, record in database.execute(query, [self._read_up_to]):
+                write, self._read_up_to = msgspec.msgpack.decode(record, type=Write), version
                 self.newest_format = max(self.newest_format, write.format)
-                for entry in write.entries:
-                    # The farm can make nothing of a record of another shape either.
-                    with contextlib.suppress(msgspec.DecodeError, RecursionError):
-                        self._take(write.log, entry)
+                self.take(Append(write.log, version, write.entries))
+
+    def take(self, append: Append) -> None:
+        """The appends that match one of NAMING_LOGS must come in the order of their versions."""
+        self._version = append.version
+        for entry in append.entries:
+            # The farm can make nothing of a record of another shape either.
+            with contextlib.suppress(msgspec.DecodeError, RecursionError):
+                self._take(append.log, entry)
 
     def read_archive(self, path: Path) -> None:
         """Takes in a history that was moved to a blob. It blocks."""
-        packed = zstandard.decompress(path.read_bytes())
-        for entry in msgspec.msgpack.decode(packed, type=list[bytes]):
-            with contextlib.suppress(msgspec.DecodeError, RecursionError):
-                self._take_history(entry)
+        self.take_archive(path.name, blobs_in_archive(path.read_bytes()))
+
+    def take_archive(self, archive: str, blobs: Iterable[str]) -> None:
+        self._keep(blobs, self.named_at(archive))
+
+    def _keep(self, names: Iterable[str | None], version: int) -> None:
+        for blob in _ids_among(names):
+            self._for_good[blob] = max(version, self._for_good.get(blob, EMPTY))
 
     def _take(self, log: str, entry: bytes) -> None:
         kind, _, name = log.partition(".")
         if kind == "trace":
             self._take_mark(name, msgspec.json.decode(entry, type=_TraceMark))
         elif kind == "bundle":
-            self._for_good |= _ids_among([name])
+            self._keep([name], self._version)
         elif kind == "job":
             self._take_job(msgspec.json.decode(entry, type=_JobBlobs))
         elif kind == "search":
             self._take_history(entry)
         elif kind == "triage":
             stored = msgspec.json.decode(entry, type=_TriageEntry).decision.stored
-            self._for_good |= _ids_among([stored.blob if stored else None])
+            self._keep([stored.blob if stored else None], self._version)
 
     def _take_mark(self, trace: str, mark: _TraceMark) -> None:
         if mark.type == "Saved":
-            self._saved.add(trace)
+            self._saved[trace] = self._version
             self._deleted.discard(trace)
         else:
-            self._saved.discard(trace)
+            self._saved.pop(trace, None)
             self._deleted.add(trace)
 
     def _take_job(self, job: _JobBlobs) -> None:
@@ -145,7 +168,7 @@ class NamedBlobs:
         blobs += [job.campaign.plan] if job.campaign else []
         blobs += [job.replaying.build] if job.replaying else []
         blobs += job.night.plans.values() if job.night else []
-        self._for_good |= _ids_among(blobs)
+        self._keep(blobs, self._version)
         if job.night:
             self._nights[job.job] = job.night
         if job.state in OPEN_STATES:
@@ -159,10 +182,20 @@ class NamedBlobs:
             self._lessons[job.part_of][job.lesson] = self._version
 
     def _take_history(self, stamped: bytes) -> None:
-        _, entry = msgspec.msgpack.decode(stamped, type=tuple[float, _HistoryEntry])
-        self._for_good |= _ids_among([entry.blob, entry.explanation])
+        _, entry = _history_decoder.decode(stamped)
+        self._keep([entry.blob, entry.explanation], self._version)
         if entry.entry == "archived":
             self.archives |= _ids_among([entry.blob])
+
+
+def blobs_in_archive(packed: bytes) -> set[str]:
+    """The blobs that a history names, which was itself moved to a blob."""
+    names = []
+    for stamped in msgspec.msgpack.decode(zstandard.decompress(packed), type=list[bytes]):
+        with contextlib.suppress(msgspec.DecodeError, RecursionError):
+            _, entry = _history_decoder.decode(stamped)
+            names += [entry.blob, entry.explanation]
+    return _ids_among(names)
 
 
 def _ids_among(names: Iterable[str | None]) -> set[str]:

@@ -1,0 +1,175 @@
+"""Holds the blobs that the ledger names against what the stores have.
+
+The stores compare their listings only with each other's, and a blob that has vanished from all of
+them is in none. A running store misses its own copies, but cannot know of those that went while it
+was stopped, or with its disk, or from a bucket.
+
+A blob is saved before the ledger names it, and deleted only after the ledger has recorded that. So
+it is lost if the ledger names it both before and after every store has said that it has no copy.
+"""
+
+import collections
+import contextlib
+import os
+import sqlite3
+import tempfile
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from winnow.farm.config import Access
+from winnow.farm.operate.backup import for_each, patiently
+from winnow.farm.operate.named_blobs import NAMING_LOGS, NamedBlobs, blobs_in_archive
+from winnow.farm.store.client import ReplicatedStorage, connect
+from winnow.farm.store.interface import EMPTY, DamagedError, NoSuchBlobError
+from winnow.trace.hashing import digest
+
+APPENDS_AT_ONCE = 2000
+# Each takes a dozen calls to prove, so the search ends once it has found this many.
+MOST_NAMED = 100
+# Each entry of this log has a blob that an operator has given up, and the version of the ledger
+# that had last named it. One that is named again later has been saved again, and counts as ever.
+GIVEN_UP_LOG = "given-up"
+
+
+async def find_lost_blobs(access: Access, give_up: bool = False) -> list[str]:
+    """The blobs that the ledger names, and of which no store has a copy.
+
+    With `give_up` it finds all of them, and records that they are no longer to be looked for.
+    """
+    with tempfile.TemporaryDirectory() as scratch, contextlib.closing(_ArchiveCache()) as cache:
+        async with connect(access, Path(scratch)) as storage:
+            search = _Search(storage, cache)
+            lost = await search.find(None if give_up else MOST_NAMED)
+            if give_up:
+                await search.give_up(lost)
+            return lost
+
+
+class _Search:
+    def __init__(self, storage: ReplicatedStorage, cache: "_ArchiveCache") -> None:
+        self._storage = storage
+        self._cache = cache
+        self._named = NamedBlobs()
+        self._read_up_to = dict.fromkeys((*NAMING_LOGS, GIVEN_UP_LOG), EMPTY)
+        self._given_up: dict[str, int] = {}
+
+    async def find(self, most: int | None) -> list[str]:
+        await self._read_ledger()
+        await for_each(self._named.archives, self._read_archive)
+        unlisted, lost = await self._unlisted(), list[str]()
+        while unlisted and (most is None or len(lost) < most):
+            versions = {blob: unlisted.pop(blob) for blob in [*unlisted][:most]}
+            lost += await self._lost_among(versions)
+        return sorted(lost)[:most]
+
+    async def give_up(self, blobs: list[str]) -> None:
+        entries = [msgspec.json.encode((blob, self._named.named_at(blob))) for blob in blobs]
+        version = self._read_up_to[GIVEN_UP_LOG]
+        for start in range(0, len(entries), APPENDS_AT_ONCE):
+            some = entries[start : start + APPENDS_AT_ONCE]
+            version = await self._storage.ledger.append(GIVEN_UP_LOG, some, version)
+
+    async def _read_ledger(self) -> None:
+        """Takes in what has been appended since the last call."""
+        for logs in self._read_up_to:
+            has_more = True
+            while has_more:
+                after = self._read_up_to[logs]
+                read = partial(self._storage.ledger.read, logs, after, APPENDS_AT_ONCE)
+                page = await patiently(read)
+                if logs == GIVEN_UP_LOG:
+                    self._given_up.update(map(msgspec.json.decode, page.entries))
+                for append in page.appends:
+                    self._named.take(append)
+                self._read_up_to[logs] = page.version
+                has_more = len(page.appends) == APPENDS_AT_ONCE
+
+    async def _read_archive(self, archive: str) -> None:
+        if (blobs := self._cache.get(archive)) is None:
+            try:
+                blobs = blobs_in_archive(await self._storage.blobs.get(archive))
+            except (NoSuchBlobError, DamagedError):
+                return  # it is reported like any other blob
+            self._cache.put(archive, blobs)
+        self._named.take_archive(archive, blobs)
+
+    async def _unlisted(self) -> dict[str, int]:
+        """The blobs that are in no store's listing, each with the version that last named it."""
+        by_prefix, unlisted = collections.defaultdict(set), {}
+        for blob in self._named.all():
+            by_prefix[blob[0]].add(blob)
+        for prefix, blobs in sorted(by_prefix.items()):
+            listing = await patiently(partial(self._storage.blobs.listing, prefix))
+            for blob in sorted(blobs - {name.partition(".")[0] for name in listing.copies}):
+                if self._given_up.get(blob, -1) < (version := self._named.named_at(blob)):
+                    unlisted[blob] = version
+        return unlisted
+
+    async def _lost_among(self, versions: dict[str, int]) -> list[str]:
+        """A listing is no proof, since repair may have moved a copy, or the farm deleted it."""
+        absent = []
+
+        async def look_for(blob: str) -> None:
+            try:
+                await self._storage.blobs.size_bytes(blob)
+            except (NoSuchBlobError, DamagedError):
+                absent.append(blob)
+
+        await for_each(versions, look_for)
+        await self._read_ledger()
+        # A trace with a later mark may have been deleted, and have been submitted again since.
+        return [
+            blob
+            for blob in self._named.all().intersection(absent)
+            if self._named.marked_at(blob) <= versions[blob]
+        ]
+
+
+class _ArchiveCache:
+    """Remembers, on the operator's machine, which blobs each archived history names.
+
+    An archive never changes, so nothing here can be out of date. It only saves fetching them all at
+    every call, so a file that cannot be used, or a row that fails its check, is passed over.
+    """
+
+    def __init__(self) -> None:
+        self._database: sqlite3.Connection | None = None
+        with contextlib.suppress(sqlite3.Error, OSError, RuntimeError):
+            folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "winnow"
+            folder.mkdir(parents=True, exist_ok=True)
+            # The number must rise whenever `blobs_in_archive` finds more in the same bytes.
+            self._path = folder / "archives-1.sqlite"
+            self._path.touch(mode=0o600)
+            self._database = sqlite3.connect(self._path, timeout=0)
+        self._run("CREATE TABLE IF NOT EXISTS archives (id PRIMARY KEY, blobs, checksum)")
+
+    def get(self, archive: str) -> set[str] | None:
+        rows = self._run("SELECT blobs, checksum FROM archives WHERE id = ?", archive)
+        for blobs, checksum in rows:
+            if checksum == _checksum(archive, blobs):
+                return {*blobs.split()}
+        return None
+
+    def put(self, archive: str, blobs: set[str]) -> None:
+        text = " ".join(blobs)
+        self._run("REPLACE INTO archives VALUES (?, ?, ?)", archive, text, _checksum(archive, text))
+
+    def close(self) -> None:
+        self._run("COMMIT")
+        if self._database is not None:
+            self._database.close()
+
+    def _run(self, statement: str, *values: str) -> list[tuple[str, str]]:
+        try:
+            return self._database.execute(statement, values).fetchall() if self._database else []
+        except sqlite3.Error as error:
+            if getattr(error, "sqlite_errorname", "") in ("SQLITE_CORRUPT", "SQLITE_NOTADB"):
+                with contextlib.suppress(OSError):
+                    self._path.unlink()
+            return []
+
+
+def _checksum(archive: str, blobs: str) -> str:
+    return digest(f"{archive} {blobs}".encode())

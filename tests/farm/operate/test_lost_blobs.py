@@ -1,0 +1,84 @@
+"""`winnow stores` misses any blob that the ledger names, though no store knows that it had it."""
+
+from collections.abc import AsyncIterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from bench.storage.rig import STORES, Rig, patiently, running_stores
+from tests.farm.operate.test_backup_faults import a_trace, copies_of, submit, winnow
+from tests.farm.records.test_earlier_farms import farm_of
+from winnow.farm.operate import lost_blobs
+from winnow.farm.operate.lost_blobs import find_lost_blobs
+from winnow.farm.store.interface import EMPTY
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def rig(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Rig]:
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    async with running_stores(tmp_path / "farm") as running:
+        yield running
+
+
+async def remove_while_stopped(rig: Rig, *blobs: str) -> None:
+    await rig.kill(*STORES)
+    for blob in blobs:
+        for path in copies_of(rig, blob):
+            path.unlink()
+    await rig.up()
+    await rig.whole(*STORES)
+
+
+async def test_results_logs_and_builds_that_vanished_while_their_stores_were_stopped_are_lost(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The saved farm has kept only a night's book, and an archived history that names more logs."""
+    farm, access = await farm_of("422eb5c"), rig.farm.config().store.access
+    kept, versions = farm.storage.contents.blobs, dict[str, int]()
+    async with rig.client() as storage:
+        for data in kept.values():
+            await patiently(partial(storage.blobs.put, data))
+        for each in farm.storage.contents.appends:
+            write = (each.log, each.entries, versions.get(each.log, EMPTY), f"id{each.version}")
+            versions[each.log] = await patiently(partial(storage.ledger.append, *write))
+    named: set[str | None] = set()
+    for job in farm.catalog.jobs():
+        named |= {job.trace, job.result, job.explanation}
+        named |= {job.night.book, *job.night.plans.values()} if job.night else set()
+        named |= {attempt.log for attempt in (await farm.frontend.history(job)).attempts}
+
+    said = await winnow(rig, "stores", "--wait", 60, status=3)
+    assert {blob for blob in named if blob and blob not in said} <= kept.keys()
+    assert not any(blob in said for blob in kept)
+    lost = await find_lost_blobs(access)
+    assert all(f"LOST: no store has blob {blob}" in said for blob in lost)
+
+    (cache,) = tmp_path.glob("cache/winnow/archives-*")
+    sound = cache.read_bytes()
+    for spoilt in (sound[:4096] + sound[4096:].replace(b"a", b"b"), sound[:5000]):
+        cache.write_bytes(spoilt)
+        assert await find_lost_blobs(access) == lost
+
+    await winnow(rig, "stores", "--wait", 60, "--give-up")
+    await remove_while_stopped(rig, *kept)
+    assert await find_lost_blobs(access) == sorted(kept)
+
+
+async def test_all_that_is_lost_can_be_given_up_but_is_missed_again_once_it_was_saved_again(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(lost_blobs, "MOST_NAMED", 2)
+    monkeypatch.setattr(lost_blobs, "APPENDS_AT_ONCE", 2)
+    access = rig.farm.config().store.access
+    traces = [(await submit(rig, a_trace(at), f"key{at}")).trace for at in range(5)]
+    await remove_while_stopped(rig, *traces)
+    assert await find_lost_blobs(access) == sorted(traces)[:2]
+    assert await find_lost_blobs(access, give_up=True) == sorted(traces)
+    assert await find_lost_blobs(access) == []
+
+    await submit(rig, a_trace(0), "again")
+    await remove_while_stopped(rig, traces[0])
+    assert await find_lost_blobs(access) == traces[:1]
