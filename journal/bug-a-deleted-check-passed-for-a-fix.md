@@ -6,10 +6,7 @@
 
 **Cause.** Since a file had come and gone, the script was run again in the new build's folder. That run counted unless it had read a changed file, and a missing file is never read.
 
-**Fix.** A pass there never overrules a failure with the recorded files if the new build has added, dropped, emptied or filled a file, or changed whether one is executable. A script can see all that without reading.
-If only the run in the new build's folder fails, it is tried once more with copies of the dropped files, unless the invariant has `retry = false`.
+**Fix.** A script can see without reading that a file was added, dropped, emptied or filled, or made executable. So for the second run those files are [put as the recorded build had them](bug-a-recorded-invariant-missed-a-fresh-dump.md).
 To let no pass count once any file differs was considered. But every fix changes a file, so none would pass a command that insists on a fresh dump.
 
 **Test.** `test_nor_does_a_change_to_a_file_that_the_script_never_opens` and `test_a_fix_may_move_a_helper_of_a_script_that_saves_a_report`.
-
-**Cost.** If a command insists on a dump that the controller has just written in `{here}`, a true fix that adds or drops a file does not pass. That is listed with the earlier bug.

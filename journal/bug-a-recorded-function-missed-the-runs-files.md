@@ -8,8 +8,9 @@
 
 **Fix.** It is brought in before each call of a recorded function too.
 
-**Still open.** A file that the module opens while it is imported is the recording's copy, which the run never writes. A fix would import the module only after `prepare`, and has not been tried yet.
+A file that the module opened while it was imported was still the recording's copy. So the two folders now share their files during the import, which comes before `prepare` as it did in the recording.
+Afterwards the recorded folder gets copies, so that the open file is the run's own and has only one link. If the two builds carry that file with different contents, the module is imported again once the run has written to it.
 
-**Test.** `tests/fixes/test_recorded_judges.py::test_a_recorded_function_sees_what_the_controller_writes_beside_it`, whose last case is expected to fail.
+**Test.** `tests/fixes/test_recorded_judges.py::test_a_recorded_function_sees_what_the_controller_writes_beside_it`.
 
-**Cost.** In a replay on another build, each such call first lists the controller's working folder.
+**Cost.** In a replay on another build, each such call first lists the controller's working folder, and the files are copied once more for each function.

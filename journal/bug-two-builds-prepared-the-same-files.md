@@ -6,6 +6,6 @@
 
 **Cause.** The files that both builds have were linked into the recorded build's folder before anything ran.
 
-**Fix.** They are linked when a recorded invariant, or `members`, is first run. From then on they still have two links.
+**Fix.** They are linked when a recorded invariant, or `members`, is first run. They are parted again for each later `prepare`, as after a wipe. In between they have two links.
 
-**Test.** `test_each_builds_prepare_has_its_files_to_itself`.
+**Test.** `test_each_builds_prepare_has_its_files_to_itself`, and the one after it.

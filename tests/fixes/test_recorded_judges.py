@@ -24,6 +24,9 @@ asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, dump)
 ASK = 'rm -f routes.dump "$STATE/done"; kill -USR1 $0; until [ -e "$STATE/done" ]; do :; done; '
 
 
+WIPE = {"do": "controller-wipe", "replica": 0}, {"do": "settle"}
+
+
 def dumping(folder: Path, verdict: str, has_bug: bool) -> Path:
     command = ["sh", "-c", f"{ASK}sh check.sh", "{pid}"]
     invariant = f'[[invariant]]\nname = "own"\ncommand = {json.dumps(command)}'
@@ -60,12 +63,62 @@ def test_a_laxer_helper_does_not_acquit_a_controller_that_makes_files_meanwhile(
     assert api.replay(trace, target=helped("new", "true")).reproduced
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-recorded-invariant-missed-a-fresh-dump.md")
 def test_nor_if_the_recorded_helper_finds_no_dump_and_is_content(tmp_path: Path) -> None:
     old, new = (dumping(tmp_path / name, "sh helper.sh", has_bug=True) for name in ("old", "new"))
     (old / "helper.sh").write_text("! grep -s stale routes.dump")
     (new / "helper.sh").write_text("true")
     assert api.replay(record(old, DOWN), target=new).reproduced
+
+
+_IF_DUMPED = "[ -e routes.dump ] || exit 0; "
+_NOT_STALE = "! grep stale routes.dump"
+
+
+@pytest.mark.parametrize(
+    ("script", "change"),
+    [
+        (f"{_IF_DUMPED}sh helper.sh", "echo true > helper.sh"),
+        (f'{_IF_DUMPED}for it in h*.sh; do [ ! -e "$it" ] || sh "$it"; done', "rm helper.sh"),
+        (f"{_IF_DUMPED}[ -e skip.sh ] || sh helper.sh", "touch skip.sh"),
+        ('! grep -s stale "$(dirname "$0")/routes.dump"', "echo true > check.sh"),
+    ],
+)
+def test_nor_does_any_other_change_to_what_is_run_once_the_dump_is_there(
+    tmp_path: Path, script: str, change: str
+) -> None:
+    old, lax, new = (dumping(tmp_path / it, script, it != "new") for it in ("old", "lax", "new"))
+    for folder in (old, lax, new):
+        (folder / "helper.sh").write_text(_NOT_STALE)
+    for folder in (lax, new):
+        subprocess.run(["sh", "-c", change], cwd=folder, check=True)
+    trace = record(old, DOWN)
+    assert api.replay(trace, target=lax).reproduced
+    assert_mended(trace, new)
+
+
+def sharing_a_word(folder: Path, script: str, word: str, dumped: str) -> Path:
+    """The controller reads `word.sh` at its start, and again for each dump."""
+    program = dumping(folder, script, has_bug=True) / "toy.py"
+    text = program.read_text().replace('"stale" if', f"{dumped} if")
+    program.write_text(text.replace("import signal", "import signal; open('word.sh').read()"))
+    (folder / "word.sh").write_text(word)
+    return folder
+
+
+def test_the_controller_never_gets_the_recorded_copy_of_a_file_that_it_reads(
+    tmp_path: Path,
+) -> None:
+    script, dumped = "cat word.sh; ! grep -s stale routes.dump", "open('word.sh').read()"
+    trace = record(sharing_a_word(tmp_path / "old", script, "stale", dumped), DOWN)
+    assert_mended(trace, sharing_a_word(tmp_path / "new", script, "sound", dumped))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-recorded-invariant-missed-a-fresh-dump.md")
+def test_but_a_laxer_file_fixes_nothing_though_the_controller_reads_it_too(tmp_path: Path) -> None:
+    script = "! grep -s -f word.sh routes.dump"
+    trace = record(sharing_a_word(tmp_path / "old", script, "stale", '"stale"'), DOWN)
+    lax = sharing_a_word(tmp_path / "lax", script, "nothing", '"stale"')
+    assert not api.replay(trace, target=lax).counts.clean
 
 
 def reporting(folder: Path, script: str, react: str, helper: str = "checks/harm") -> Path:
@@ -92,7 +145,6 @@ def test_a_fix_may_move_a_helper_of_a_script_that_saves_a_report(tmp_path: Path)
     assert_mended(trace, reporting(tmp_path / "new", "sh checkers/harm", "pass", "checkers/harm"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-recorded-invariant-missed-a-fresh-dump.md")
 def test_a_fix_may_add_a_file_though_the_script_insists_on_a_fresh_dump(tmp_path: Path) -> None:
     verdict = "grep -q sound routes.dump"
     trace = record(dumping(tmp_path / "old", verdict, has_bug=True), DOWN)
@@ -114,6 +166,18 @@ def test_each_builds_prepare_has_its_files_to_itself(tmp_path: Path, steps: str)
         return folder
 
     assert_mended(record(preparing("old", HARM), DOWN), preparing("new", "pass"))
+
+
+def test_and_so_has_one_that_is_run_again_after_a_check(tmp_path: Path) -> None:
+    def unpacking(name: str, react: str) -> Path:
+        steps = ["sh", "-c", "rm -f data; gunzip -k data.gz"]
+        top = f'files = ["*.gz"]\nprepare = {json.dumps(steps)}'
+        folder = judged_by(tmp_path / name, "test -e data -a ! -e harm", react, top=top)
+        (folder / "data.gz").write_bytes(gzip.compress(b"data", mtime=0))
+        return folder
+
+    trace = record(unpacking("old", HARM), *WIPE, DOWN)
+    assert_mended(trace, unpacking("new", "pass"))
 
 
 def test_a_fix_may_rename_a_variable_that_it_reads(tmp_path: Path) -> None:
@@ -150,23 +214,33 @@ def test_what_a_command_only_reads_is_not_taken_for_its_program(
     assert not api.load_target(prepared(tmp_path, ".", "true", "pass", script)).built_judges
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md")
-def test_nor_does_one_that_only_a_script_names(tmp_path: Path) -> None:
-    def wrapped(name: str, script: str) -> Path:
-        folder = prepared(tmp_path / name, ".", script, HARM, runs="sh check.sh")
-        (folder / "check.sh").write_text("./check")
+@pytest.mark.parametrize(
+    ("place", "call"),
+    [
+        (".", "./check"),
+        (".", 'if "$(dirname "$0")/check"; then true; else false; fi'),
+        ("{state_dir}", '"$1"/check'),
+        pytest.param(
+            ".",
+            "PATH=. check",
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md"
+            ),
+        ),
+    ],
+)
+def test_nor_does_one_that_only_a_script_names(tmp_path: Path, place: str, call: str) -> None:
+    def wrapped(name: str, script: str, react: str) -> Path:
+        folder = prepared(tmp_path / name, place, script, react, runs="sh check.sh {state_dir}")
+        (folder / "check.sh").write_text(call)
         return folder
 
-    trace = record(wrapped("old", "test ! -e harm"), DOWN)
-    assert api.replay(trace, target=wrapped("new", "true")).reproduced
+    trace = record(wrapped("old", "test ! -e harm", HARM), *WIPE, DOWN)
+    assert api.replay(trace, target=wrapped("lax", "true", HARM)).reproduced
+    assert_mended(trace, wrapped("new", "test ! -f harm", "pass"))
 
 
-_TOO_EARLY = pytest.mark.xfail(strict=True, reason="it is imported before the files are shared")
-
-
-@pytest.mark.parametrize(
-    "how", ["made", "renamed", pytest.param("opened at import", marks=_TOO_EARLY)]
-)
+@pytest.mark.parametrize("how", ["made", "renamed", "opened at import", "begun otherwise"])
 def test_a_recorded_function_sees_what_the_controller_writes_beside_it(
     tmp_path: Path, how: str
 ) -> None:
@@ -176,10 +250,12 @@ def test_a_recorded_function_sees_what_the_controller_writes_beside_it(
             react = f"{react.replace('audit.log', 'new')}\nos.rename('new', 'audit.log')"
         top = "" if how == "made" else 'files = ["audit.log"]'
         folder = build(tmp_path / name, f"{react}  # {name}", top=top, invariant="check.py:sound")
-        (folder / "audit.log").touch()
+        (folder / "audit.log").write_text("\n" if (how, name) == ("begun otherwise", "new") else "")
         rule = "import pathlib\npath = pathlib.Path(__file__).with_name('audit.log')\n"
-        if how == "opened at import":
-            rule += "log = path.open()\ndef sound(_): log.seek(0); return log.read() or None"
+        if how in ("opened at import", "begun otherwise"):
+            rule += (
+                "log = path.open()\ndef sound(_): log.seek(0); return log.read().strip() or None"
+            )
         else:
             rule += "def sound(_): return path.exists() and path.read_text() or None"
         (folder / "check.py").write_text(rule)

@@ -7,15 +7,16 @@ the new build has changed any, an invariant must hold with the changed ones too.
 
 The recorded files are in a folder of their own. If a file came or went while the command ran there,
 the command may have missed it, as when it asks the controller for a dump. It is then run once more,
-in the controller's own folder, with only the changed files that it names taken from the other.
+in the controller's own folder, where the recorded files stand in for the new ones meanwhile.
 """
 
 import re
 import shutil
 import stat
-from collections.abc import Callable, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -40,11 +41,20 @@ Contexts = Mapping[int, CommandContext]
 
 class Judge(NamedTuple):
     contexts: Contexts
-    live_contexts: Contexts  # for a run in the controller's own folder
+    live_contexts: Callable[[], Contexts] = dict  # for a run in the controller's own folder
     folder: RecordedFolder | None = None
+    is_changed: bool = False  # it has the new build's variables, and its programs in {state_dir}
 
-    def folder_shared(self) -> AbstractContextManager[None]:
-        return self.folder.shared() if self.folder else nullcontext()
+    @contextmanager
+    def folder_shared(self) -> Iterator[None]:
+        with self.folder.shared() if self.folder else nullcontext(), self._own_programs():
+            yield
+
+    def _own_programs(self) -> AbstractContextManager[None]:
+        if self.folder is None:
+            return nullcontext()
+        programs = self.folder.programs_of_state
+        return programs.placed(() if self.is_changed else programs.originals)
 
     def ask(self, run: Callable[[Contexts], Failure | None], may_retry: bool) -> Failure | None:
         """Tries an invariant's command, and returns what it has found wrong, if anything."""
@@ -52,22 +62,20 @@ class Judge(NamedTuple):
             failure = run(self.contexts)
         if not (self.folder and self.folder.fell_out_of_step) or (failure and not may_retry):
             return failure
-        with self.folder.watching_new_code():
-            live_failure = run(self.live_contexts)
-        # The new build's own scripts may convict it, but never acquit it.
-        if failure and (self.folder.new_code_was_read or self.folder.listings_differ):
-            return failure
-        if live_failure and may_retry and self.folder.dropped:  # it may only have missed a helper
-            with self.folder.lending_dropped(), self.folder.watching_new_code():
-                last_failure = run(self.live_contexts)
-            return live_failure if self.folder.new_code_was_read else last_failure
-        return live_failure
+        while True:
+            contexts = self.live_contexts()
+            with self.folder.standing_in(hides_all_added=bool(failure)), self._own_programs():
+                live_failure = run(contexts)
+            if not self.folder.has_learnt_of_more_files() or (live_failure and not may_retry):
+                break
+        # The new build's own files may convict it, but never acquit it.
+        return failure if failure and self.folder.new_files_were_seen else live_failure
 
 
 def judges_for(testbed: Testbed, author: Target) -> list[Judge]:
     """Lists the ways in which to run a command that `author` declared, with its own way first."""
     if author is testbed.target:
-        return [Judge({}, {})]
+        return [Judge({})]
     folder = testbed.workspace.folder_of(author)
 
     def contexts(is_changed: bool, is_live: bool) -> Contexts:
@@ -75,10 +83,11 @@ def judges_for(testbed: Testbed, author: Target) -> list[Judge]:
         return {it.number: _context(testbed, author, it, is_changed, is_live) for it in machines}
 
     recorded, changed = (
-        Judge(contexts(is_changed, False), contexts(is_changed, True), folder)
+        Judge(contexts(is_changed, False), partial(contexts, is_changed, True), folder, is_changed)
         for is_changed in (False, True)
     )
-    return [recorded] if changed.contexts == recorded.contexts else [recorded, changed]
+    are_alike = changed.contexts == recorded.contexts and not folder.programs_of_state.originals
+    return [recorded] if are_alike else [recorded, changed]
 
 
 def _context(
@@ -94,12 +103,12 @@ def _context(
     if is_changed:
         values |= testbed.addresses.filled_lists(testbed.target.lists)
     else:
-        for path, copy in folder.programs_of_state.get(machine.number, {}).items():
-            if _content(copy) != _content(Path(values["state_dir"], path)):
-                moved[f"{{state_dir}}/{path}"] = copy
+        for file, copy in folder.programs_of_state.originals.items():
+            if file.is_relative_to(values["state_dir"]):
+                moved[f"{{state_dir}}/{file.relative_to(values['state_dir'])}"] = copy
     if is_live:
         values["here"] = str(workspace.here)
-        moved |= {f"{{here}}/{path}": folder.path / path for path in folder.own}
+        moved |= {f"{{here}}/{path}": file for path, file in folder.files_in_use().items()}
     paths = _Moved(moved)
 
     env = {name: expand(paths(text), values) for name, text in old_env.items()}
@@ -125,10 +134,6 @@ class _Moved:
             return found[0]  # as likely a subcommand as a file
         key = found[0] if start == "{state_dir}/" else f"{{here}}/{path}"
         return str(self.places.get(key, found[0]))
-
-
-def _content(file: Path) -> bytes | None:
-    return file.read_bytes() if file.is_file() else None
 
 
 def _placeholders(testbed: Testbed, author: Target, member: Member) -> dict[str, str]:
@@ -184,7 +189,7 @@ def _keep_programs(folder: RecordedFolder, author: Target, machine: Machine) -> 
             copy = folder.path.parent / f"built-{machine.number}" / path
             copy.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(state_dir / path, copy)
-            folder.programs_of_state.setdefault(machine.number, {})[path] = copy
+            folder.programs_of_state.originals[state_dir / path] = copy
     empty_folder(state_dir)
     for member in machine.members.values():
         empty_folder(Path(member.placeholders["data_dir"]))

@@ -9,7 +9,6 @@ The two folders are brought into step only between commands. So a command that a
 for a dump does not see that file here. judges.py says what is done then.
 """
 
-import glob
 import os
 import shutil
 from collections.abc import Iterator, Set
@@ -17,6 +16,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from winnow.testbed.processes.stand_ins import StandIns, forget_reads, was_read
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import unpack_files
@@ -41,22 +41,81 @@ class RecordedFolder:
         unpack_files(recorded, self.path)
         self._unlinked = {file.path for file in set(recorded.files) & set(build.files)}
         self._live_before = _stamps_in(live)
-        # The paths of the files that the new build has changed or dropped.
-        self.own = {file.path for file in set(recorded.files) - set(build.files)}
-        self._new_builds_own = {file.path for file in set(build.files) - set(recorded.files)}
-        self.dropped = self.own - self._new_builds_own
-        # A command can tell such builds apart without reading a file, which leaves no sign.
-        self.listings_differ = _listing(recorded) != _listing(build)
         self._built: set[str] = set()
-        # For each machine, copies of the programs that the recorded `prepare` left in {state_dir}.
-        self.programs_of_state: dict[int, dict[str, Path]] = {}
         self.fell_out_of_step = False  # a file came or went during the latest `shared` block
-        self.new_code_was_read = False  # during the latest `watching_new_code` block
+
+        differing = {file.path for file in set(recorded.files) ^ set(build.files)}
+        self._stand_ins = StandIns({live / it: self.path / it for it in differing}, parent / "kept")
+        # A command can tell that these differ without reading them, which leaves no sign.
+        self._unlike = {live / path for path, *_ in _listing(recorded) ^ _listing(build)}
+        added = differing - {file.path for file in recorded.files}
+        # To hide a file may upset a controller that has yet to read it. So one that the command
+        # knows nothing of is hidden only if the new build would fail otherwise.
+        words = recorded.judges_words if added else set()
+        self._unheard_of = {live / it for it in added if self._first_new_name(it) not in words}
+        self._judges_own: set[Path] = set()  # the command has been seen to read these
+
+        # Programs that the recorded `prepare` left in {state_dir}, if the new one makes others.
+        self.programs_of_state = StandIns({}, parent / "kept-programs")
+
+    def _first_new_name(self, path: str) -> str:
+        """The name of an added file, or of the added folder that it is in."""
+        missing = (it for it in (Path(path), *Path(path).parents) if not (self.path / it).exists())
+        return [Path(path), *missing][-1].name
 
     def keep_built(self, path: str) -> None:
         """Keeps a program that has been built here, whatever the new build makes by that name."""
-        for paths in (self._built, self.own, self._new_builds_own):
-            paths.add(path)
+        self._built.add(path)
+        self._stand_ins.originals[self._live / path] = self.path / path
+        self._judges_own.add(self._live / path)
+
+    def note_prepared(self) -> None:
+        """Call it once the new build has been prepared, and before its controller starts."""
+        programs = self.programs_of_state.originals
+        for file in [it for it in programs if _content(it) == _content(programs[it])]:
+            del programs[file]
+        for original in self._stand_ins.originals.values():
+            forget_reads(original)
+        self._stand_ins.watch()
+        self.programs_of_state.watch()
+
+    @contextmanager
+    def preparing_again(self) -> Iterator[None]:
+        self._unlink()
+        for each in (self._stand_ins, self.programs_of_state):
+            each.in_use()
+        yield
+        for each in (self._stand_ins, self.programs_of_state):
+            each.watch()
+
+    def files_in_use(self) -> dict[str, Path]:
+        """The recorded files that cannot stand in for the new build's, since the run uses those."""
+        originals = (self._stand_ins.originals[file] for file in self._stand_ins.in_use())
+        return {str(it.relative_to(self.path)): it for it in originals if it.is_file()}
+
+    @contextmanager
+    def standing_in(self, hides_all_added: bool) -> Iterator[None]:
+        """Within the block, the live folder has the recorded files that a command needs."""
+        originals = self._stand_ins.originals
+        self._judges_own |= {file for file in originals if was_read(originals[file])}
+        unlike = self._unlike if hides_all_added else self._unlike - self._unheard_of
+        with self._stand_ins.placed(self._judges_own | unlike):
+            yield
+
+    def has_learnt_of_more_files(self) -> bool:
+        """Whether the latest `standing_in` block read new files that the next one will replace."""
+        more = self._stand_ins.were_read - self._stand_ins.in_use() - self._judges_own
+        self._judges_own |= more
+        return bool(more)
+
+    @property
+    def new_files_were_seen(self) -> bool:
+        """Whether the latest `standing_in` block may have gone by any file of the new build."""
+        known = self._unlike - self._unheard_of
+        in_new_folders = (it for it in known if not self._stand_ins.originals[it].parent.exists())
+        return bool(
+            self._stand_ins.were_read or known & self._stand_ins.in_use() or any(in_new_folders)
+        )
 
     def _link_unchanged(self) -> None:
         """Shares the files that both builds have, since either side may write to them.
@@ -70,20 +129,33 @@ class RecordedFolder:
                 with suppress(FileNotFoundError):
                     _link(self._live / path, self.path / path)
 
+    def _unlink(self) -> None:
+        """Leaves copies here, until a judge next needs the files. A file that is open stays the
+        run's own.
+        """
+        for path, stamp in _stamps_in(self.path).items():
+            file, copy = self.path / path, self.path.parent / "copy"
+            if _is_plain_file(file, stamp) and _is_plain_file(self._live / path, stamp):
+                shutil.copy(file, copy)
+                copy.replace(file)
+                self._unlinked.add(path)
+
     @contextmanager
-    def lending_dropped(self) -> Iterator[None]:
-        """Within the block, the live folder has copies of the files that the new build lacks."""
-        lent = []
-        for path in self.dropped:
-            copy = self._live / path
-            if missing := [each for each in (copy, *copy.parents) if not os.path.lexists(each)]:
-                with suppress(FileNotFoundError, NotADirectoryError, FileExistsError):
-                    copy.parent.mkdir(parents=True, exist_ok=True)
-                    lent.append(missing[-1])
-                    shutil.copy(self.path / path, copy)
-        yield
-        for each in reversed(lent):
-            _remove(each)
+    def importing(self) -> Iterator[None]:
+        """Shares the files for a while before anything has run, so that each one which is opened
+        within the block is the run's own.
+        """
+        with self.shared():
+            yield
+        self._unlink()
+
+    def files_held_open(self) -> dict[Path, int]:
+        """The inodes of the recorded files that this process has open, and that the new build has
+        changed. The run does not write to those.
+        """
+        held = {os.path.realpath(each) for each in Path("/proc/self/fd").iterdir()}
+        originals = self._stand_ins.originals.values()
+        return {it: it.stat().st_ino for it in originals if os.path.realpath(it) in held}
 
     def catch_up(self) -> None:
         """Brings in what the run has written."""
@@ -126,42 +198,17 @@ class RecordedFolder:
                     _remove(to / path)
                     (to / path).mkdir(parents=True)
 
-    @contextmanager
-    def watching_new_code(self) -> Iterator[None]:
-        """Finds out, by their times of access, whether anything reads a file in the live folder
-        that the recorded build did not have. Where such times are not kept, it must assume so.
-        """
-        files = [self._live / path for path in self._new_builds_own]
-        for source in [file for file in files if file.suffix == ".py"]:  # Python reads its cache
-            files += (source.parent / "__pycache__").glob(f"{glob.escape(source.stem)}.*")
-        are_noted = all(map(_forget_reads, files))
-        yield
-        self.new_code_was_read = not are_noted or any(map(_was_read, files))
-
 
 def _listing(build: Target) -> set[tuple[str, bool, bool]]:
     return {(file.path, file.executable, bool(file.content)) for file in build.files}
 
 
-def _forget_reads(file: Path) -> bool:
-    """Returns whether the next read of this file will show."""
-    try:
-        times_ns = (0, file.stat().st_mtime_ns)
-        os.utime(file, ns=times_ns)
-        with file.open("rb", buffering=0) as stream:
-            stream.read(1)
-        is_noted = _was_read(file)
-        os.utime(file, ns=times_ns)
-    except OSError as error:
-        return isinstance(error, FileNotFoundError)
-    return is_noted
+def _content(file: Path) -> bytes | None:
+    return file.read_bytes() if file.is_file() else None
 
 
-def _was_read(file: Path) -> bool:
-    try:
-        return file.stat().st_atime_ns != 0
-    except OSError:
-        return False
+def _is_plain_file(file: Path, stamp: _Stamp) -> bool:
+    return file.is_file() and not file.is_symlink() and file.stat().st_ino == stamp.inode
 
 
 def _stamps_in(top: Path) -> _Stamps:

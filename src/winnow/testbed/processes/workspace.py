@@ -69,6 +69,10 @@ class Workspace:
             "bundle": str(build.bundle and bundles.unpacked_folder(build.bundle)),
         }
 
+    @property
+    def recorded_folders(self) -> list[RecordedFolder]:
+        return [folder for _, folder in self._recorded]
+
     def folder_of(self, earlier_build: Target) -> RecordedFolder:
         return next(folder for build, folder in self._recorded if build is earlier_build)
 
@@ -84,7 +88,29 @@ class Workspace:
 
     def custom_invariants(self) -> dict[str, Callable[[Any], str | None]]:
         names = self._target.check.invariants
-        return {name: self._load_function(name) for name in names if name not in INVARIANTS}
+        functions = {}
+        for name in (name for name in names if name not in INVARIANTS):
+            is_own = self._target.author_of(name) is self._target
+            functions[name] = (self._load_function if is_own else self._load_recorded)(name)
+        return functions
+
+    def _load_recorded(self, name: str) -> Callable[[Any], str | None]:
+        """A file that a recorded module opens must be the one to which the controller writes."""
+        folder = self.folder_of(self._target.author_of(name))
+        with folder.importing():
+            function = self._load_function(name)
+        held = folder.files_held_open()
+
+        def judge(network: Any) -> str | None:
+            nonlocal function
+            folder.catch_up()
+            if written := [it for it in held if it.exists() and it.stat().st_ino != held[it]]:
+                function = self._load_function(name)
+                for file in written:
+                    del held[file]
+            return function(network)
+
+        return judge
 
     def _load_function(self, name: str) -> Callable[[Any], str | None]:
         file, _, function_name = name.rpartition(":")
@@ -106,8 +132,6 @@ class Workspace:
             raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
 
         def judge(network: Any) -> str | None:
-            if author is not self._target:
-                self.folder_of(author).catch_up()
             with imports.in_force():
                 return function(network)
 

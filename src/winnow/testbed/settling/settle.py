@@ -46,6 +46,8 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     build_recorded_judges(testbed)
     for machine in testbed.machines:
         testbed.prepare(machine)
+    for folder in testbed.workspace.recorded_folders:
+        folder.note_prepared()
     limit_s = testbed.target.check.startup_s
     deadline_s = testbed.poller.tick() + limit_s
     for machine in testbed.machines:

@@ -25,12 +25,17 @@ RECORDED_FILES = ".recorded"
 
 # Each earlier build costs a folder in every run, and a hostile trace could nest thousands.
 MAX_EARLIER_BUILDS = 16
-# A file in {here} or {state_dir} that a command runs, by itself or through an interpreter.
+# A file that a command or a script runs, by itself or through an interpreter. It is in the working
+# folder, in {here}, in {state_dir}, or in a folder that a script has found out.
 _PROGRAM = re.compile(
-    r"(?:^|[;&|!`]|\$\(|(?<!\\)\n|(?<![\w.-])"
-    r"(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|java|exec|env)\}?(?: -\w+){0,4} )"
-    r"[ \"']{0,4}(?:\./|\{(here|state_dir)\}/)((?:\w[\w.-]*/)*\w[\w.-]*)"
+    r"(?:^|[;&|!`]|\$\(|(?<!\\)\n|\b(?:run|call|check_output|Popen|system)\(\[?|(?<![\w.-])"
+    r"(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|java|exec|env|if|then|else|do|while|until)"
+    r"\}?(?: -\w+){0,4} )[ \t\"']{0,16}"
+    r"(?:(\.|\{here\})|(\{state_dir\})|\$\{?\w+\}?|\$\(dirname [^()]{1,20}\))\"?/"
+    r"((?:\w[\w.-]*/)*\w[\w.-]*)"
 )
+_NAME = re.compile(r"[\w.-]+")
+_LARGEST_SCRIPT_BYTES = 1 << 18
 
 # A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
 # and few controllers could mend that damage within their grace.
@@ -179,16 +184,44 @@ class Target(Settings, frozen=True):
         return [self, *self.earlier_builds][-1]
 
     @property
+    def _judges_texts(self) -> list[str]:
+        """The commands that judge this build, the scripts that they name, those that these name,
+        and so on.
+        """
+        commands = (self.check.members or (), *(each.command for each in self.check.declared))
+        texts = [" ".join(command) for command in commands if command]
+        unread: dict[str, list[bytes]] = {}
+        for file in self.files:
+            if len(file.content) <= _LARGEST_SCRIPT_BYTES and b"\0" not in file.content:
+                unread.setdefault(file.path.rpartition("/")[2], []).append(file.content)
+        for text in texts:
+            for name in _NAME.findall(text):
+                texts += (each.decode(errors="replace") for each in unread.pop(name, ()))
+        return texts
+
+    @property
+    def judges_words(self) -> set[str]:
+        """The words by which the commands that judge this build may name a file."""
+        envs = (self.env, *(each.env for each in self.processes))
+        texts = (*self._judges_texts, *(value for env in envs for value in env.values()))
+        return {name for text in texts for name in _NAME.findall(text)}
+
+    @property
     def built_judges(self) -> set[tuple[str, str]]:
         """The programs that judge this build and that its `prepare` may make, each as the name of
         a folder's placeholder and a path in that folder.
         """
         if not (self.prepare or any(each.prepare for each in self.processes)):
             return set()
-        commands = (self.check.members or (), *(each.command for each in self.check.declared))
-        found = (each for command in commands for each in _PROGRAM.findall(" ".join(command)))
-        carried = {("here", file.path) for file in self.files}
-        return {(place or "here", path) for place, path in found} - carried
+        carried = {file.path for file in self.files}
+        programs = set()
+        for text in self._judges_texts:
+            for in_here, in_state_dir, path in _PROGRAM.findall(text):
+                if not in_state_dir and path not in carried:
+                    programs.add(("here", path))
+                if in_state_dir or not (in_here or path in carried):
+                    programs.add(("state_dir", path))
+        return programs
 
     def judges_with(self, placeholder: str) -> bool:
         """Whether a command that judges this build may be led to the folder of a placeholder."""
