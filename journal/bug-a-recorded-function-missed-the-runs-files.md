@@ -11,6 +11,8 @@
 A file that the module opened while it was imported was still the recording's copy. So the two folders now share their files during the import, which comes before `prepare` as it did in the recording.
 Afterwards the recorded folder gets copies, so that the open file is the run's own and has only one link. If the two builds carry that file with different contents, the module is imported again once the run has written to it.
 
-**Test.** `tests/fixes/test_recorded_judges.py::test_a_recorded_function_sees_what_the_controller_writes_beside_it`.
+A function that asked the controller for a dump did not see that either. So if a file comes or goes during a call, the function is called again, [as a command is](bug-a-recorded-invariant-missed-a-fresh-dump.md). Its folder's path then leads to the controller's.
 
-**Cost.** In a replay on another build, each such call first lists the controller's working folder, and the files are copied once more for each function.
+**Test.** `tests/fixes/test_recorded_judges.py::test_a_recorded_function_sees_what_the_controller_writes_beside_it`, and the one after it.
+
+**Cost.** In a replay on another build, each such call lists both folders before and after, and the files are copied once more for each function.

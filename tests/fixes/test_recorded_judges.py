@@ -262,3 +262,59 @@ def test_a_recorded_function_sees_what_the_controller_writes_beside_it(
         return folder
 
     assert api.replay(record(logging("old"), DOWN), target=logging("new")).reproduced
+
+
+_ASKS = """
+import os, pathlib, signal, time
+here = pathlib.Path(__file__).resolve().parent
+def sound(_):
+    dump, done = here / "routes.dump", here.parent / "state-0/done"
+    if not (here / "pid").exists():
+        return None
+    dump.unlink(missing_ok=True)
+    done.unlink(missing_ok=True)
+    os.kill(int((here / "pid").read_text()), signal.SIGUSR1)
+    while not done.exists():
+        time.sleep(0.001)
+    return VERDICT or None
+"""
+
+
+@pytest.mark.parametrize("guard", ["dump.exists() and ", ""])
+def test_and_a_dump_that_it_has_asked_for(tmp_path: Path, guard: str) -> None:
+    def asking(name: str, word: str, load: str = DUMPS) -> Path:
+        load += f"with open('pid', 'w') as pid: print(os.getpid(), file=pid)  # {name}"
+        settings = {"env": 'STATE = "{state_dir}"\nBUG = ""', "invariant": "check.py:sound"}
+        folder = build(tmp_path / name, "pass", "pass", load, top='files = ["word"]', **settings)
+        verdict = f"{guard}(here / 'word').read_text() in dump.read_text() and 'stale'"
+        (folder / "check.py").write_text(_ASKS.replace("VERDICT", verdict))
+        (folder / "word").write_text(word)
+        return folder
+
+    trace = record(asking("old", "stale"), DOWN)
+    assert api.replay(trace, target=asking("lax", "nothing")).reproduced
+    assert_mended(trace, asking("new", "stal", DUMPS.replace("BUG", "GONE")))
+
+
+@pytest.mark.parametrize("is_function", [False, True])
+def test_a_laxer_limit_fixes_nothing_though_prepare_edits_its_file(
+    tmp_path: Path, is_function: bool
+) -> None:
+    def limited(name: str, limit: int, react: str) -> Path:
+        top = 'files = ["settings"]\nprepare = ["sed", "-i", "s/@REPLICA@/{replica}/", "settings"]'
+        if is_function:
+            folder = build(tmp_path / name, react, top=top, invariant="check.py:sound")
+        else:
+            script = ". ./settings; [ $REPLICA = 0 -a $(ls | grep -c harm) -le $MOST ]"
+            folder = judged_by(tmp_path / name, script, react, top=top)
+        (folder / "settings").write_text(f"REPLICA=@REPLICA@\nMOST={limit}\n# {name}")
+        (folder / "check.py").write_text(
+            "import pathlib, runpy\nhere = pathlib.Path(__file__).parent\ndef sound(_):\n"
+            "    most = runpy.run_path(str(here / 'settings'))['MOST']\n"
+            "    return 'harm' if (here / 'harm').exists() > most else None"
+        )
+        return folder
+
+    trace = record(limited("old", 0, HARM), *WIPE, DOWN)
+    assert api.replay(trace, target=limited("lax", 9, HARM)).reproduced
+    assert_mended(trace, limited("new", 0, "pass"))

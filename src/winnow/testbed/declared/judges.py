@@ -5,9 +5,7 @@ recording's files and variables. Otherwise a laxer script, or a higher limit in 
 for a fix. But a variable may also say where the controller keeps what the command looks at. So if
 the new build has changed any, an invariant must hold with the changed ones too.
 
-The recorded files are in a folder of their own. If a file came or went while the command ran there,
-the command may have missed it, as when it asks the controller for a dump. It is then run once more,
-in the controller's own folder, where the recorded files stand in for the new ones meanwhile.
+The recorded files are in a folder of their own, which recorded_folder.py describes.
 """
 
 import re
@@ -58,18 +56,17 @@ class Judge(NamedTuple):
 
     def ask(self, run: Callable[[Contexts], Failure | None], may_retry: bool) -> Failure | None:
         """Tries an invariant's command, and returns what it has found wrong, if anything."""
-        with self.folder_shared():
-            failure = run(self.contexts)
-        if not (self.folder and self.folder.fell_out_of_step) or (failure and not may_retry):
-            return failure
-        while True:
-            contexts = self.live_contexts()
-            with self.folder.standing_in(hides_all_added=bool(failure)), self._own_programs():
-                live_failure = run(contexts)
-            if not self.folder.has_learnt_of_more_files() or (live_failure and not may_retry):
-                break
-        # The new build's own files may convict it, but never acquit it.
-        return failure if failure and self.folder.new_files_were_seen else live_failure
+        if self.folder is None:
+            return run(self.contexts)
+
+        def run_with(contexts: Contexts) -> Failure | None:
+            with self._own_programs():
+                return run(contexts)
+
+        def live_run() -> Callable[[], Failure | None]:
+            return partial(run_with, self.live_contexts())
+
+        return self.folder.ask(partial(run_with, self.contexts), live_run, may_retry)
 
 
 def judges_for(testbed: Testbed, author: Target) -> list[Judge]:
@@ -142,16 +139,18 @@ def _placeholders(testbed: Testbed, author: Target, member: Member) -> dict[str,
 
 
 def build_recorded_judges(testbed: Testbed) -> None:
-    """Runs the `prepare` of each earlier build whose invariants need a program that it makes.
+    """Runs the `prepare` of each earlier build whose invariants need a program that it makes, or a
+    file that it may edit and that the new build has changed.
 
     That comes before the new build's own, which finds its folders empty again.
     """
     for author in testbed.target.earlier_builds:
-        if author.built_judges:
+        folder = testbed.workspace.folder_of(author)
+        if author.built_judges or author.prepared_for_judges & folder.differing:
             for machine in testbed.machines:
                 for spec, command in _prepare_steps(author, machine.number):
                     _prepare(testbed, author, machine, spec, command)
-                _keep_programs(testbed.workspace.folder_of(author), author, machine)
+                _keep_programs(folder, author, machine)
 
 
 def _prepare_steps(author: Target, machine: int) -> list[tuple[ProcessSpec, tuple[str, ...]]]:
@@ -171,7 +170,7 @@ def _prepare(
     context = CommandContext(env, values, Path(values["here"]))
     run = testbed.run_command(machine.number, command, context=context)
     if run.exit_status != 0:
-        what = f"the recorded `prepare`, which builds an invariant's program, {run.ending}"
+        what = f"the recorded `prepare`, which an invariant needs, {run.ending}"
         raise StartError("\n".join([f"{what}. The end of its output:", *run.tail]))
 
 

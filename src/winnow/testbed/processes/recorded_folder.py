@@ -6,15 +6,17 @@ So it gets a folder with the old files, and a hard link to each file that the ru
 changed. Symbolic links would not do, since `find` and `grep -r` pass over them.
 
 The two folders are brought into step only between commands. So a command that asks the controller
-for a dump does not see that file here. judges.py says what is done then.
+for a dump does not see that file here. If a file came or went meanwhile, it is therefore run again
+in the controller's own folder, where the recorded files stand in for the new ones. All this holds
+for an invariant in Python too.
 """
 
 import os
 import shutil
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from winnow.testbed.processes.stand_ins import StandIns, forget_reads, was_read
 from winnow.trace.removal import remove_folder
@@ -22,6 +24,8 @@ from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import unpack_files
 
 _A_FOLDER = -1
+
+Failure = TypeVar("Failure")
 
 
 class _Stamp(NamedTuple):
@@ -42,9 +46,10 @@ class RecordedFolder:
         self._unlinked = {file.path for file in set(recorded.files) & set(build.files)}
         self._live_before = _stamps_in(live)
         self._built: set[str] = set()
-        self.fell_out_of_step = False  # a file came or went during the latest `shared` block
+        self._fell_out_of_step = False  # a file came or went during the latest `shared` block
 
         differing = {file.path for file in set(recorded.files) ^ set(build.files)}
+        self.differing = differing
         self._stand_ins = StandIns({live / it: self.path / it for it in differing}, parent / "kept")
         # A command can tell that these differ without reading them, which leaves no sign.
         self._unlike = {live / path for path, *_ in _listing(recorded) ^ _listing(build)}
@@ -76,41 +81,72 @@ class RecordedFolder:
             del programs[file]
         for original in self._stand_ins.originals.values():
             forget_reads(original)
+        self._overlook_prepare(self.differing)
+
+    def _overlook_prepare(self, paths: Set[str]) -> None:
+        """A file of the new build is still its own once its `prepare` has edited it."""
+        now = _stamps_in(self._live)
+        for path in paths:
+            self._live_before.pop(path, None)
+        self._live_before |= {path: now[path] for path in paths & now.keys()}
         self._stand_ins.watch()
         self.programs_of_state.watch()
 
     @contextmanager
     def preparing_again(self) -> Iterator[None]:
+        self._catch_up()
         self._unlink()
-        for each in (self._stand_ins, self.programs_of_state):
-            each.in_use()
+        self.programs_of_state.in_use()
+        self._stand_ins.in_use()
         yield
-        for each in (self._stand_ins, self.programs_of_state):
-            each.watch()
+        self._overlook_prepare(self.differing - self._unlinked)  # but for what the run has written
 
     def files_in_use(self) -> dict[str, Path]:
         """The recorded files that cannot stand in for the new build's, since the run uses those."""
         originals = (self._stand_ins.originals[file] for file in self._stand_ins.in_use())
         return {str(it.relative_to(self.path)): it for it in originals if it.is_file()}
 
-    @contextmanager
-    def standing_in(self, hides_all_added: bool) -> Iterator[None]:
-        """Within the block, the live folder has the recorded files that a command needs."""
-        originals = self._stand_ins.originals
-        self._judges_own |= {file for file in originals if was_read(originals[file])}
-        unlike = self._unlike if hides_all_added else self._unlike - self._unheard_of
-        with self._stand_ins.placed(self._judges_own | unlike):
-            yield
+    def ask(
+        self,
+        run: Callable[[], Failure | None],
+        live_run: Callable[[], Callable[[], Failure | None]],
+        may_retry: bool = True,
+    ) -> Failure | None:
+        """Runs a recorded invariant, and returns what it has found wrong, if anything.
 
-    def has_learnt_of_more_files(self) -> bool:
-        """Whether the latest `standing_in` block read new files that the next one will replace."""
-        more = self._stand_ins.were_read - self._stand_ins.in_use() - self._judges_own
-        self._judges_own |= more
-        return bool(more)
+        `run` tries it in this folder. `live_run` gives a function that tries it in the live one.
+        """
+        with self.shared():
+            failure = run()
+        if not self._fell_out_of_step or (failure and not may_retry):
+            return failure
+        stand_ins, originals = self._stand_ins, self._stand_ins.originals
+        self._judges_own |= {file for file in originals if was_read(originals[file])}
+        unlike = self._unlike if failure else self._unlike - self._unheard_of
+        while True:
+            run = live_run()
+            with stand_ins.placed(self._judges_own | unlike):
+                live_failure = run()
+            more = stand_ins.were_read - stand_ins.in_use() - self._judges_own
+            self._judges_own |= more
+            if not more or (live_failure and not may_retry):
+                # The new build's own files may convict it, but never acquit it.
+                return failure if failure and self._new_files_were_seen else live_failure
+
+    @contextmanager
+    def leading_to_live(self) -> Iterator[None]:
+        """Within the block, this folder's path leads to the live one."""
+        aside = self.path.rename(self.path.with_name("aside"))
+        self.path.symlink_to(self._live)
+        try:
+            yield
+        finally:
+            self.path.unlink()
+            aside.rename(self.path)
 
     @property
-    def new_files_were_seen(self) -> bool:
-        """Whether the latest `standing_in` block may have gone by any file of the new build."""
+    def _new_files_were_seen(self) -> bool:
+        """Whether the latest run in the live folder may have gone by any file of the new build."""
         known = self._unlike - self._unheard_of
         in_new_folders = (it for it in known if not self._stand_ins.originals[it].parent.exists())
         return bool(
@@ -157,7 +193,7 @@ class RecordedFolder:
         originals = self._stand_ins.originals.values()
         return {it: it.stat().st_ino for it in originals if os.path.realpath(it) in held}
 
-    def catch_up(self) -> None:
+    def _catch_up(self) -> None:
         """Brings in what the run has written."""
         self._link_unchanged()
         for neighbour in self._live.parent.iterdir():  # for a path that begins with ".."
@@ -171,14 +207,14 @@ class RecordedFolder:
         """Catches up. Afterwards, the run gets the files that were made or removed here within the
         block.
         """
-        self.catch_up()
+        self._catch_up()
         # Only inodes count. A linked file also changes when the controller writes to it, and to
         # link it back could undo a later rename.
         own_before = _inodes_in(self.path)
         yield
         own_now, live_now = _inodes_in(self.path), _inodes_in(self._live)
         renewed = {path for path, _ in live_now.items() ^ _inodes(self._live_before).items()}
-        self.fell_out_of_step = bool(renewed) or own_now != own_before
+        self._fell_out_of_step = bool(renewed) or own_now != own_before
         self._carry(self.path, self._live, own_before, own_now, renewed)
 
     def _carry(

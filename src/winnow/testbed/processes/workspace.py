@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -101,14 +102,29 @@ class Workspace:
             function = self._load_function(name)
         held = folder.files_held_open()
 
-        def judge(network: Any) -> str | None:
+        def call(network: Any) -> str | Exception | None:
+            try:
+                return function(network)
+            except Exception as error:  # it may only have missed a file
+                return error
+
+        def call_live(network: Any) -> str | Exception | None:
+            with folder.leading_to_live():
+                return call(network)
+
+        def call_recorded(network: Any) -> str | Exception | None:
             nonlocal function
-            folder.catch_up()
             if written := [it for it in held if it.exists() and it.stat().st_ino != held[it]]:
                 function = self._load_function(name)
                 for file in written:
                     del held[file]
-            return function(network)
+            return call(network)
+
+        def judge(network: Any) -> str | None:
+            found = folder.ask(partial(call_recorded, network), lambda: partial(call_live, network))
+            if isinstance(found, Exception):
+                raise found
+            return found
 
         return judge
 

@@ -3,6 +3,7 @@ files that this names. target_file.py reads one.
 """
 
 import re
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 from msgspec import UNSET, Struct, UnsetType, field
@@ -35,6 +36,7 @@ _PROGRAM = re.compile(
     r"((?:\w[\w.-]*/)*\w[\w.-]*)"
 )
 _NAME = re.compile(r"[\w.-]+")
+_IMPORT = re.compile(r"\b(?:from|import) +(?:\w*\.){0,8}(\w+)")
 _LARGEST_SCRIPT_BYTES = 1 << 18
 
 # A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
@@ -183,35 +185,51 @@ class Target(Settings, frozen=True):
     def author_of_members(self) -> "Target":
         return [self, *self.earlier_builds][-1]
 
-    @property
-    def _judges_texts(self) -> list[str]:
-        """The commands that judge this build, the scripts that they name, those that these name,
-        and so on.
-        """
-        commands = (self.check.members or (), *(each.command for each in self.check.declared))
+    def _texts_behind(self, commands: Iterable[Sequence[str]]) -> list[str]:
+        """Some commands, the carried scripts that they name, those that these name, and so on."""
         texts = [" ".join(command) for command in commands if command]
         unread: dict[str, list[bytes]] = {}
-        for file in self.files:
+        for file in self.files if texts else ():
             if len(file.content) <= _LARGEST_SCRIPT_BYTES and b"\0" not in file.content:
                 unread.setdefault(file.path.rpartition("/")[2], []).append(file.content)
         for text in texts:
-            for name in _NAME.findall(text):
+            for name in _names_in(text):
                 texts += (each.decode(errors="replace") for each in unread.pop(name, ()))
         return texts
 
     @property
+    def _judges_texts(self) -> list[str]:
+        functions = [name for name in self.check.invariants if name not in INVARIANTS]
+        commands = (each.command for each in self.check.declared)
+        return self._texts_behind((functions, self.check.members or (), *commands))
+
+    @property
+    def _prepare_commands(self) -> list[Command]:
+        return [*filter(None, (self.prepare, *(each.prepare for each in self.processes)))]
+
+    @property
+    def prepared_for_judges(self) -> set[str]:
+        """The carried files that both `prepare` and an invariant name, so that the one may edit
+        what the other reads.
+        """
+        texts = self._texts_behind(self._prepare_commands)
+        names = {name for text in texts for name in _names_in(text)}
+        names &= self.judges_words if names and self._judges_texts else set()
+        return {file.path for file in self.files if file.path.rpartition("/")[2] in names}
+
+    @property
     def judges_words(self) -> set[str]:
-        """The words by which the commands that judge this build may name a file."""
+        """The words by which this build's own invariants may name a file."""
         envs = (self.env, *(each.env for each in self.processes))
         texts = (*self._judges_texts, *(value for env in envs for value in env.values()))
-        return {name for text in texts for name in _NAME.findall(text)}
+        return {name for text in texts for name in _names_in(text)}
 
     @property
     def built_judges(self) -> set[tuple[str, str]]:
         """The programs that judge this build and that its `prepare` may make, each as the name of
         a folder's placeholder and a path in that folder.
         """
-        if not (self.prepare or any(each.prepare for each in self.processes)):
+        if not self._prepare_commands:
             return set()
         carried = {file.path for file in self.files}
         programs = set()
@@ -227,8 +245,8 @@ class Target(Settings, frozen=True):
         """Whether a command that judges this build may be led to the folder of a placeholder."""
         words = [word for each in self.check.declared for word in each.command]
         words += self.check.members or ()
-        if self.built_judges:
-            words += (*self.prepare, *(word for each in self.processes for word in each.prepare))
+        if self.built_judges or self.prepared_for_judges:
+            words += (word for command in self._prepare_commands for word in command)
         envs = (self.env, *(each.env for each in self.processes))
         texts = (*words, *(value for env in envs for value in env.values()))
         return bool(words) and any(placeholder in placeholders_in(text) for text in texts)
@@ -257,3 +275,8 @@ class Target(Settings, frozen=True):
             note_speed(f'"{self.name}"', self.speed)
             force_setattr(self, "check", stretched(self.check, self.speed))
         force_setattr(self, "speed", 1.0)
+
+
+def _names_in(text: str) -> set[str]:
+    """The words of a script that may be the names of files."""
+    return {*_NAME.findall(text), *(f"{module}.py" for module in _IMPORT.findall(text))}
