@@ -19,7 +19,7 @@ from msgspec import structs
 
 from bench.storage.blob_rig import STORES, BlobRig, blob_servers, stocks_of
 from bench.storage.rig import flip_bit, until
-from winnow.farm.blobs import client
+from winnow.farm.blobs import client, remote
 from winnow.farm.blobs.client import connect_blobs
 from winnow.farm.blobs.remote import CallFailedError, RemoteStore, by_preference, remote_stores
 from winnow.farm.blobs.sealed import Key, WrongBytesError, seal
@@ -110,14 +110,54 @@ async def test_stores_are_out_of_reach_if_every_transfer_stalls(rig: BlobRig, wa
             assert await blobs.are_in_reach() == (way == "neither")
 
 
-@pytest.mark.xfail(reason="the question whether the stores answer has only 16 KiB", strict=False)
-async def test_or_if_transfers_stall_only_after_100_kb(rig: BlobRig) -> None:
-    access = rig.farm.worker.access
-    async with contextlib.AsyncExitStack() as stack:
-        paths = (losing_large_packets(store, "up", 100_000) for store in access.stores)
-        stores = tuple([await stack.enter_async_context(path) for path in paths])
-        async with connect_blobs(structs.replace(access, stores=stores)) as blobs:
-            assert not await blobs.are_in_reach()
+@pytest.mark.parametrize("way", ["up", "down"])
+async def test_or_if_transfers_stall_only_after_100_kb(
+    rig: BlobRig, monkeypatch: pytest.MonkeyPatch, way: str
+) -> None:
+    """That shows only once a transfer has failed. It ends when the path is mended."""
+    access, carried = rig.farm.worker.access, LARGE[:500_000]
+    async with rig.client(worker=True) as blobs:
+        saved = await blobs.put(carried)
+        sound = blobs._stores
+        for module in (client, remote):
+            monkeypatch.setattr(module, "SILENCE_S", 1.0)
+        async with contextlib.AsyncExitStack() as stack:
+            paths = (losing_large_packets(store, way, 100_000) for store in access.stores)
+            stores = tuple([await stack.enter_async_context(path) for path in paths])
+            async with connect_blobs(structs.replace(access, stores=stores)) as stalling:
+                with pytest.raises(UnavailableError):
+                    await (stalling.put(carried) if way == "up" else stalling.get(saved))
+                for _ in range(2):
+                    assert not await stalling.are_in_reach()
+                monkeypatch.undo()
+                stalling._stores = sound
+                assert await stalling.are_in_reach()
+
+
+async def test_a_link_that_is_only_slow_is_not_taken_for_one_that_stalls(
+    rig: BlobRig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The rehearsal of a transfer lasts for twice as long as a store may be silent."""
+    access = rig.farm.coordinator.access
+    store = access.stores[0]
+
+    async def trickle(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+        with contextlib.closing(sink), contextlib.suppress(ConnectionError):
+            while data := await source.read(10_000):
+                sink.write(data)
+                await asyncio.sleep(len(data) / 100_000)
+
+    async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        answers, onward = await asyncio.open_connection(store.host, store.blob_port)
+        await asyncio.gather(trickle(reader, onward), trickle(answers, writer))
+
+    monkeypatch.setattr(remote, "SILENCE_S", 4.0)
+    slow = structs.replace(access, stores=(structs.replace(store, host="127.0.0.9"),))
+    async with (
+        await asyncio.start_server(join, "127.0.0.9", store.blob_port),
+        remote_stores(slow) as (far,),
+    ):
+        await asyncio.gather(far.rehearse(800_000, 0), far.rehearse(0, 800_000))
 
 
 async def test_nothing_is_acknowledged_on_two_copies(rig: BlobRig) -> None:

@@ -29,7 +29,7 @@ from winnow.farm.blobs.remote import (
 from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, first_line, seal
 from winnow.farm.config import COPIES, Access
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
-from winnow.trace.hashing import Manifest, digest, is_blob_id, manifest_of
+from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, is_blob_id, manifest_of
 
 # A store that has not answered after this long keeps its call, and the next one is asked too.
 HEDGE_S = 1.0
@@ -113,6 +113,8 @@ class StoredBlobs:
         self._copies = copies
         # Gives the farm's time, where that is known. No tombstone is dated later.
         self.unix_s: Callable[[], float] = lambda: math.inf
+        # The largest upload and download that got no answer, until as much has got through.
+        self._stalled_up_bytes = self._stalled_down_bytes = 0
 
     async def put(self, source: bytes | Path, generation: int = 0) -> str:
         manifest = await asyncio.to_thread(manifest_of, source)
@@ -147,17 +149,22 @@ class StoredBlobs:
         return b"".join([chunk async for chunk in self.stream(blob_id)])
 
     async def stream(self, blob_id: str) -> AsyncIterator[bytes]:
-        given, failures = 0, 0
+        given, failures, size_bytes = 0, 0, 0
         while True:
             # If a store fails on the way, the next one goes on from the same chunk.
             try:
                 async with self._open(blob_id, given) as (manifest, reader):
+                    size_bytes = manifest.size_bytes
                     async for chunk in reader.chunks(manifest, given):
                         yield chunk
                         given, failures = given + 1, 0
                     return
             except (CallFailedError, WrongBytesError) as error:
                 failures += 1
+                if isinstance(error, CallFailedError):
+                    # Only one chunk has to get through at a time.
+                    stalled_bytes = min(size_bytes, CHUNK_BYTES)
+                    self._stalled_down_bytes = max(self._stalled_down_bytes, stalled_bytes)
                 if failures > len(self._stores):
                     raise UnavailableError(f"blob {blob_id} cannot be read: {error}") from error
 
@@ -220,15 +227,32 @@ class StoredBlobs:
             raise UnavailableError(self._too_few(error)) from error
 
     async def are_in_reach(self) -> bool:
+        """A path may carry an echo and stall later. So once a transfer has got no answer, the
+        stores are in reach only if as many bytes get through.
+        """
+        stalled = self._stalled_up_bytes, self._stalled_down_bytes
+        if not await self._enough_answer(lambda store: store.echo(), HEDGE_S):
+            return False
+        if any(stalled):
+            hedge_s = HEDGE_S + sum(stalled) / USUAL_BYTES_PER_S
+            if not await self._enough_answer(lambda store: store.rehearse(*stalled), hedge_s):
+                return False
+            if (self._stalled_up_bytes, self._stalled_down_bytes) == stalled:
+                self._stalled_up_bytes = self._stalled_down_bytes = 0
+        return True
+
+    async def _enough_answer(
+        self, call: Callable[[RemoteStore], Awaitable[None]], hedge_s: float
+    ) -> bool:
         async def ask(store: RemoteStore) -> None:
             try:
-                await store.echo()
+                await call(store)
             except CallFailedError as failure:
                 if failure.status is None:  # a refusal is an answer too
                     raise
 
         with contextlib.suppress(TooFewAnswersError):
-            await first_answers(self._stores, ask, self._copies)
+            await first_answers(self._stores, ask, self._copies, hedge_s)
             return True
         return False
 
@@ -268,6 +292,8 @@ class StoredBlobs:
         try:
             return all(await first_answers(stores, save_on, self._copies, hedge_s))
         except TooFewAnswersError as error:
+            if error.statuses.count(None) > len(stores) - self._copies:
+                self._stalled_up_bytes = max(self._stalled_up_bytes, size_bytes)
             # Some copies may have been made, but nothing refers to them yet.
             raise UnavailableError(self._too_few(error)) from error
 

@@ -1,5 +1,6 @@
 """A client for one store's blob server, with one method for each of its HTTP calls."""
 
+import asyncio
 import contextlib
 import math
 import ssl
@@ -171,6 +172,29 @@ class RemoteStore:
         timeout = aiohttp.ClientTimeout(STOCK_S)
         async with self._call("POST", "echo", data=bytes(ECHO_BYTES), timeout=timeout) as response:
             await response.read()
+
+    async def rehearse(self, up_bytes: int, down_bytes: int) -> None:
+        """Sends so many zeros to the store, and gets so many back. It touches no disk.
+
+        The store answers each piece that it gets with a byte. The call fails only if nothing comes
+        for SILENCE_S, so a slow link passes, however long it takes.
+        """
+
+        async def zeros() -> AsyncIterator[bytes]:
+            for start in range(0, up_bytes, ECHO_BYTES):
+                yield bytes(min(ECHO_BYTES, up_bytes - start))
+
+        options = {"params": {"bytes": down_bytes}, "headers": {"Content-Length": str(up_bytes)}}
+        clock = asyncio.get_running_loop().time
+        try:
+            async with (
+                asyncio.timeout(SILENCE_S) as silence,
+                self._call("POST", "rehearsal", data=zeros(), **options) as response,
+            ):
+                async for _ in response.content.iter_any():
+                    silence.reschedule(clock() + SILENCE_S)
+        except TimeoutError:
+            raise CallFailedError(self.name, "transfers stall") from None
 
     @contextlib.asynccontextmanager
     async def _call(

@@ -32,7 +32,7 @@ from winnow.farm.service import tls_context
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
 from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
-from winnow.trace.hashing import Manifest
+from winnow.trace.hashing import CHUNK_BYTES, Manifest
 
 if TYPE_CHECKING:
     from winnow.farm.blobs.bucket import BlobBucket
@@ -93,6 +93,7 @@ class BlobServer:
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
                 web.get("/{store}/stock", self._stock),
                 web.post("/{store}/echo", self._echo),
+                web.post("/{store}/rehearsal", self._rehearse),
             ]
         )
         return application
@@ -101,7 +102,7 @@ class BlobServer:
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         machine = self._machine_of(request)
         # A worker runs other people's code. It can add a blob, and read one whose id it was told.
-        for_workers = (self._save, self._read, self._echo)
+        for_workers = (self._save, self._read, self._echo, self._rehearse)
         if machine is not None and request.match_info.handler not in for_workers:
             raise web.HTTPForbidden(text="that password does not allow this")
         # An unknown call or a wrong store's name must not get a 404, since callers take that to
@@ -237,6 +238,25 @@ class BlobServer:
             async with asyncio.timeout(SILENCE_S):
                 return web.Response(body=await request.content.readexactly(ECHO_BYTES))
         raise web.HTTPBadRequest(text="that is too short for an echo")
+
+    async def _rehearse(self, request: web.Request) -> web.StreamResponse:
+        wanted = request.query.get("bytes", "")
+        if not wanted.isdecimal() or len(wanted) > 10 or int(wanted) > CHUNK_BYTES:
+            raise web.HTTPBadRequest(text="`bytes` is at most the size of a chunk")
+        response = web.StreamResponse()
+        try:
+            await response.prepare(request)
+            async for _ in self._while_admitted(request):
+                async with asyncio.timeout(SILENCE_S):
+                    await response.write(b"\0")
+            for _ in range(0, int(wanted), ECHO_BYTES):
+                async with asyncio.timeout(SILENCE_S):
+                    await response.write(bytes(ECHO_BYTES))
+        except (OSError, web.HTTPForbidden):
+            # To end the answer in good order would tell the caller that all had arrived.
+            if request.transport is not None:
+                request.transport.abort()
+        return response
 
     async def _stock(self, request: web.Request) -> web.Response:
         stock = msgspec.structs.replace(
