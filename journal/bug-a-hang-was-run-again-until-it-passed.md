@@ -10,8 +10,10 @@
 
 The first form of this fix let any pause in a run excuse a loop, as another independent check found.
 
-**Still open.** A timed night puts a run with no verdict down to its machine if there was any trouble in that run, and passes if enough others were clean. The controller's own load can be that trouble. To hold every starved run against the build would fail sound nights on loaded farms, and no finer rule has been tried yet.
+A timed night still put a run with no verdict down to its machine if there was any trouble in that run, even the controller's own load. Now a fuzzing run that has lost its verdict waits, at its end and before each fault that would end a hang, until every replica has been seen asleep and has read a probe. It counts only what a replica has really had: the CPU time that it used, and the time in which the controller slept. If that reaches four times `grace` plus `warmup`, the replica hangs, and no trouble excuses the run.
 
-**Test.** `tests/farm/worker/test_endless_loops.py` and `tests/farm/worker/test_runaway_controllers.py`. `tests/night/test_runaway_shift.py` is expected to fail.
+**Still open.** A troubled machine still excuses a hang from before the controller listens or is ready, since `startup` is measured on the wall. So it does a replica that goes on reading, if its loop sleeps now and then or has under half a core, since timers alone can keep a starved replica busy. And so it does a replica that has not had its time after two minutes. To hold every such run against the build would fail sound nights on loaded farms.
 
-**Cost.** A sound controller's single run ends with no verdict if the controller was starved and Winnow was not, if a pause spoilt it in another way, or if the disk was full. A trace's summary has the new field `was_held_up`.
+**Test.** `tests/farm/worker/test_endless_loops.py`, `tests/farm/worker/test_runaway_controllers.py` and `tests/night/test_runaway_shift.py`, whose last test is expected to fail.
+
+**Cost.** A sound controller's single run ends with no verdict if the controller was starved and Winnow was not, if a pause spoilt it in another way, or if the disk was full. A trace's summary has the new field `was_held_up`. A fuzzing run with no verdict lasts longer: by that time if its controller hangs, and by up to two minutes for each such wait on a crowded machine.

@@ -1,35 +1,97 @@
-"""A hang counts against a night's build, though the build's own load has starved it."""
+"""A hang counts against a night's build, whatever trouble its machine had in that run."""
 
 from pathlib import Path
 
 import pytest
 
 from tests.minimize.toy import make_target
+from tests.night.hanging import STARVES_ITSELF, never_restarted
 from winnow.fuzz.campaign import fuzz
+from winnow.fuzz.knowledge import Knowledge
+from winnow.night.shift import Shift
 from winnow.testbed.options import Options
-from winnow.testbed.settling.strain import Usage
+from winnow.testbed.processes.idleness import used_cpu_s
+from winnow.testbed.settling import hangs
+from winnow.testbed.settling.strain import Strain, Usage
+from winnow.trace.events import Summary
+from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
+ONCE = """
+def bearing_resets(call):
+    def bear(*given):
+        try:
+            return call(*given)
+        except OSError:
+            return b""
+    return bear
+socket.socket.recv = bearing_resets(socket.socket.recv)
+socket.socket.sendall = bearing_resets(socket.socket.sendall)
 
-@pytest.mark.xfail(reason="a night puts any starved run down to its machine", strict=False)
+def react(switch):
+    if not os.path.exists("hung"):
+        open("hung", "w").close()
+        began_s = time.monotonic()
+        %s
+"""
+HANGS = {"loop": "while True: pass", "deadlock": "time.sleep(10**6)"}
+
+
+@pytest.fixture
+def troubled(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Strain, "trouble", "the machine is overloaded")
+
+
+def _fuzz(target: Target, events: int = 100) -> Summary:
+    summary = fuzz(
+        target, load_topology("ring:4"), 1, events, None, Options(watches_out_grace=True)
+    )
+    assert summary.unjudged and not summary.violation
+    return summary
+
+
 def test_a_run_whose_controller_starves_itself_and_hangs_counts_as_unfinished(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    code = """
-    def react(switch):
-        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
-        os.nice(19)  # to spare other tests
-        for _ in range(4):
-            os.fork()
-        while True:
-            pass
-    """
-    weights = "drop = 0, hold = 0, controller-crash = 0, controller-pause = 0, partition = 0"
-    settings = make_target(tmp_path / "toy", code) / "target.toml"
-    settings.write_text(f"{settings.read_text()}[fuzz]\nweights = {{ {weights} }}\n")
     monkeypatch.setattr(Usage, "is_crowded", False)  # however busy this machine is
-    target, ring = load_target(settings), load_topology("ring:4")
-    summary = fuzz(target, ring, 1, 100, tmp_path / "trace", Options(watches_out_grace=True))
-    assert summary.unjudged and not summary.violation
-    assert summary.is_controllers_doing
+    assert _fuzz(never_restarted(tmp_path, STARVES_ITSELF)).is_controllers_doing
+
+
+@pytest.mark.usefixtures("troubled")
+@pytest.mark.parametrize("hang", HANGS)
+def test_so_does_one_that_hangs_on_a_troubled_machine(tmp_path: Path, hang: str) -> None:
+    summary = _fuzz(never_restarted(tmp_path, ONCE % HANGS[hang]))
+    assert summary.is_controllers_doing and not summary.was_held_up
+
+
+@pytest.mark.usefixtures("troubled")
+@pytest.mark.parametrize("hang", HANGS)
+def test_even_if_a_restart_ends_the_hang(tmp_path: Path, hang: str) -> None:
+    weights = "[fuzz]\nweights = { drop = 0, hold = 0, controller-pause = 0, partition = 0 }\n"
+    settings = make_target(tmp_path / "toy", ONCE % HANGS[hang]) / "target.toml"
+    settings.write_text(settings.read_text() + weights)
+    assert _fuzz(load_target(settings), 600).is_controllers_doing
+
+
+@pytest.mark.usefixtures("troubled")
+def test_but_not_one_that_was_busy_for_long_only_since_it_got_little_cpu(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The kernel is made to say that the replica has got only a hundredth of a core."""
+    monkeypatch.setattr(hangs, "used_cpu_s", lambda pids: used_cpu_s(pids) / 100)
+    spell = "while time.monotonic() < began_s + 12: pass"
+    assert not _fuzz(never_restarted(tmp_path, ONCE % spell)).is_controllers_doing
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
+@pytest.mark.usefixtures("troubled")
+def test_a_hang_before_the_controller_listens_counts_on_a_troubled_machine_too(
+    tmp_path: Path,
+) -> None:
+    settings = make_target(tmp_path / "toy", "time.sleep(10**6)") / "target.toml"
+    settings.write_text(settings.read_text() + "startup = 1\n")
+    shift = Shift(load_target(settings), load_topology("ring:4"), 100, 0, Knowledge())
+    shift.counts.runs = 1  # or else the shift would be made again on another worker
+    list(shift.work(1, tmp_path / "trace"))
+    assert shift.counts.unfinished

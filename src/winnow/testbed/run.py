@@ -21,12 +21,14 @@ from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.installs import install
 from winnow.testbed.recording import Recording
+from winnow.testbed.settling.hangs import find_hang
 from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
     STARVED,
     Settled,
     is_judged,
     look_for_deadlock,
+    probe_in_mid_run,
     settle,
     start_up,
 )
@@ -91,6 +93,7 @@ class Run:
         # For each invariant, how many inputs had been applied when it was last checked.
         self._checked_after: dict[str, int] = {}
         self._has_seemed_deadlocked = False
+        self._hang: str | None = ""  # the latest answer of `find_hang`
         self._failed_inputs: list[int] = []
         self._strain: Strain | None = None
         self._usage_before = Usage.so_far()
@@ -152,19 +155,30 @@ class Run:
         cuts_off = any(KINDS[line.do].cuts_off for line in inputs.values())
         if cuts_off:
             self.testbed.spin_watch.note_fault()
-        if not self.header.probes_before_faults or self._has_seemed_deadlocked or self.is_over:
+        if not self.header.probes_before_faults or self.is_over:
             return
         is_repeated = self.probes_from is not None and any(it >= self.probes_from for it in inputs)
         if not (is_repeated or cuts_off):
             return
-        probed = look_for_deadlock(self.testbed)
+        if not self._has_seemed_deadlocked:
+            probed = look_for_deadlock(self.testbed)
+            self._was_starved |= probed.was_starved
+            self._has_seemed_deadlocked = bool(probed.unjudged)
+            # A search's replays wait just as long, but ask only whether the violation comes back.
+            if probed.unjudged and self.testbed.options.watches_out_grace:
+                self._note_unjudged(probed.unjudged)
+        if self._unjudged and self._seeks_a_hang:
+            self._hang = find_hang(self.testbed, probe_in_mid_run(self.testbed))
         if self.testbed.has_probed and self._probed_before is None:
             self._probed_before = min(inputs)
-        self._was_starved |= probed.was_starved
-        self._has_seemed_deadlocked = bool(probed.unjudged)
-        # A search's replays wait just as long, but ask only whether the violation comes back.
-        if probed.unjudged and self.testbed.options.watches_out_grace:
-            self._note_unjudged(probed.unjudged)
+
+    @property
+    def _seeks_a_hang(self) -> bool:
+        """A night passes in spite of some runs with no verdict, if their machine is to blame. So
+        before such a run ends, or a fault ends a hang, it finds out whether there is one.
+        """
+        is_fuzzing = self.header.made_by == "fuzz" and self.testbed.options.watches_out_grace
+        return is_fuzzing and self._hang == "" and not self.is_over
 
     def _note_unjudged(self, why: str) -> None:
         when = f"after input {self._last_burst[-1][0]}" if self._last_burst else AT_THE_START
@@ -247,6 +261,9 @@ class Run:
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
+        lacks_verdict = settled.unjudged or self._unjudged or testbed.spin_watch.doubt
+        if is_last and lacks_verdict and not settled.violation and self._seeks_a_hang:
+            self._hang = find_hang(testbed, testbed.probe_replicas())
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
             testbed.recording.warn(_ENDED_UNJUDGED)
         if testbed.inputs and is_judged(testbed):
@@ -356,6 +373,9 @@ class Run:
             is_starved = summary.unjudged.endswith(STARVED) and not self.testbed.spin_watch.doubt
             was_held_up = is_starved and strain.is_by_others
             summary = replace(summary, is_controllers_doing=is_controllers, was_held_up=was_held_up)
+        if self._hang and not summary.is_controllers_doing:
+            why = f"{summary.unjudged}, and then {self._hang}"
+            summary = replace(summary, unjudged=why, is_controllers_doing=True, was_held_up=False)
         on_verdict(summary)
         if recording.loss:
             raise recording.loss

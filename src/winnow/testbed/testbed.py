@@ -242,15 +242,17 @@ class Testbed(Deployment):
             each.started_s > since_s and not self._is_hindered(each.id.machine) for each in starting
         )
 
-    def _is_idle(self) -> bool:
-        def is_idle(number: int) -> bool:
-            machine = self.machines[number]
-            heard = max(self.exchange.latest_at(~number, name) for name in machine.members)
-            return machine.is_idle(heard)
+    def is_idle(self, number: int) -> bool:
+        """Whether the processes of one machine have nothing to do."""
+        machine = self.machines[number]
+        heard = max(self.exchange.latest_at(~number, name) for name in machine.members)
+        return machine.is_idle(heard)
 
+    def _is_idle(self) -> bool:
         # To start is work too, however much CPU it takes.
         progress = (self.network.changes, self.inputs, self._is_any_starting() and self.now_s)
-        return self.spin_watch.are_idle(range(len(self.machines)), is_idle, progress, self.now_s)
+        everyone = range(len(self.machines))
+        return self.spin_watch.are_idle(everyone, self.is_idle, progress, self.now_s)
 
     def tend(self, *, flushes: bool = True) -> bool:
         """Starts processes, dials, expires flows and releases messages where that is due, and sends

@@ -181,18 +181,22 @@ def _situation(testbed: Testbed) -> tuple[int, ...]:
     return testbed.network.revision, testbed.recording.next_position, *answerable
 
 
-def look_for_deadlock(testbed: Testbed) -> Settled:
-    """Probes the replicas in the middle of a run. If one reads nothing, the run is unjudged.
-
-    It does nothing while a fault is in force for whose end a sound replica might be waiting.
-    """
+def probe_in_mid_run(testbed: Testbed) -> list[ControlPort]:
+    """Probes the replicas, unless a fault is in force for whose end a sound one might wait."""
     is_slowed = testbed.exchange.conditions.is_slow or testbed.exchange.holds_any
     if is_slowed or not testbed.are_all_in_service:
+        return []
+    return testbed.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
+
+
+def look_for_deadlock(testbed: Testbed) -> Settled:
+    """Probes the replicas in the middle of a run. If one reads nothing, the run is unjudged."""
+    probed = probe_in_mid_run(testbed)
+    if not probed:
         return Settled(None)
     patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
     patience_s += testbed.startup_left_s
     clock = GraceClock(testbed, 2 * patience_s)
-    probed = testbed.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
     to_send = sum(port.probes_to_send for port in probed)
     while (why := testbed.why_unread(probed)) and not testbed.crash:
         is_late, left = clock.elapsed_s() >= patience_s, sum(it.probes_to_send for it in probed)

@@ -19,11 +19,15 @@ class SpinWatch:
         self._limit_s = _SPINS_AFTER_GRACES * grace_s
         self._warn = warn
         self._spinning: set[int] = set()
-        self._is_habit = False
+        self.is_habit = False  # whether a replica has spun ever since it started
         self._has_started = False
         self._was_cut_short = False
         self.doubt = ""
         self._busy_since: tuple[float, Hashable] | None = None
+
+    @property
+    def is_any_spinning(self) -> bool:
+        return bool(self._spinning)
 
     def was_a_passing_spell(self, unjudged: str) -> bool:
         """Whether `unjudged` only tells of a replica that was busy for a while, and is so no more.
@@ -38,7 +42,7 @@ class SpinWatch:
         self._was_cut_short |= bool(self.doubt and self._spinning)
 
     def note_started(self) -> None:
-        self._has_started, self._is_habit = True, bool(self._spinning)
+        self._has_started, self.is_habit = True, bool(self._spinning)
 
     def note_asleep(self) -> None:
         self._spinning, self._busy_since = set(), None
@@ -64,6 +68,6 @@ class SpinWatch:
             for replica in [first, *busy]:
                 self._spinning.add(replica)
                 self._warn(f"replica {replica} seems to spin, so settles do not wait for it")
-            if self._has_started and not self._is_habit:
+            if self._has_started and not self.is_habit:
                 self.doubt = f"replica {first} was busy for {self._limit_s:g} s without a pause"
         return False
