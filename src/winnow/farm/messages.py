@@ -276,6 +276,7 @@ class Failed(_Tagged, frozen=True):
     # "task" if the job may be at fault, "worker" if the worker is, and "blob" if no store in reach
     # has a good copy of a file that the task needs.
     blame: Literal["task", "worker", "blob"]
+    may_be_a_bug: bool = False  # of the controller's, which trying again could hide
 
     def __post_init__(self) -> None:
         force_setattr(self, "reason", shortened(self.reason))

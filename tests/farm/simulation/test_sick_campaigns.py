@@ -17,6 +17,7 @@ from winnow.farm.worker.node import Permit
 
 DEAF = Fuzzed(0, unjudged="at the start, it kept no switch")
 UNSTARTED = Failed("it lacks a library", "task")
+GREEDY = Failed("it took too much memory", "task", may_be_a_bug=True)
 
 
 def _spoil(
@@ -42,7 +43,9 @@ async def _ended(world: World, jobs: list[str], within_s: float = 2000) -> list[
     return [*map(world.job, jobs)]
 
 
-@pytest.mark.parametrize("outcome", [DEAF, UNSTARTED], ids=["no switch", "no start"])
+@pytest.mark.parametrize(
+    "outcome", [DEAF, UNSTARTED, GREEDY], ids=["no switch", "no start", "no memory"]
+)
 @pytest.mark.parametrize(("sick", "state"), [("aaaabbbb", "done"), ("aaabbbccc", "failed")])
 def test_two_sick_machines_fail_no_campaign_while_the_sound_ones_are_busy(
     monkeypatch: pytest.MonkeyPatch, outcome: Outcome, sick: str, state: str
@@ -66,6 +69,23 @@ def test_two_sick_machines_fail_no_campaign_while_the_sound_ones_are_busy(
 
     _spoil(monkeypatch, spoilt)
     assert [job.state for job in world.run(story())] == [state]
+
+
+@pytest.mark.parametrize("machines", ["a", "abc"])
+def test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign(
+    monkeypatch: pytest.MonkeyPatch, machines: str
+) -> None:
+    world, once = World(seed=1), iter([GREEDY])
+
+    async def story() -> list[Job]:
+        world.workers += map(world.new_worker, machines)
+        await world.start(coordinators=1, workers=0)
+        await asyncio.sleep(3)
+        return await _ended(world, await _start(world, range(1)))
+
+    _spoil(monkeypatch, lambda _work: next(once, None))
+    (job,) = world.run(story())
+    assert (job.state, job.reason) == ("failed", f"no verdict: {GREEDY.reason}")
 
 
 def test_a_campaign_waits_to_retry_a_machine_that_has_other_work(

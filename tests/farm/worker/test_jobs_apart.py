@@ -221,3 +221,23 @@ def test_a_job_runs_after_the_folder_of_installs_was_removed_to_free_its_room(
             await worker.close()
 
     assert not [each for each in asyncio.run(story()) if isinstance(each, Failed)]
+
+
+def test_the_locks_stay_hidden_after_the_folder_of_installs_was_emptied(tmp_path: Path) -> None:
+    locks = bundles.locks_folder()
+    spy = Target("spy", ("sh", "-c", f"echo it sees: $(ls {locks}).; exit 2"))
+
+    async def story() -> Outcome:
+        blobs = MemoryStorage().blobs
+        worker = _worker("bubblewrap", blobs, tmp_path / "worker")
+        try:
+            await _fuzz(worker, blobs, "job", spy, 120)
+            remove_folder(locks)
+            locks.mkdir()
+            (locks / "of-another-job").touch()
+            return await _fuzz(worker, blobs, "job", spy, 120)
+        finally:
+            await worker.close()
+
+    outcome = asyncio.run(story())
+    assert isinstance(outcome, Failed) and "it sees: ." in outcome.reason

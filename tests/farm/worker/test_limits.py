@@ -18,11 +18,14 @@ from tests.farm.store.memory import MemoryStorage
 from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
+from winnow.farm.worker.child_requests import NextRun
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
+from winnow.testbed.processes import memory
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -80,6 +83,44 @@ def test_a_controller_that_takes_too_much_is_blamed_and_the_next_job_runs(
     assert _blames_the_job(greedy, f"`{resource}`")
     assert _blames_the_job(following, "it ran")
     assert not list((tmp_path / "scratch").iterdir())
+
+
+def test_to_take_too_much_or_not_to_start_may_be_a_bug_that_comes_only_now_and_then(
+    tmp_path: Path,
+) -> None:
+    sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(**LIMITS))
+    (greedy,) = _fuzz_each([f"{APPETITES['memory_bytes']}; {STAY_AWAKE}"], sandbox)
+    assert isinstance(greedy, Failed) and greedy.may_be_a_bug
+    (unstarted,) = _fuzz_each([_GIVE_UP], sandbox)
+    assert isinstance(unstarted, Failed)
+    assert unstarted.may_be_a_bug or "Warning: " in unstarted.reason  # of this machine's load
+
+
+@pytest.mark.parametrize("kills", [0, 1])
+def test_so_may_the_death_of_the_child_but_only_if_the_memory_has_run_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kills: int
+) -> None:
+    counters = tmp_path / "vmstat"
+    counters.write_text("oom_kill 0\n")
+    monkeypatch.setattr(memory, "COUNTERS", counters)
+    script = f"head -c 1 > /dev/null; echo oom_kill {kills} > {counters}; kill -9 $$"
+
+    async def ask() -> None:
+        child = await ChildHandle.open(Sandbox("none", (), tmp_path), ["sh", "-c", script])
+        await child.ask(NextRun(), 120)
+
+    with pytest.raises(ChildFailedError) as failure:
+        asyncio.run(ask())
+    assert failure.value.may_be_a_bug == bool(kills)
+
+
+@pytest.mark.parametrize("kind", TIGHT)
+def test_the_kernel_is_told_to_take_the_controller_before_the_worker(
+    kind: str, tmp_path: Path
+) -> None:
+    command = "echo its score is $(cat /proc/self/oom_score_adj); exit 2"
+    (outcome,) = _fuzz_each([command], Sandbox(kind, (), tmp_path))
+    assert _blames_the_job(outcome, "its score is 1000")
 
 
 @pytest.mark.parametrize("way", STEALTHY_APPETITES)

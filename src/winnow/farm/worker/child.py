@@ -13,6 +13,7 @@ import threading
 import time
 import traceback
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -35,6 +36,7 @@ from winnow.night.book import Book, unpack
 from winnow.night.shift import Shift
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
+from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
@@ -96,7 +98,7 @@ class Child:
         except _Aborted:
             return ChildAnswer()
         except BadInputError as error:
-            return ChildAnswer(complaint=str(error))
+            return ChildAnswer(complaint=str(error), may_be_a_bug=_may_be_a_bug(error, request))
 
     def _do(self, request: ChildRequest) -> ChildAnswer:
         match request:
@@ -196,6 +198,14 @@ class Child:
         )
 
 
+def _may_be_a_bug(error: BadInputError, request: ChildRequest) -> bool:
+    """A shift of many runs is let off a bad start, since it counts those of its later runs."""
+    if not (isinstance(error, ControllerError) and error.is_controllers_doing):
+        return False
+    is_shift = isinstance(request, child_requests.WorkShift) and not request.is_one_run
+    return not (is_shift and isinstance(error, StartError))
+
+
 def _expect_a_burst(events: int) -> bool:
     """Restarts a watchdog, which ends this process if the fuzzer makes no progress for half an
     hour.
@@ -221,6 +231,9 @@ def _with_explanation(checked: Verified) -> ChildAnswer:
 
 
 def main() -> None:
+    # When memory runs out, the kernel should take the replay and leave the worker.
+    with suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("1000")
     # A user's invariant may print, and that must not end up among the answers.
     sink = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     source = os.fdopen(os.dup(sys.stdin.fileno()), "rb")

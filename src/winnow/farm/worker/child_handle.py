@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import secrets
 import signal
 import sys
 from collections.abc import Sequence
@@ -16,9 +17,10 @@ from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
 from winnow.farm.worker.limits import exceeded_limit
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
+from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.reaper import descendants
 from winnow.trace.removal import remove_folder
-from winnow.trace.targets.bundles import installs_folder, locks_folder
+from winnow.trace.targets.bundles import locks_folder
 
 ABORT_PATIENCE_S = 1.0
 MEASURE_EVERY_S = 0.25
@@ -34,23 +36,29 @@ CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
 class ChildFailedError(Exception):
     """The child could not do its task: it died, hung, passed a limit or gave a bad answer."""
 
+    def __init__(self, reason: str, *, may_be_a_bug: bool = False) -> None:
+        super().__init__(reason)
+        self.may_be_a_bug = may_be_a_bug  # of the controller's, which may come only now and then
 
-def _inode_of_installs() -> int:
+
+def _mark_of_installs() -> str:
     """Makes the folder of installs if need be, since a sandbox shows it, and hides the locks in it,
-    only if those exist when it starts. Gives 0 if there can be none.
+    only if those exist when it starts. Gives a mark that changes whenever either is made anew.
     """
+    mark = locks_folder() / "mark"
     with suppress(OSError):
-        locks_folder().mkdir(parents=True, exist_ok=True)
+        mark.parent.mkdir(parents=True, exist_ok=True)
+        mark.symlink_to(secrets.token_hex(8))  # unless it is there already
     with suppress(OSError):
-        return installs_folder().stat().st_ino
-    return 0
+        return str(mark.readlink())
+    return ""
 
 
 class ChildHandle:
     """One child process in its sandbox. It answers one request at a time."""
 
     def __init__(
-        self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path, installs: int
+        self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path, installs: str
     ) -> None:
         self.is_alive = True
         self._installs = installs
@@ -65,7 +73,7 @@ class ChildHandle:
 
     @classmethod
     async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "ChildHandle":
-        scratch, installs = sandbox.make_scratch(), _inode_of_installs()
+        scratch, installs = sandbox.make_scratch(), _mark_of_installs()
         pipe = asyncio.subprocess.PIPE
         process = await asyncio.create_subprocess_exec(
             *sandbox.command(scratch, child),
@@ -77,18 +85,16 @@ class ChildHandle:
             start_new_session=True,  # or a controller could signal the worker's process group
             limit=2**20,
         )
-        # When memory runs out, the kernel should take the replay and leave the worker.
-        with suppress(OSError):
-            Path(f"/proc/{process.pid}/oom_score_adj").write_text("1000")
         return cls(process, sandbox, scratch, installs)
 
     @property
     def is_usable(self) -> bool:
         """Whether it is alive, and sees the folder of installs.
 
-        An operator may remove that folder to free its room. A sandbox goes on showing the old one.
+        An operator may remove or empty that folder to free its room. A sandbox then goes on showing
+        the old one, or no longer hides the locks.
         """
-        return self.is_alive and self._installs == _inode_of_installs()
+        return self.is_alive and self._installs == _mark_of_installs()
 
     @property
     def pid(self) -> int | None:
@@ -104,6 +110,7 @@ class ChildHandle:
         # A child is watched only from its first request on. A spare child might otherwise notice a
         # full disk before the child that filled it.
         self._watcher = self._watcher or start_watched(self._stop_if_harmful(self._sandbox))
+        memory = MemoryWatch()
         exchange = asyncio.create_task(self._exchange(request))
         try:
             await asyncio.wait([exchange], timeout=limit_s)
@@ -118,13 +125,16 @@ class ChildHandle:
             raise
         if exchange.done() and not exchange.exception() and not self._stopped_for:
             return exchange.result()
+        lacked_memory = exchange.done() and memory.has_run_out
         trouble = "died" if exchange.done() else f"was stopped after {limit_s:.0f} s"
+        trouble += " when the machine's memory had run out" if lacked_memory else ""
         exchange.cancel()
         await self.close()
         if self._stopped_for:
             raise self._stopped_for
         last_words = self._tail.decode(errors="replace").strip()
-        raise ChildFailedError(f"the process that ran it {trouble}. {last_words}".strip())
+        reason = f"the process that ran it {trouble}. {last_words}".strip()
+        raise ChildFailedError(reason, may_be_a_bug=lacked_memory)
 
     async def close(self) -> None:
         if self._watcher:
@@ -150,7 +160,7 @@ class ChildHandle:
             if limit := await asyncio.to_thread(
                 exceeded_limit, sandbox.limits, self.pid, self._scratch, is_thorough
             ):
-                self._stopped_for = ChildFailedError(limit)
+                self._stopped_for = ChildFailedError(limit, may_be_a_bug=True)
             if self._stopped_for:
                 break
         await self._kill_and_clear_up()

@@ -138,7 +138,8 @@ class SandboxedPerformer:
             reason = str(error)
             if self._sandbox.kind in TIGHT and "No such file or directory" in reason:
                 reason += f"\n{_HIDDEN_FILES_ADVICE}"
-            return Failed(reason[-MAX_REASON_LENGTH:], "task")
+            may_be_a_bug = isinstance(error, ChildFailedError) and error.may_be_a_bug
+            return Failed(reason[-MAX_REASON_LENGTH:], "task", may_be_a_bug)
 
     async def close(self) -> None:
         child, self._child = self._child, None
@@ -391,7 +392,7 @@ class SandboxedPerformer:
         answer = await self._child.ask(request, task.limit_s)
         self._sandbox.require_room()
         if answer.complaint is not None:
-            raise ChildFailedError(answer.complaint)
+            raise ChildFailedError(answer.complaint, may_be_a_bug=answer.may_be_a_bug)
         return answer
 
 

@@ -18,14 +18,17 @@ class MemoryWatch:
     def __init__(self) -> None:
         self._kills_before = _kills_so_far()
 
+    @property
+    def has_run_out(self) -> bool:
+        """Whether the kernel has made such a kill since this watch began."""
+        return self._kills_before is not None and (_kills_so_far() or 0) > self._kills_before
+
     def require_another_cause(self, who: str, exit_status: int | None) -> None:
         """Ends the run if a process that ended in this way may have been killed for lack of memory.
 
         Nobody can say who had used it up, so the controller is neither blamed nor excused.
         """
-        if exit_status not in _KILLED or self._kills_before is None:
-            return
-        if (_kills_so_far() or 0) > self._kills_before:
+        if exit_status in _KILLED and self.has_run_out:
             raise ControllerError(
                 f"{who} was killed when the machine's memory had run out, which may be the "
                 "controller's doing or another program's; run it again with more memory free"

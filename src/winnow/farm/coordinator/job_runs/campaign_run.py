@@ -15,7 +15,8 @@ A single run that has no verdict even before its first input may have met a sick
 again until it passes would hide a build that fails now and then. So its answer is *held*, as in
 replay_run.py, and the same machine is retried. The answer is dropped only if each retry ends in the
 same way, and a run on another machine then does not. Two machines may be excused so. Held answers
-are in the job's record, so that the next coordinator knows of them.
+are in the job's record, so that the next coordinator knows of them. So it is with a run whose
+controller does not start, floods, or takes more than its machine has or allows.
 
 A pause or an overload of its machine can make a sound controller fail. If a trace says so, it is
 kept and searched as ever, but its campaign waits for a replay that fails. If the search blames the
@@ -87,6 +88,7 @@ class CampaignRun(JobRun):
         self._rejected_runs = 0
         self._took_s = 0.0  # by the latest task
         self._outcome: Fuzzed | None = None
+        self._ended_early: Fuzzed | None = None  # stands for a task that its controller has failed
         self._undelivered: Fuzzed | None = None  # an answer that counts once its trace has a job
         self._unconfirmed: Fuzzed | None = None  # one that waits for a failure's search
         self._looked_s = -math.inf  # for those jobs
@@ -148,6 +150,8 @@ class CampaignRun(JobRun):
         if task.id == self.left_task and isinstance(work, Fuzz) and isinstance(outcome, Fuzzed):
             outcome = self._of_a_worker_that_leaves(work, outcome)
         self._now_s = self._worked_s = self._seen_s = now_s
+        if isinstance(work, Fuzz) and isinstance(outcome, Failed) and outcome.may_be_a_bug:
+            outcome = self._ended_early = Fuzzed(0, unjudged=outcome.reason, unjudged_runs=1)
         if self._retrial and isinstance(outcome, Failed) and outcome.blame != "blob":
             self._count_retry(self._retrial)
         super().finish(task, outcome, began_s, now_s)
@@ -169,6 +173,8 @@ class CampaignRun(JobRun):
         match work, outcome:
             case Fuzz(), Fuzzed(is_undelivered=True):
                 self._undelivered = outcome
+            case Fuzz(), Fuzzed() if outcome is self._ended_early:
+                self._hold(outcome)
             case Fuzz(book=None) | Fuzz(is_one_run=True), Fuzzed(receipt=None) if (
                 outcome.unjudged.startswith(AT_THE_START)
             ):
