@@ -359,6 +359,7 @@ class Nights:
             draft.reports.append(job.lesson)
         if lesson is None and job.state != "cancelled":
             why = "the counts of its shift, with the reason, were lost"
+            why = job.reason if job.state == "failed" and not job.lesson else why
             lesson = ShiftCounts.of_unjudged(job.unjudged_runs, why)
             lesson.runs = job.clean_runs + bool(job.found_job)
         if lesson:

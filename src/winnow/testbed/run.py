@@ -370,8 +370,9 @@ class Run:
             strain = self.stop()
             is_controllers = not (strain.trouble or is_excused)
             # Trouble at some time in the run does not explain a loop or a deadlock.
-            is_starved = summary.unjudged.endswith(STARVED) and not self.testbed.spin_watch.doubt
-            was_held_up = is_starved and strain.is_by_others
+            may_have_looped = self.testbed.spin_watch.may_have_looped
+            is_starved = summary.unjudged.endswith(STARVED) and not may_have_looped
+            was_held_up = (is_starved or is_excused) and strain.is_by_others
             summary = replace(summary, is_controllers_doing=is_controllers, was_held_up=was_held_up)
         if self._hang and not summary.is_controllers_doing:
             why = f"{summary.unjudged}, and then {self._hang}"

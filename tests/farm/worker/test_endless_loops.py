@@ -2,13 +2,16 @@
 
 import dataclasses
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from tests.minimize.toy import make_target
+from tests.night.hanging import never_restarted
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.worker import child, child_requests
 from winnow.testbed.run import Run
+from winnow.testbed.settling.spinning import SpinWatch
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target_file import load_target
@@ -68,3 +71,28 @@ def test_nor_is_one_that_outlasts_a_pause_of_the_machine(
     plan = CampaignPlan(load_target(settings), load_topology("ring:4"))
     answer = child.Child(tmp_path)._answer(child_requests.RunFuzzer(plan, 1, 100))
     assert answer.unjudged and not answer.is_machines_doing, answer.unjudged
+
+
+@pytest.mark.parametrize("is_crowded", [True, False])
+def test_a_busy_spell_that_passes_is_made_again_if_others_have_crowded_its_machine(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_crowded: bool
+) -> None:
+    """A replica that waits for a core looks just as busy as this one."""
+    seen, are_idle = tmp_path / "seen", SpinWatch.are_idle
+    code = f"""
+    def react(switch):
+        while not os.path.exists({str(seen)!r}):
+            pass
+    """
+
+    def end_the_spell_once_it_is_seen(self: SpinWatch, *arguments: Any) -> bool:
+        if self.doubt:
+            seen.touch()
+        return are_idle(self, *arguments)
+
+    monkeypatch.setattr(SpinWatch, "are_idle", end_the_spell_once_it_is_seen)
+    plan = CampaignPlan(never_restarted(tmp_path, code), load_topology("ring:4"))
+    monkeypatch.setattr(Strain, "is_by_others", is_crowded)
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    answer = child.Child(tmp_path)._answer(child_requests.RunFuzzer(plan, 1, 100))
+    assert answer.unjudged and answer.is_machines_doing == is_crowded, answer.unjudged

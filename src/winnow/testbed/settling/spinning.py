@@ -34,8 +34,12 @@ class SpinWatch:
 
         One that waits for a stalled disk looks just the same, so that is not held against it.
         """
-        has_passed = not (self._spinning or self._was_cut_short)
-        return bool(self.doubt) and unjudged.endswith(self.doubt) and has_passed
+        return bool(self.doubt) and unjudged.endswith(self.doubt) and not self.may_have_looped
+
+    @property
+    def may_have_looped(self) -> bool:
+        """Whether a replica began to spin after its start, and has not stopped by itself."""
+        return bool(self.doubt) and bool(self._spinning or self._was_cut_short)
 
     def note_fault(self) -> None:
         """A fault is coming that may end a spin, which has then not passed by itself."""
