@@ -109,12 +109,17 @@ def test_a_fuzzer_that_dies_with_no_answer_fails_the_change(tmp_path: Path) -> N
 
 
 @pytest.mark.usefixtures("trace")
+@pytest.mark.parametrize("how", ["installed", "bundled"])
 def test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program(
-    tmp_path: Path,
+    tmp_path: Path, how: str
 ) -> None:
     """An earlier step of the job has installed the change's program, outside the repository."""
-    installed, target = tmp_path / "installed.py", Path("controller/target.toml")
+    installed, target = tmp_path / "built/installed.py", Path("controller/target.toml")
+    installed.parent.mkdir()
     settings = (toy_target(tmp_path / "toy") / "target.toml").read_text()
+    if how == "bundled":
+        settings = settings.replace("{here}/toy.py", "{bundle}/installed.py")
+        settings = f'bundle = "{installed.parent}"\n{settings}'
     target.write_text(settings.replace("{here}/toy.py", str(installed)))
     source = Path(toy.__file__).read_text()
     Path("program.py").write_text(source)
@@ -126,7 +131,7 @@ def test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program(
     found = {"bugs": [{"bug": "one", "trace": str(new)}], "failures": [str(new)]}
     (tmp_path / "found.json").write_text(json.dumps(found))
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base, build_command="")
-    assert status == 1, summary
+    assert (status, "may be new" in summary) == (1, True), summary
 
 
 @pytest.mark.usefixtures("trace")

@@ -57,9 +57,13 @@ def test_an_install_vouches_only_for_a_program_that_may_come_from_it() -> None:
         assert not is_doubted_with_install(command)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bug-the-action-ran-one-installed-program-for-every-commit.md"
-)
+def test_its_program_may_come_behind_any_runtime_or_a_wrappers_options() -> None:
+    for command in ("dotnet {installed}/x.dll", "timeout -s KILL 9 {installed}/acme"):
+        assert not is_doubted_with_install(command)
+    for command in ("dotnet /opt/x.dll", "timeout -s KILL 9 acme {installed}", "ACME {installed}"):
+        assert is_doubted_with_install(command)
+
+
 def test_nor_for_one_that_a_script_starts_with_libraries_from_it() -> None:
     assert is_doubted_with_install("sh start", LD_LIBRARY_PATH="{installed}")
 
@@ -69,9 +73,15 @@ def test_but_a_package_that_it_imports_from_outside_is() -> None:
     assert is_doubted("{python} run.py", "src/routing/paths.py", launcher)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bug-the-action-ran-one-installed-program-for-every-commit.md"
-)
 def test_and_so_is_a_library_that_a_carried_program_loads_in_another_way() -> None:
     launcher = TargetFile("run.py", b"import ctypes; ctypes.CDLL('libpaths.so').serve()")
     assert is_doubted("{python} run.py", "src/routes.c", launcher)
+    assert not is_doubted("{python} run.py", "tests/routes.c", launcher)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bug-the-action-ran-one-installed-program-for-every-commit.md"
+)
+def test_or_a_script_that_it_starts() -> None:
+    launcher = TargetFile("run.py", b"import os; os.execlp('acme-routes', 'acme-routes')")
+    assert is_doubted("{python} run.py", "src/routes.py", launcher)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, build, record
 from tests.fixes.test_blinded import HARM, judged_by
 from winnow import api
@@ -318,3 +319,10 @@ def test_a_laxer_limit_fixes_nothing_though_prepare_edits_its_file(
     trace = record(limited("old", 0, HARM), *WIPE, DOWN)
     assert api.replay(trace, target=limited("lax", 9, HARM)).reproduced
     assert_mended(trace, limited("new", 0, "pass"))
+
+
+def test_what_a_function_prints_stays_out_of_the_json(tmp_path: Path) -> None:
+    folder = build(tmp_path, "crash()", invariant="check.py:sound")
+    (folder / "check.py").write_text("print('loaded')\ndef sound(_): print('called')")
+    done = winnow("replay", record(folder, DOWN), "--json")
+    assert json.loads(done.stdout) and "called" in done.stderr

@@ -6,10 +6,12 @@ They are checked out and built in a clone, so the user's own files and branch ar
 import os
 import shutil
 import subprocess
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 
 from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import read_text
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
@@ -116,6 +118,14 @@ class Repository:
                 tail = "".join(f"\n    {line}" for line in output[-_LINES_OF_A_FAILED_BUILD:])
                 raise BadInputError(f"its build exited with status {built.returncode}{tail}")
         return path
+
+    def taken_from_outside(self, target_file: Path, target: Target) -> str:
+        """Names the bundle or a file of the commit just built, if it lies outside the clone."""
+        path = self._clone / target_file
+        bundle = tomllib.loads(read_text(path, "target")).get("bundle", "")
+        names = (bundle, *(file.path for file in target.files))
+        places = ((path.parent / name).resolve() for name in names)
+        return next((str(it) for it in places if not it.is_relative_to(self._clone.resolve())), "")
 
 
 def _forget_the_callers_repository(folder: Path) -> None:

@@ -315,6 +315,26 @@ def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_p
     assert as_json("regress", second)["bugs"] == [], "nothing is demanded of a second controller"
 
 
+def test_nor_if_its_check_has_changed_too_and_the_bug_is_no_crash(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    def compiled(folder: str, name: str, react: str, grace: float = 0.3) -> Path:
+        build = scripted.build(tmp_path / folder, react, top='files = ["program"]', grace=grace)
+        (build / "program").write_bytes(b"\0" + folder.encode())
+        target = build / "target.toml"
+        target.write_text(target.read_text().replace('name = "toy"', f'name = "{name}"'))
+        return build
+
+    resigns = "ask_for_role(switch, SLAVE)"
+    bug = bug_found_in(compiled("v1", "ctl", resigns), "v1", [scripted.DOWN])
+    mended = compiled("v2", "ctl", "pass")
+    assert as_json("fixed", bug, "--target", mended, "--confidence", "0.75")["verdict"] == "fixed"
+    other_bug = compiled("v3", "acme", "len(changed_at) < 2 or crash()", grace=0.4)
+    trace = scripted.record(other_bug, scripted.DOWN, scripted.UP)
+    as_json("cancel", as_json("submit", trace)["job"])
+    assert winnow("regress", compiled("v4", "acme", resigns, grace=0.4)).returncode == 1
+
+
 def test_a_night_under_a_new_name_replays_the_open_bugs_but_not_another_programs(
     farm: LocalFarm, tmp_path: Path
 ) -> None:

@@ -106,11 +106,32 @@ def test_nor_one_to_an_open_stream_wherever_that_leads_just_now(tmp_path: Path, 
     assert (bundles.unpacked_folder(bundle) / "access.log").readlink() == written
 
 
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("__editable__.acme-1.pth", "PLACE\n"),
+        ("acme.egg-link", "PLACE\n."),
+        ("acme.dist-info/direct_url.json", '{"dir_info":{"editable": true},"url":"file://PLACE"}'),
+    ],
+)
+def test_an_editable_install_of_the_working_tree_is_refused(
+    tmp_path: Path, name: str, text: str
+) -> None:
+    project = tmp_path / "project"
+    (file := project / "dist/lib/site-packages" / name).parent.mkdir(parents=True)
+    file.write_text(text.replace("PLACE", str(project)))
+    with pytest.raises(BadInputError, match="without --editable"):
+        _bundle_of(project)
+    copied = f'{{"dir_info": {{}}, "url": "file://{project}"}}'
+    for harmless in (text.replace("PLACE", "/usr"), copied):
+        file.write_text(harmless)
+        _bundle_of(project)
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-bundles-links-led-to-a-later-build.md")
 def test_a_path_in_one_of_its_files_freezes_the_code_there_too(tmp_path: Path) -> None:
-    """As `pip install --editable` writes into a virtual environment."""
     (dist := tmp_path / "project/dist").mkdir(parents=True)
-    (dist / "editable.pth").write_text(f"{dist.parent}\n")
+    (dist / "start").write_text(f"exec python3 {dist.parent}/controller.py")
     built = set()
     for code in ("old", "new"):
         (dist.parent / "controller.py").write_text(code)

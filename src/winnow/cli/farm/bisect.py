@@ -94,14 +94,20 @@ def bisect(
         repository = Repository(Path.cwd(), Path(scratch))
         path = repository.path_of(target) if target else repository.find_target(recorded)
 
+        from_outside: dict[str, str] = {}
+
         def load(commit: str) -> Target:
-            return load_target_with(repository.build(commit, path, build_command), env)
+            built = load_target_with(repository.build(commit, path, build_command), env)
+            from_outside[commit] = repository.taken_from_outside(path, built)
+            return built
 
         found, commits = _bisect_commits(repository, good, bad, lambda commit: check(load(commit)))
         words, doubt = [*map(repository.describe, commits)], ""
         if found.suspects == [0] and not build_command:
             changed = repository.changed_between(commits[0], repository.commit_of(bad))
-            doubt = doubt_about(recorded, PurePosixPath(path), changed)
+            doubt = doubt_about(
+                recorded, PurePosixPath(path), changed, from_outside.get(commits[0], "")
+            )
     return _finish(found, commits, words, has_good=True, doubt=doubt)
 
 

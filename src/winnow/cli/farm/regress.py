@@ -3,6 +3,8 @@
 import dataclasses
 import time
 from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -193,9 +195,27 @@ def _back_under_another_name(
             note(f"Trying bug {name} all the same, in case this is its controller renamed.")
             options.install_aloud(target)
             fetch_bundles(connect(), traces.found[:1])
-            if report := report_if_back(order, site):
+            if report := report_if_back(order, site, partial(_oldest_build_named_as, target)):
                 back[name] = report
     return back
+
+
+def _oldest_build_named_as(target: Target) -> Target | None:
+    """Fetches the build of the oldest bug that the farm has under this target's name."""
+    from winnow.farm.rechecks.bug_traces import fetch_bundles
+    from winnow.fixes.comparable import are_kindred
+    from winnow.fixes.replaying import FailingTrace
+
+    client = connect()
+    bugs = [bug for bug in client.bugs().bugs if are_kindred(bug.target, target.name)]
+    for bug in sorted(bugs, key=lambda each: (each.target != target.name, each.first_unix_s)):
+        job = client.status(bug.job)
+        if blob := job.result or job.trace:
+            with suppress(BadInputError):  # it may have been deleted
+                trace = FailingTrace(bug.bug, client.fetch(blob))
+                fetch_bundles(client, [trace])
+                return trace.cover.header.target
+    return None
 
 
 def _farm_site(

@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, redirect_stdout, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -139,7 +139,8 @@ class Workspace:
             raise BadInputError(f"invariant {name}: {file} is not a Python file")
         imports = self._imports.setdefault(here, OwnImports(here))
         try:
-            with imports.in_force():
+            # Standard output is Winnow's own, and may have to hold nothing but JSON.
+            with imports.in_force(), redirect_stdout(sys.stderr):
                 module = importlib.util.module_from_spec(spec)
                 sys.modules[spec.name] = module  # where `dataclass`, for one, looks for it
                 spec.loader.exec_module(module)
@@ -148,7 +149,7 @@ class Workspace:
             raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
 
         def judge(network: Any) -> str | None:
-            with imports.in_force():
+            with imports.in_force(), redirect_stdout(sys.stderr):
                 return function(network)
 
         return judge

@@ -15,12 +15,14 @@ A worker keeps only the unpacked folder, since the farm has the archive.
 import fcntl
 import hashlib
 import os
+import re
 import secrets
 import shutil
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
+from urllib.parse import unquote
 
 import msgspec
 
@@ -37,6 +39,11 @@ INSTALLS_VARIABLE = "WINNOW_INSTALLS"
 IDLE_S = (3 * 86400.0, 600.0)
 # So much of the disk must stay free after a bundle is unpacked, for the runs themselves.
 SPARE_BYTES = 2**30
+
+# Where Python's installers note the folder from which a package is imported in place.
+_PATH_LINE = re.compile(r"^(/.*?)\s*$", re.MULTILINE)
+_EDITABLE = re.compile(r'"editable":\s*true')
+_FILE_URL = re.compile(r'"file://(/[^"]*)"')
 
 
 def installs_folder() -> Path:
@@ -102,6 +109,25 @@ def links_into(tree: Path, folder: Path) -> Iterator[Path]:
         is_in_tree = leads_out and place.is_relative_to(tree) and place.exists()
         if is_in_tree and not os.path.lexists(f"{folder}{written}"):
             yield link
+
+
+def editable_installs_of(tree: Path, folder: Path) -> Iterator[tuple[Path, Path]]:
+    """Yields each file in a bundle's folder that has Python import from the rest of `tree`, as
+    after `pip install --editable`, with the place to which it leads.
+    """
+    for entry in archive.members_of(folder):
+        if not (entry.name.endswith((".pth", ".egg-link")) or entry.name == "direct_url.json"):
+            continue
+        if not (entry.is_file() and ("-packages" in entry.path or ".dist-info" in entry.path)):
+            continue
+        text = Path(entry.path).read_text(errors="replace")
+        urls = _FILE_URL.findall(text) if _EDITABLE.search(text) else ()
+        for written in (*_PATH_LINE.findall(text), *map(unquote, urls)):
+            if "\0" in written or os.path.lexists(f"{folder}{written}"):
+                continue
+            place = archive.real_path(Path(written))
+            if place.is_relative_to(tree) and not place.is_relative_to(folder) and place.exists():
+                yield Path(entry.path), place
 
 
 @contextmanager

@@ -16,7 +16,7 @@ from winnow.trace.positions import toml_line
 from winnow.trace.saving import note_input
 from winnow.trace.scenarios.kinds import FAULT_KINDS
 from winnow.trace.targets import target as records
-from winnow.trace.targets.bundles import links_into, pack_bundle
+from winnow.trace.targets.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.trace.targets.declaration_checks import check_declarations
 from winnow.trace.targets.declarations import FROM_TOPOLOGY, DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -243,6 +243,12 @@ def _packed(folder: Path, targets_folder: Path) -> Bundle:
                 ("bundle",),
                 f"{link} leads to {link.resolve()}, so a trace would not keep its build "
                 "(put a copy in place of the link)",
+            )
+        if found := tree and next(editable_installs_of(tree, folder.resolve()), None):
+            raise FlawError(
+                ("bundle",),
+                f"{found[0]} has Python import from {found[1]}, so a trace would not keep its "
+                "build (install a copy, without --editable)",
             )
         bundle = pack_bundle(folder.resolve())
     except OSError as error:
