@@ -299,6 +299,9 @@ TWO_FROM_THREE = [(one, other) for one in (3, 4) for other in (0, 1, 2)]
         (3, cuts(*TWO_FROM_THREE), False),
         (1, cuts(*TWO_FROM_THREE[:-1]), False),  # replica 4 still reaches replica 2
         (1, cuts(*TWO_FROM_THREE, channel="peer"), False),
+        (1, cuts(*TWO_FROM_THREE, way="in"), False),
+        (1, [*cuts(*TWO_FROM_THREE, way="in"), *cuts(*TWO_FROM_THREE, way="out")], True),
+        (1, [*cuts(*TWO_FROM_THREE[:3]), {"do": "controller-crash", "replica": 4}], True),
     ],
 )
 def test_in_a_split_between_pairs_the_majoritys_side_is_judged(

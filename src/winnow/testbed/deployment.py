@@ -243,9 +243,12 @@ class Deployment:
         """
         if self.is_in_service(machine):
             return True
-        is_running = self.is_reachable(machine) and self.machines[machine].is_ready
-        everyone, conditions = frozenset(range(len(self.replicas))), self.exchange.conditions
-        return is_running and conditions.is_cut_only_from_a_minority(machine, everyone)
+        everyone, conditions = set(range(len(self.replicas))), self.exchange.conditions
+        reachable = set(filter(self.is_reachable, everyone))
+        if not (machine in reachable and self.machines[machine].is_ready):
+            return False
+        side = conditions.side_of(machine, reachable)
+        return 2 * len(side) > len(everyone) and conditions.cut_from(machine) <= everyone - side
 
     def answerable_for(self, invariant: DeclaredInvariant) -> list[int]:
         on = machines_for(invariant.on, self.target) if invariant.command else None

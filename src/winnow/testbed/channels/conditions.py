@@ -13,7 +13,7 @@ A partition treats two kinds of stream differently:
 """
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -99,20 +99,24 @@ class Conditions:
     def is_cut_at_all(self, replica: int) -> bool:
         return any(replica in (line.replica, line.peer) for line in self._cuts.values())
 
-    def is_cut_only_from_a_minority(self, replica: int, replicas: frozenset[int]) -> bool:
-        """Whether the partitions between pairs have split the replicas, with this one among a
-        majority, and separate it from nobody but the rest.
+    def side_of(self, replica: int, among: Set[int]) -> set[int]:
+        """This replica, and those of the others with which it is still linked: directly or not, in
+        either direction, and on any channel.
         """
-        pairs = [line for line in self._cuts.values() if line.peer is not None]
-        apart = [{it.replica, it.peer} for it in pairs if (it.channel, it.process) == (None, None)]
-        side, others = {replica}, {each for each in replicas if not self.is_cut_off(each)}
-        if replica not in others:
-            return False
-        while more := {new for new in others - side for it in side if {it, new} not in apart}:
+
+        def are_apart(one: int, other: int) -> bool:
+            return self.silences(one, "", other) and self.silences(other, "", one)
+
+        side = {replica}
+        while more := {new for new in among - side for it in side if not are_apart(it, new)}:
             side |= more
-        ends = ({line.replica, line.peer} for line in pairs)
-        lost = {end for both in ends if replica in both for end in both} - {replica}
-        return 2 * len(side) > len(replicas) and lost <= replicas - side
+        return side
+
+    def cut_from(self, replica: int) -> set[int]:
+        """The machines that share a partition between a pair with this one."""
+        pairs = [(it.replica, it.peer) for it in self._cuts.values()]
+        ends = {end for pair in pairs if replica in pair for end in pair if isinstance(end, int)}
+        return ends - {replica}
 
     def silences(self, machine: int, process: str, listener: int) -> bool:
         """Whether a partition keeps all that this process sends from reaching another machine."""
