@@ -6,8 +6,8 @@
 
 **Cause.** A peer that hangs up looks at first like one that has only finished writing. The relay passed that on, and waited for the other side to end too. It never looked at the reset that answered its next write.
 
-**Fix.** Once the kernel has ended one side of a relayed connection, and all that this side sent has been delivered, the relay resets the other side. The reset does not cross a partition that stalls the connection.
+**Fix.** Once one side of a relayed connection has aborted it, or has answered a write with a reset, and all that this side sent has been delivered, the relay resets the other side. The reset does not cross a partition that stalls the connection.
 
-**Test.** `test_a_caller_that_only_writes_gets_an_error_once_the_other_end_has_hung_up` in `tests/testbed/channels/test_channels.py`.
+**Test.** `test_a_caller_that_only_writes_gets_an_error_once_the_other_end_has_hung_up` in `tests/testbed/channels/test_channels.py`, and the first three in `tests/testbed/channels/test_plain_tcp.py`.
 
 **Cost.** None was found. A controller that does not handle `SIGPIPE` now dies of it, as it would without Winnow.

@@ -112,7 +112,8 @@ class Deployment:
             self._disconnect,
             self._note_exit,
         )
-        self.proxy = Proxy(addresses, self.machines, self.exchange)
+        patience_s = target.check.grace_s / 8
+        self.proxy = Proxy(addresses, self.machines, self.exchange, self._has_come_up, patience_s)
         self.datagrams = Datagrams(addresses, self.supervisor.members, self.exchange)
         self.control_ports: list[ControlPort] = []
         for number, replica in enumerate(self.replicas):
@@ -121,6 +122,12 @@ class Deployment:
             listener = Dial(addresses.openflow_ports[number])
             self.control_ports.append(ControlPort(number, listener, self.exchange, opener))
         resources.callback(self.stop)
+
+    def _has_come_up(self, process: ProcessId) -> bool:
+        member = self.machines[process.machine].members[process.name]
+        if process.name != self.layout.controller:
+            return member.is_ready
+        return member.is_ready and self.control_ports[process.machine].has_been_reached
 
     def _note_state(self, machine: int, name: str, groups: Groups, process: str) -> None:
         self.exchange.change_state(machine, name, groups, process)

@@ -105,6 +105,10 @@ class Addresses:
             diverting.RULES_VARIABLE: str(self.rules_file(caller)),
         }
 
+    def closed_mark(self, endpoint: Endpoint) -> Path:
+        """The file which tells that wrapper that this port may be closed on purpose."""
+        return self._folder / diverting.closed_mark(endpoint.real_port)
+
     def rules_file(self, process: ProcessId) -> Path:
         """Where that wrapper reads which datagrams a partition stops (see datagrams.py)."""
         return self._folder / f"datagrams-{process.machine}-{process.name}.rules"

@@ -18,6 +18,7 @@ class Dial:
         self._address = (LOOPBACK, port)
         self._socket: socket.socket | None = None
         self._began_s = 0.0
+        self.was_refused = False  # at the latest attempt
 
     def attempt(self, now_s: float) -> socket.socket | None:
         """Returns a connected socket, or None if the caller should try again later."""
@@ -26,6 +27,7 @@ class Dial:
             self._began_s = now_s
             self._socket.connect_ex(self._address)
         status = self._socket.connect_ex(self._address)
+        self.was_refused = status == errno.ECONNREFUSED
         if status in (0, errno.EISCONN):
             connection, self._socket = self._socket, None
             return connection

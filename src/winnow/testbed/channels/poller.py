@@ -21,7 +21,6 @@ _READ_BYTES = 1 << 16
 _SELECT_LIMIT = 1024
 _MAX_UNSENT_BYTES = 16 << 20
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-_TCP_CLOSE = b"\x07"  # the kernel's state of a connection that has ended
 _URGENT_EVERY_S = 0.03
 _STALL_S = 0.25
 
@@ -69,8 +68,9 @@ class Poller:
         self._handlers[descriptor] = handler
         self._epoll.register(descriptor, select.EPOLLIN)
 
-    def watch_for_room(self, descriptor: int, wanted: bool) -> None:
-        self._epoll.modify(descriptor, select.EPOLLIN | (select.EPOLLOUT if wanted else 0))
+    def watch_for(self, descriptor: int, *, data: bool, room: bool) -> None:
+        events = (select.EPOLLIN if data else 0) | (select.EPOLLOUT if room else 0)
+        self._epoll.modify(descriptor, events)
 
     def forget(self, descriptor: int) -> None:
         if self._handlers.pop(descriptor, None):
@@ -145,6 +145,10 @@ class Poller:
         self._epoll.close()
 
 
+def reset_on_close(connection: socket.socket) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+
+
 class Wire:
     """One non-blocking TCP connection.
 
@@ -168,6 +172,9 @@ class Wire:
         self.sent_bytes = 0
         self._waits_for_room = False
         self._is_reading = True
+        self._is_held_back = False
+        self._is_urgent = is_urgent
+        self._was_reset = False
         self.is_open = True
         poller.watch(connection.fileno(), self._serve)
         if is_urgent:
@@ -187,14 +194,34 @@ class Wire:
         except BlockingIOError:
             pass
         except OSError:
-            # `read` reports the end after the data that did arrive, and so does `is_dead`.
+            # `read` reports the broken connection, after the data that did arrive.
             self._unsent.clear()
+            self._was_reset = True
         self._poller.unacknowledged.discard(self)
-        if len(self._unsent) > _MAX_UNSENT_BYTES:
+        # Whoever writes to an urgent wire is held back instead. A switch cannot be.
+        if self.is_backed_up and not self._is_urgent:
             self._end()
-        elif self._is_reading and bool(self._unsent) != self._waits_for_room:
+        elif bool(self._unsent) != self._waits_for_room:
             self._waits_for_room = bool(self._unsent)
-            self._poller.watch_for_room(self._socket.fileno(), self._waits_for_room)
+            self._rewatch()
+
+    def hold_back(self, is_held_back: bool) -> None:
+        """Stops reading for now, so that TCP makes the other end wait, or reads again."""
+        if is_held_back != self._is_held_back:
+            self._is_held_back = is_held_back
+            self._rewatch()
+
+    def _rewatch(self) -> None:
+        if not (self.is_open and self._is_reading):
+            return
+        descriptor = self._socket.fileno()
+        # epoll reports a reset whatever it is asked for, so an unread socket must leave it.
+        self._poller.forget(descriptor)
+        if self._waits_for_room or not self._is_held_back:
+            self._poller.watch(descriptor, self._serve)
+            self._poller.watch_for(
+                descriptor, data=not self._is_held_back, room=self._waits_for_room
+            )
 
     def acknowledge(self) -> None:
         if self.is_open:
@@ -206,14 +233,14 @@ class Wire:
         self.read()
 
     def read(self) -> None:
-        if not (self.is_open and self._is_reading):
+        if self._is_held_back or not (self.is_open and self._is_reading):
             return
         try:
             data = self._socket.recv(_READ_BYTES)
         except BlockingIOError:
             return
         except OSError:
-            data = b""
+            data, self._was_reset = b"", True
         if data:
             self._poller.unacknowledged.add(self)
             self._on_data(data)
@@ -230,6 +257,16 @@ class Wire:
         return bool(self._unsent)
 
     @property
+    def is_backed_up(self) -> bool:
+        return len(self._unsent) > _MAX_UNSENT_BYTES
+
+    def was_reset(self) -> bool:
+        """Whether the other end has aborted, or had closed when it was last written to."""
+        if self.is_open and not self._was_reset:
+            self._was_reset = bool(self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+        return self._was_reset
+
+    @property
     def is_unread(self) -> bool:
         """Whether the other end has yet to read some of what was written."""
         return self.has_unsent or far_unread_bytes(self._socket) > 0
@@ -241,13 +278,6 @@ class Wire:
     @property
     def was_never_read(self) -> bool:
         return 0 < self.sent_bytes <= far_unread_bytes(self._socket)
-
-    @property
-    def is_dead(self) -> bool:
-        """Whether the other end will take no more data. One that has hung up looks as if it had
-        only finished writing, until it answers some data with a reset.
-        """
-        return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE
 
     def end_writing(self) -> None:
         with suppress(OSError):
@@ -263,7 +293,7 @@ class Wire:
         self._poller.urgent.pop(self, None)
         with suppress(OSError):
             if reset:
-                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+                reset_on_close(self._socket)
             elif self._unsent:
                 self._socket.send(self._unsent)
         self._poller.forget(self._socket.fileno())

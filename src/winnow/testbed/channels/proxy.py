@@ -2,10 +2,14 @@
 disturb their messages. It listens on behalf of each port that the target declares.
 
 While a process is down, calls to it are refused, as its own port would refuse them. While it is
-starting, a caller waits, and is put through once the process listens.
+starting, a caller waits, and is put through once the process listens. Once it has started, it
+may keep a port closed, as a standby does. Those who wait there are then reset, and the port is
+marked, so that each later caller's reaper first looks whether anyone listens.
 """
 
 import socket
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from itertools import count
@@ -57,6 +61,8 @@ class Proxy:
     addresses: Addresses
     machines: list[Machine]
     exchange: Exchange
+    has_started: Callable[[ProcessId], bool]
+    patience_s: float  # the idle time for which a process that has started may yet come to listen
 
     def __post_init__(self) -> None:
         self._poller, self._warn = self.exchange.poller, self.exchange.recording.warn
@@ -71,6 +77,7 @@ class Proxy:
     def process_started(self, process: ProcessId) -> None:
         for endpoint in self.addresses.endpoints:
             if endpoint.owner == process:
+                self.addresses.closed_mark(endpoint).unlink(missing_ok=True)
                 address = (LOOPBACK, endpoint.front_port)
                 listener = socket.create_server(address, backlog=_MAX_RELAYS)
                 listener.setblocking(False)
@@ -105,8 +112,20 @@ class Proxy:
         return sorted({relay.complaint for relay in self._relays} - {""})
 
     def tend(self) -> None:
+        for relay in self._relays:
+            if relay.is_refused and relay.is_open and self.has_started(relay.called.owner):
+                self._give_up_in_time(relay)
         if not all([relay.tend() for relay in self._relays]):  # noqa: C419 (each must be tended)
             self._relays = [relay for relay in self._relays if relay.is_open]
+
+    def _give_up_in_time(self, relay: Relay) -> None:
+        idle_s = self.exchange.quiet.idle_clock_s
+        if relay.refused_at_idle_s is None:
+            relay.refused_at_idle_s = idle_s
+        if idle_s - relay.refused_at_idle_s >= self.patience_s:
+            with suppress(OSError):  # the disk is full, which the run's summary will say
+                self.addresses.closed_mark(relay.called).touch()
+            relay.reset()
 
     def _accept(self, endpoint: Endpoint) -> None:
         try:

@@ -4,24 +4,27 @@ Winnow in between:
     caller ──> wire ──> splitter ──> exchange ──> wire ──> callee      the request channel
     caller <── wire <── exchange <── splitter <── wire <── callee      the reply channel
 
-Nothing is read from the caller until the callee has accepted Winnow's connection.
+Nothing is read from the caller until the callee has accepted Winnow's connection. Each end
+should see what plain TCP would show it: a close, a reset, or a wait for a slow reader.
 """
 
+import re
 import socket
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from winnow.testbed.channels.addresses import Endpoint, ProcessId
 from winnow.testbed.channels.dialing import Dial
-from winnow.testbed.channels.poller import OpenWire, Wire
+from winnow.testbed.channels.poller import OpenWire, Wire, reset_on_close
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.framing.pieces import FramingError, Splitter
+from winnow.testbed.framing.pieces import FramingError, Piece, Splitter
 from winnow.testbed.framing.splitters import FRAMINGS, split_opaque
 from winnow.testbed.policy import Channel
 from winnow.trace.events import MessageRoute
 
 MAX_MESSAGE_BYTES = 16 << 20
 _STUCK_AFTER_S = 1.0  # over loopback, no message takes that long to write
+_LINE_END = re.compile(rb"\r?\n|\r")
 
 
 @dataclass(eq=False)
@@ -32,19 +35,53 @@ class _Flow:
     split: Splitter
     exchange: Exchange
     on_misfit: Callable[[str], None]  # is told why, if the bytes do not fit the framing
+    may_end_lines_late: bool  # a message is whole without its newline, which may follow it
     unframed: bytes = b""  # the start of a message whose end has not come yet
     waiting_since_us: int = 0  # for the rest of that message
     sender_is_done: bool = False
     receiver_was_told: bool = False
+    _unended: bytes | None = None  # the latest message, if its newline may be yet to come
+    _delivered: bytes | None = None  # the latest message to have been delivered
+    # By a message's `id`: that message, and its newline if that came before it was delivered.
+    _line_ends: dict[int, tuple[bytes, bytes]] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self._write, self.channel.deliver = self.channel.deliver, self._deliver
+
+    def _deliver(self, message: bytes) -> None:
+        self._delivered = message
+        _, line_end = self._line_ends.pop(id(message), (message, b""))
+        self._write(message + line_end)
+
+    def _take_line_end(self, message: bytes, data: bytes) -> bytes:
+        """A newline that is written after its message shares that message's fate. Returns the rest
+        of `data`.
+        """
+        line_end = found[0] if (found := _LINE_END.match(data)) else b""
+        if data != b"\r":
+            self._unended = None
+        if line_end and self._delivered is message:
+            self._write(line_end)
+        elif line_end:
+            _, before = self._line_ends.get(id(message), (message, b""))
+            self._line_ends[id(message)] = (message, before + line_end)
+        return data[len(line_end) :]
 
     def read(self, data: bytes) -> None:
         if not self.unframed:
             self.waiting_since_us = self.exchange.now_us
+            if self._unended is not None:
+                data = self._take_line_end(self._unended, data)
         self.unframed += data
         try:
             pieces, self.unframed = self.split(self.unframed)
         except FramingError as error:
             return self.on_misfit(str(error))
+        if self.may_end_lines_late:
+            if self.unframed.isspace():  # as a keep-alive is, which must not wait for a message
+                pieces, self.unframed = [*pieces, Piece(self.unframed)], b""
+            if pieces and not (self.unframed or pieces[-1].data.endswith(b"\n")):
+                self._unended = pieces[-1].data
         for piece in pieces:
             self.waiting_since_us = self.exchange.now_us
             self.exchange.send(self.channel, piece.data, label=piece.label)
@@ -58,29 +95,22 @@ class _Flow:
         return bool(self.unframed) and waited_us > _STUCK_AFTER_S * 1e6
 
     def stop_framing(self) -> None:
-        self.split = split_opaque
+        self.split, self.may_end_lines_late, self._unended = split_opaque, False, None
         self.read(b"")
 
     def end(self) -> None:
         self.stop_framing()
         self.sender_is_done = True
 
-    def pass_on_the_end(self, receiver: Wire) -> None:
-        """Tells the receiver that the sender has closed its side, but only once every message that
-        was sent before that has been delivered.
+    def has_run_out(self, receiver: Wire) -> bool:
+        """Whether the sender has closed its side, and every message that it sent before that has
+        been delivered. Only then may the receiver be told.
         """
         if receiver.has_unsent:
             receiver.flush()  # the poller no longer retries a wire that has been read to its end
         is_on_its_way = self.exchange.conditions.is_in_transit(self.channel)
         is_drained = not (self.channel.held or is_on_its_way or receiver.has_unsent)
-        if self.sender_is_done and is_drained and not self.receiver_was_told:
-            receiver.end_writing()
-            self.receiver_was_told = True
-
-    def brings_a_reset(self, sender: Wire) -> bool:
-        """Whether the receiver must now learn that nobody reads what it writes."""
-        is_stalled = self.exchange.conditions.is_stalled(self.channel)
-        return self.receiver_was_told and not is_stalled and sender.is_dead
+        return self.sender_is_done and is_drained
 
 
 @dataclass(eq=False)
@@ -97,8 +127,10 @@ class Relay:
         self.ends, spec = (self.caller, self.called.owner), self.called.spec
         self._dial = Dial(self.called.real_port)
         self._wires: list[Wire] = []  # to the caller and to the callee, once that has answered
+        self.refused_at_idle_s: float | None = None  # since when nobody has listened for it
+        is_json = spec.framing == "json"
         self._flows = [
-            _Flow(self._channel(is_reply), split, self.exchange, self._stop_framing)
+            _Flow(self._channel(is_reply), split, self.exchange, self._stop_framing, is_json)
             for is_reply, split in zip((False, True), FRAMINGS[spec.framing](spec), strict=True)
         ]
         self.request, self.reply = (flow.channel for flow in self._flows)
@@ -146,14 +178,32 @@ class Relay:
         there, back = self._flows
         if not self._wires:
             self._connect()
-        elif there.sender_is_done or back.sender_is_done:
-            there.pass_on_the_end(self._wires[1])
-            back.pass_on_the_end(self._wires[0])
-            if there.receiver_was_told and back.receiver_was_told:
-                self.close()
-            elif there.brings_a_reset(self._wires[0]) or back.brings_a_reset(self._wires[1]):
-                self.reset()
+            return True
+        caller, callee = self._wires
+        caller.hold_back(callee.is_backed_up)
+        callee.hold_back(caller.is_backed_up)
+        if there.sender_is_done or back.sender_is_done:
+            self._pass_on_the_ends()
         return self.is_open
+
+    def _pass_on_the_ends(self) -> None:
+        ways = zip(self._flows, self._wires, reversed(self._wires), strict=True)
+        ended = [way for way in ways if way[0].has_run_out(way[2])]
+        # If both have ended, a reset could only lose what the last reader has yet to read.
+        if len(ended) == 1 and ended[0][1].was_reset():
+            self.reset()
+            return
+        for flow, _, receiver in ended:
+            if not flow.receiver_was_told:
+                receiver.end_writing()
+                flow.receiver_was_told = True
+        if len(ended) == len(self._flows):
+            self.close()
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether the called process was not listening when it was last dialled."""
+        return self._dial.was_refused and not self.exchange.conditions.is_stalled(self.request)
 
     def _connect(self) -> None:
         # A call made across a partition must not be seen on the other side.
@@ -175,4 +225,6 @@ class Relay:
             self.exchange.close(flow.channel)
         for process, wire in zip(self.ends, self._wires, strict=False):
             wire.close(reset=process in resetting)
+        if not self._wires and self.caller in resetting:
+            reset_on_close(self.accepted)
         self.accepted.close()

@@ -22,6 +22,7 @@ The reaper loads this file at every start, so it imports only standard modules t
 """
 
 import ctypes
+import errno
 import fcntl
 import os
 import struct
@@ -48,6 +49,8 @@ _ANSWER = struct.Struct("=QqiI")  # its id, the result, the error, flags
 _INET, _INET6, _SOL_SOCKET, _SO_TYPE, _STREAM = 2, 10, 1, 3, 1
 _SO_PROTOCOL, _UDP, _SO_ATTACH_FILTER = 38, 17, 26
 _IP_TOS, _IPV6_TCLASS = (0, 1), (41, 67)  # each with its level
+_NETLINK, _RAW, _NETLINK_SOCK_DIAG, _TCP = 16, 3, 4, 6
+_SOCK_DIAG_BY_FAMILY, _REQUEST, _NETLINK_ERROR = 20, 1, 2
 _RULES_HEAD = struct.Struct("=HH")  # the mark, and how many ports come before the filter
 _V4_IN_V6 = bytes(10) + b"\xff\xff"
 _LOOPBACK = bytes((127, 0, 0, 1))
@@ -225,6 +228,9 @@ class Diverter:
         try:
             if _option(copy, _SO_TYPE) != _STREAM:
                 return None
+            mark = f"{self._rules_file.rpartition('/')[0]}/{closed_mark(port)}"
+            if os.access(mark, os.F_OK) and _is_closed(port):
+                return -errno.ECONNREFUSED
             # This fails if the caller has already bound the socket. The proxy then asks the kernel
             # which process the caller is (see channels/owners.py).
             source = _sockaddr(family, self._source, 0)
@@ -233,6 +239,31 @@ class Diverter:
             return _syscall(self._connect, copy, front, len(front), 0, 0, _OWN_CALL)
         finally:
             os.close(copy)
+
+
+def closed_mark(port: int) -> str:
+    """The name of a file beside the rules. If it exists, the port's process has started, so a call
+    is refused unless it listens.
+    """
+    return f"closed-{port}"
+
+
+def _is_closed(port: int) -> bool:
+    """Whether the kernel says that nobody listens on this port of loopback. See sock_diag(7)."""
+    query = bytes((_INET, _TCP, 0, 0)) + b"\xff" * 4
+    query += struct.pack(">HH16s20x", port, 0, _LOOPBACK) + b"\xff" * 8
+    request = struct.pack("=IHH8x", 16 + len(query), _SOCK_DIAG_BY_FAMILY, _REQUEST) + query
+    kernel = _libc.socket(_NETLINK, _RAW | os.O_NONBLOCK | os.O_CLOEXEC, _NETLINK_SOCK_DIAG)
+    if kernel < 0:
+        return False
+    try:
+        os.write(kernel, request)
+        kind, error = struct.unpack_from("=4xH10xi", os.read(kernel, 1024))
+    except OSError:
+        return False
+    finally:
+        os.close(kernel)
+    return bool(kind == _NETLINK_ERROR and error == -errno.ENOENT)
 
 
 def _address_in(thread: int, address_at: int) -> tuple[int, int] | None:

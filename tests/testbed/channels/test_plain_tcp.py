@@ -1,0 +1,187 @@
+"""With no fault in force, a process sees through Winnow what plain TCP would show it."""
+
+import textwrap
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
+from winnow.trace.events import StateChange
+from winnow.trace.targets.processes import ChannelSpec, Framing, ProcessSpec, Readiness
+from winnow.trace.targets.target import StatePattern, TargetFile
+
+# Replica 0 runs `call`, and replica 1 `answer`. They begin once the file `go` exists.
+PROGRAM = """
+import os, socket, struct, sys, time
+
+def saw(what):
+    print("saw", what, flush=True)
+
+def dial():
+    return socket.create_connection(("127.0.0.1", port))
+
+def listen():
+    return socket.create_server(("127.0.0.1", port))
+
+def wait_for(name):
+    while not os.path.exists(name):
+        time.sleep(0.01)
+
+%s
+
+port = int(sys.argv[2].split(",")[1].split(":")[1])
+print("up", flush=True)
+try:
+    if sys.argv[1] == "0":
+        wait_for("go")
+        call()
+    else:
+        answer()
+except OSError as error:
+    saw(type(error).__name__)
+time.sleep(1e6)
+"""
+GO = {"do": "run", "replica": 0, "command": ["touch", "go"]}
+WAIT = SETTLE | {"wait": 5}
+
+
+def seen(folder: Path, code: str, *lines: object, framing: Framing = "lines") -> list[str]:
+    """What the two processes say that they saw."""
+    command = ("{python}", "-S", "{here}/talk.py", "{replica}", "{talk_addresses}")
+    ports = {"talk": ChannelSpec(framing)}
+    target = toy(2)
+    target = replace(
+        target,
+        processes=(ProcessSpec("talk", command, ports=ports, ready=Readiness(log="up")),),
+        states=(StatePattern("saw", "saw (?P<what>.*)"),),
+        files=(*target.files, TargetFile("talk.py", (PROGRAM % textwrap.dedent(code)).encode())),
+    )
+    trace = run(folder, target, *(lines or (GO, WAIT)))
+    assert not (trace.summary.violation or trace.summary.warnings)
+    return [each.groups[0][1] for each in all_of(trace, StateChange)]
+
+
+def test_a_write_to_a_peer_that_has_hung_up_fails(tmp_path: Path) -> None:
+    code = """
+        def answer():
+            listen().accept()[0].close()
+
+        def call():
+            connection = dial()
+            while True:
+                connection.sendall(b"news\\n")
+                time.sleep(0.1)
+    """
+    assert seen(tmp_path, code) in (["BrokenPipeError"], ["ConnectionResetError"])
+
+
+def test_a_reset_comes_as_a_reset_after_what_was_sent_before_it(tmp_path: Path) -> None:
+    code = """
+        def answer():
+            with listen().accept()[0] as connection:
+                connection.recv(9)
+                connection.sendall(b"half\\n")
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+        def call():
+            connection = dial()
+            connection.sendall(b"all?\\n")
+            time.sleep(0.5)
+            saw(connection.recv(9))
+            saw(connection.recv(9))
+    """
+    assert seen(tmp_path, code) == ["b'half\\n'", "ConnectionResetError"]
+
+
+def test_but_a_peer_that_has_only_stopped_writing_still_reads(tmp_path: Path) -> None:
+    code = """
+        def answer():
+            connection = listen().accept()[0]
+            connection.shutdown(socket.SHUT_WR)
+            saw(len(connection.makefile().readlines()))
+
+        def call():
+            with dial() as connection:
+                for _ in range(5):
+                    connection.sendall(b"news\\n")
+                    time.sleep(0.1)
+    """
+    assert seen(tmp_path, code) == ["5"]
+
+
+def test_a_port_that_a_started_process_keeps_closed_refuses_calls_until_it_opens(
+    tmp_path: Path,
+) -> None:
+    code = """
+        def answer():
+            wait_for("refused")
+            listener = listen()
+            open("open", "w")
+            listener.accept()[0].sendall(b"hello\\n")
+
+        def call():
+            try:
+                dial().recv(9)
+            except ConnectionError:
+                pass
+            try:
+                dial()
+            except ConnectionRefusedError:
+                saw("a refusal")
+            open("refused", "w")
+            wait_for("open")
+            saw(dial().recv(9))
+    """
+    assert seen(tmp_path, code) == ["a refusal", "b'hello\\n'"]
+
+
+def test_a_sender_that_is_far_ahead_of_its_reader_only_has_to_wait(tmp_path: Path) -> None:
+    code = """
+        def answer():
+            connection = listen().accept()[0]
+            time.sleep(1)
+            saw("the reader begin")
+            connection.sendall(b"%d" % len(connection.makefile("rb").read(40 << 20)))
+
+        def call():
+            connection = dial()
+            connection.sendall(bytes(40 << 20))
+            saw("the last write")
+            saw(int(connection.recv(9) or 0) >> 20)
+    """
+    expected = ["the reader begin", "the last write", "40"]
+    assert seen(tmp_path, code, framing="opaque") == expected
+
+
+LATE_NEWLINES = """
+    def answer():
+        for line in listen().accept()[0].makefile("rb"):
+            saw(line)
+
+    def call():
+        global connection
+        connection = dial()
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for piece in (b"[1]", b"\\n", b"[2]", b"\\r", b"\\n", b"\\n"):
+            connection.sendall(piece)
+            time.sleep(0.1)
+"""
+FIRST_MESSAGE = {"from": 0, "to": 1, "contains": "[1]"}
+
+
+@pytest.mark.parametrize(
+    ("faults", "lost"),
+    [
+        ([], 0),
+        ([{"do": "channel-slow", "replica": 0, "delay": 0.3}], 0),
+        ([{"do": "drop", **FIRST_MESSAGE}], 1),
+    ],
+    ids=["delivered", "delayed", "dropped"],
+)
+def test_a_newline_that_follows_its_json_message_shares_its_fate(
+    tmp_path: Path, faults: list[object], lost: int
+) -> None:
+    restore = {"do": "channel-restore", "replica": 0, "wait": 3}
+    lines = seen(tmp_path, LATE_NEWLINES, *faults, GO, restore, LINK_DOWN, framing="json")
+    assert lines == ["b'[1]\\n'", "b'[2]\\r\\n'", "b'\\n'"][lost:]
