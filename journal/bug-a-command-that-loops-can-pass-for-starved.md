@@ -6,6 +6,9 @@
 
 **Cause.** Time that a command is awake and does not use is left out of `grace`, so that a starved command is not taken to hang. The CPU time of children that nobody waits for is never counted, and on a crowded core the settle ends first.
 
-**Fix.** None has been tried yet. The rule stays, since it mended a false violation, and no verdict is the lesser harm.
+**Fix.** Once a command has run for an eighth of `grace`, Winnow reads the CPU clock of each of its processes at every iteration, and remembers those that have gone. That can only be less than what they used, so no starved command is blamed for it.
+And the time in which a command waits for a core no longer brings the end of the settle nearer, up to three times the settle's length. So a loop is reported if it gets about a thirtieth of a core. With less than that it is truly starved, and the run rightly has no verdict.
 
-**Test.** `tests/testbed/test_declared.py::test_so_is_one_that_loops_over_children_that_it_does_not_wait_for`, which is expected to fail.
+**Test.** `test_so_is_one_that_loops_over_children_that_it_does_not_wait_for` and `test_one_that_loops_for_ever_on_a_crowded_core_still_hangs`, in `tests/testbed/test_declared.py`.
+
+**Cost.** A settle whose command is starved may last four times as long before it gives up.

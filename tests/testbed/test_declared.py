@@ -1,6 +1,7 @@
 """Inputs and invariants that a target declares for itself."""
 
 import os
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from itertools import permutations
@@ -16,6 +17,7 @@ from winnow.testbed import testbed
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.testbed.options import Options
+from winnow.testbed.settling import grace
 from winnow.trace.errors import BadInputError
 from winnow.trace.output import output_of
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
@@ -148,7 +150,6 @@ def test_a_command_that_hangs_is_a_violation(tmp_path: Path) -> None:
     assert violation and violation.witnesses[0].place == "no answer"
 
 
-@pytest.mark.xfail(strict=False, reason="a command that is awake is taken to wait for a core")
 def test_so_is_one_that_loops_over_children_that_it_does_not_wait_for(tmp_path: Path) -> None:
     loop = "import os, signal\nsignal.signal(signal.SIGCHLD, signal.SIG_IGN)\nwhile True:\n"
     loop += "  os.fork() or os._exit(sum(range(10**6)) * 0)\n"
@@ -213,6 +214,23 @@ def test_nor_if_winnow_looks_at_it_seldom(tmp_path: Path, monkeypatch: pytest.Mo
     slow = in_shell(f"! test -e {{state_dir}}/red || taskset -c {core} {work}")
     with busy(core, loops=12):
         assert run(tmp_path, declaring(MARKING, slow), MARK).summary.violation is None
+
+
+def test_one_that_loops_for_ever_on_a_crowded_core_still_hangs(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It is made to seem to get a twelfth of a core, however busy the machine really is."""
+    began_s: dict[int, float] = {}
+
+    def twelfth(pids: list[int]) -> dict[int, float]:
+        now_s = time.monotonic()
+        return {pid: (now_s - began_s.setdefault(pid, now_s)) / 12 for pid in pids[:1]}
+
+    monkeypatch.setattr(grace, "own_cpu_s", twelfth)
+    monkeypatch.setattr(grace, "used_cpu_s", lambda pids: sum(twelfth(pids).values()))
+    hangs = in_shell("! test -e {state_dir}/red || while :; do :; done")
+    violation = verdict(tmp_path, declaring(MARKING, hangs), MARK)
+    assert violation and violation.witnesses[0].place == "no answer"
 
 
 def test_a_command_that_does_not_exist_is_the_users_mistake(tmp_path: Path) -> None:

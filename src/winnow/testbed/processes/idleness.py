@@ -128,8 +128,7 @@ class IdleProbe:
         return True
 
     def _cpu_ns(self) -> int:
-        # The clock's id is made as clock_getcpuclockid(3) makes it.
-        return sum([time.clock_gettime_ns((~pid << 3) | 2) for pid in self._counts])
+        return sum([time.clock_gettime_ns(_cpu_clock_of(pid)) for pid in self._counts])
 
     def _has_grown(self, parents: Iterable[int]) -> bool:
         return any(
@@ -161,6 +160,19 @@ class IdleProbe:
         for thread in self._threads.values():
             thread.close()
         self._threads, self._counts = {}, {}
+
+
+def _cpu_clock_of(pid: int) -> int:
+    return (~pid << 3) | 2  # as clock_getcpuclockid(3) makes it
+
+
+def own_cpu_s(pids: list[int]) -> dict[int, float]:
+    """The exact CPU time of each of these processes that still exists, without its children's."""
+    times_s = {}
+    for pid in pids:
+        with suppress(OSError):
+            times_s[pid] = time.clock_gettime(_cpu_clock_of(pid))
+    return times_s
 
 
 def _threads_of(pid: int) -> list[int]:

@@ -1,13 +1,23 @@
 """The clock that measures `grace`. It stands still whenever the controller has no fair chance."""
 
+import operator
 import os
+from math import inf
+from typing import NamedTuple
 
 from winnow.testbed.channels.poller import Stalls
-from winnow.testbed.processes.idleness import cpu_waits_s, is_any_awake, used_cpu_s
+from winnow.testbed.processes.idleness import cpu_waits_s, is_any_awake, own_cpu_s, used_cpu_s
 from winnow.testbed.processes.process import Process
 from winnow.testbed.testbed import Testbed
 
 _LONGEST_LAG = 8  # times the longest that a settle may take otherwise
+_LONGEST_COMMANDS_WAIT = 3  # the same, for the time in which its commands wait for a core
+
+
+class _Look(NamedTuple):
+    now_s: float
+    lagged_s: float
+    used_cpu_s: float  # by Winnow and the controller
 
 
 class _CommandWatch:
@@ -21,15 +31,22 @@ class _CommandWatch:
         self._testbed = testbed
         self._command: Process | None = None
         self._real_s, self._used_s = testbed.poller.real_s, 0.0
+        self._seen_to_use_s: dict[int, float] = {}  # by each of its processes, living or not
+
+    def note_processes(self) -> None:
+        """The CPU time of a child that nobody waits for is lost with it, so call this often."""
+        if self._command and self._command is self._testbed.command:
+            self._seen_to_use_s |= own_cpu_s(self._command.pids())
 
     def wait_s(self) -> float:
         """The estimate for the time since the last call."""
         command, real_s = self._testbed.command, self._testbed.poller.real_s
+        if command is not self._command:
+            self._command, self._used_s, self._seen_to_use_s = command, 0.0, {}
         pids = command.pids() if command else []
-        used_s = used_cpu_s(pids)
-        used_before_s = self._used_s if command is self._command else 0.0
-        unused_s = real_s - self._real_s - (used_s - used_before_s)
-        self._command, self._real_s, self._used_s = command, real_s, used_s
+        used_s = max(used_cpu_s(pids), sum(self._seen_to_use_s.values()), self._used_s)
+        unused_s = real_s - self._real_s - (used_s - self._used_s)
+        self._real_s, self._used_s = real_s, used_s
         return max(unused_s, 0.0) if is_any_awake(pids) else 0.0
 
 
@@ -51,10 +68,15 @@ class GraceClock:
         self._next_look_s = self._began_s + self._look_every_s
         self._starved_s = self._looked_s = 0.0
         self._commands = _CommandWatch(testbed)
+        self._commands_wait_s = 0.0
+        self._last_look: _Look | None = None
+        # When other programs, or a pause of the machine, last took most of the time between looks.
+        self.upset_at_s = -inf
         self._excused_before_s = testbed.slowed_s + testbed.loading_s
 
     def elapsed_s(self) -> float:
         testbed = self._testbed
+        self._commands.note_processes()
         if testbed.now_s >= self._next_look_s:
             self._next_look_s = testbed.now_s + self._look_every_s
             self._add_starvation()
@@ -63,7 +85,8 @@ class GraceClock:
     def is_exhausted(self) -> bool:
         """Whether the settle must end, as it must even if every iteration of the loop lags."""
         has_lagged_on = self._stalls().lagged_s > _LONGEST_LAG * self._longest_s
-        return has_lagged_on or self._unfrozen_s() > self._longest_s
+        excused_s = min(self._commands_wait_s, _LONGEST_COMMANDS_WAIT * self._longest_s)
+        return has_lagged_on or self._unfrozen_s() - excused_s > self._longest_s
 
     def _stalls(self) -> Stalls:
         return self._testbed.poller.stalls.since(self._stalls_before)
@@ -73,16 +96,30 @@ class GraceClock:
         excused_s = testbed.slowed_s + testbed.loading_s - self._excused_before_s
         return testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - excused_s
 
+    def _pids(self) -> list[int]:
+        of_machines = (pid for machine in self._testbed.machines for pid in machine.pids())
+        return [os.getpid(), *self._testbed.clock.pids, *of_machines]
+
     def _add_starvation(self) -> None:
-        pids = [os.getpid(), *self._testbed.clock.pids]
-        for machine in self._testbed.machines:
-            pids += machine.pids()
+        pids = self._pids()
         before, self._waits = self._waits, cpu_waits_s(pids)
         waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
-        # A look comes late if the loop sleeps, and the command has then waited all that time.
+        # A look comes late if Winnow itself had no core, and the others may have waited as long.
         looked_s, self._looked_s = self._looked_s, self._unfrozen_s()
-        commands_wait_s = min(self._commands.wait_s(), self._looked_s - looked_s)
+        passed_s = self._looked_s - looked_s
+        wait_s = min(max(waits_s, default=0), max(passed_s, self._look_every_s))
+        commands_wait_s = min(self._commands.wait_s(), passed_s)
         if not self._testbed.is_loading:  # that time is left out already
-            self._starved_s += max(
-                min(max(waits_s, default=0), self._look_every_s), commands_wait_s
-            )
+            self._starved_s += max(wait_s, commands_wait_s)
+            self._commands_wait_s += commands_wait_s
+        self._note_upset(wait_s, pids)
+
+    def _note_upset(self, wait_s: float, pids: list[int]) -> None:
+        look = _Look(self._testbed.now_s, self._stalls().lagged_s, used_cpu_s(pids))
+        before, self._last_look = self._last_look, look
+        if before is None:
+            return
+        passed_s, lagged_s, used_s = map(operator.sub, look, before)
+        # As much of the wait as the run itself has used may have been for its own processes.
+        if wait_s + lagged_s - used_s > passed_s / 2:
+            self.upset_at_s = self._looked_s - self._starved_s

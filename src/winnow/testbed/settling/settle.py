@@ -3,7 +3,8 @@ a *settle*. It ends in one of three ways:
 
 - *Sound*, as soon as the invariants hold and the controller has finished its work.
 - *Violated*, if a violation is still there after `grace`. Time in which the machine gave the
-  controller no core does not count, and a late violation gets half of `grace` to be mended.
+  controller no core does not count, and a late violation gets half of `grace` to be mended. So does
+  one that keeps changing, from the last time that the machine was overloaded.
 - *Unjudged*, if the controller is still at work, or not connected, when Winnow gives up waiting.
 
 Say that a controller needs 5 s of CPU for a link failure, `grace` is 2 s, and its last flow-mod
@@ -118,13 +119,14 @@ def settle(
     clock = GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
-    newcomers = _Newcomers(testbed)
+    newcomers, age = _Newcomers(testbed), _ViolationAge(testbed)
     has_commands = any(each.command for each in testbed.target.check.declared)
     looked_at, has_seemed_sound = None, False
     violated_since_s = sound_since_s = seen_s = next_check_s = 0.0
     while not testbed.crash:
         if clock.is_exhausted():
-            return Settled(violation, was_starved=True, unjudged=STARVED)
+            standing = violation if age.has_had_its_chance(clock) else None
+            return Settled(standing, was_starved=True, unjudged=STARVED)
         testbed.run_once()
         elapsed_s = clock.elapsed_s()
         work.look(elapsed_s)
@@ -146,6 +148,7 @@ def settle(
             testbed.poller.keep_up()
             if found != violation:
                 violation, seen_s = found, testbed.now_s
+                age.restart(elapsed_s)
         if violation is None:
             violated_since_s = elapsed_s
             is_overdue = elapsed_s - sound_since_s >= testbed.target.check.grace_s
@@ -168,7 +171,8 @@ def settle(
         else:
             sound_since_s = elapsed_s
             fair_s = testbed.target.check.grace_s / 2
-            if elapsed_s >= max(grace_s, violated_since_s + fair_s):
+            is_late = elapsed_s >= max(grace_s, violated_since_s + fair_s)
+            if is_late and age.has_had_its_chance(clock):
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
 
@@ -274,6 +278,30 @@ def _why_cold(testbed: Testbed) -> str:
     opened_s = max(port.last_opened_s for port in testbed.control_ports)
     is_cold = testbed.now_s - opened_s < testbed.target.check.warmup_s
     return "switches kept connecting anew, so its `warmup` never ended" if is_cold else ""
+
+
+class _ViolationAge:
+    """Keeps a violation from being blamed on a controller that an overloaded machine still upsets.
+
+    While Winnow has no core, the switches and hosts answer late. That is a fault like any other: a
+    controller may take its hosts for gone, and withdraw their routes. So it is not enough to leave
+    that time out of `grace`. The controller must have had half of `grace` since the last such
+    fault, unless it has been content to leave the violation as it is for that long.
+    """
+
+    def __init__(self, testbed: Testbed) -> None:
+        self._testbed = testbed
+        self.restart(0.0)
+
+    def restart(self, elapsed_s: float) -> None:
+        """Notes that the violation has changed."""
+        self._since_s, self._idle_then_s = elapsed_s, self._testbed.quiet.idle_clock_s
+
+    def has_had_its_chance(self, clock: GraceClock) -> bool:
+        elapsed_s, fair_s = clock.elapsed_s(), self._testbed.target.check.grace_s / 2
+        idle_s = self._testbed.quiet.idle_clock_s - self._idle_then_s
+        is_content = elapsed_s - self._since_s >= fair_s and idle_s >= _KEEPS_UP_IDLE_SHARE * fair_s
+        return is_content or elapsed_s - clock.upset_at_s >= fair_s
 
 
 class _Newcomers:
