@@ -8,8 +8,9 @@
 
 **Fix.** Patterns see 64 KiB of a line, and so does the reading of a crash for the last hundred lines. A value that runs into that limit is not taken for a state, and the run warns. A pattern is tried on a long line only if the line has the pattern's plain text, since one that begins with `.*` would take seconds to fail. An independent check of this fix found ordinary patterns that still took tens of seconds, so one that begins with a repeat is now tried only once in each run of such characters. An older trace's crash is compared as before if its last lines were cut.
 
-**Still open.** What lies past 64 KiB is not seen, so a replica's earlier value stays in force. Some limit is needed against a controller that never ends its line.
+What lies past 64 KiB is still not searched, since some limit is needed against a controller that never ends its line. A run whose replicas disagreed only there was at first called clean, with a warning.
+Now, if such a line has all the plain text of a pattern that an invariant rests on, or is over 1 MiB long, the run has no verdict. The earlier values of that process are forgotten, so that it is not held to them.
 
-**Test.** `tests/testbed/processes/test_long_lines.py`. There, `test_replicas_that_disagree_only_after_64_kib_disagree` is expected to fail.
+**Test.** `tests/testbed/processes/test_long_lines.py`. Its test that the replicas are found to disagree past the limit has given way to `test_a_run_is_not_called_clean_if_a_state_lies_past_64_kib`.
 
-**Cost.** Up to 6 MiB more of memory for each process. A state whose value an older recording cut short no longer matches it in a replay, so record such a trace again.
+**Cost.** Up to 7 MiB more of memory for each process. A state whose value an older recording cut short no longer matches it in a replay, so record such a trace again.

@@ -87,6 +87,7 @@ class Deployment:
         self.voters: list[frozenset[int]] = []  # of each cluster, as the target's `members` said
         self.crash: Violation | None = None
         self._crashed: list[ProcessId] = []
+        self.why_blind = ""  # if an invariant may have missed a value of its state
         self.excused_exit = ""  # describes the latest exit, if `crash` is not among the invariants
 
     def _build_machines(self, workspace: Workspace) -> None:
@@ -98,7 +99,13 @@ class Deployment:
         ports = (each.front_port for each in addresses.endpoints)
         self.clock.start(ports, options.real_time, options.orders_timers)
         around = Surroundings(
-            target, options, self.poller, self._note_state, self._note_output, self.clock
+            target,
+            options,
+            self.poller,
+            self._note_state,
+            self._note_output,
+            self.clock,
+            self._note_lost_state,
         )
         self.machines = [
             resources.enter_context(closing(Machine(number, workspace, addresses, around)))
@@ -137,6 +144,15 @@ class Deployment:
         for invariant in self._state_invariants:
             if invariant.declared.state == name:
                 invariant.note(ProcessId(machine, process), groups)
+
+    def _note_lost_state(self, process: ProcessId, name: str) -> None:
+        for invariant in self._state_invariants:
+            if invariant.declared.state == name:
+                invariant.forget(process)  # what it said before may no longer be true
+                self.why_blind = (
+                    f'replica {process.machine} may have logged the state "{name}" in a line of '
+                    "over 64 KiB, whose end is not searched (log it in shorter lines)"
+                )
 
     def _note_output(self, process: ProcessId, line: str) -> None:
         if line.startswith(diverting.COMPLAINT):

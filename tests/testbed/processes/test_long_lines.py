@@ -61,10 +61,24 @@ def test_a_line_that_is_too_long_even_so_blames_nobody_and_is_warned_of(tmp_path
     assert any("64 KiB" in warning for warning in summary.warnings)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-long-log-lines-were-cut.md")
-def test_replicas_that_disagree_only_after_64_kib_disagree(tmp_path: Path) -> None:
-    lines = (f"table {ROUTES * 10}{last}" for last in "ab")
-    assert compared(tmp_path, r"table (?P<routes>.*)", *lines).violation
+@pytest.mark.parametrize(
+    "line",
+    [f"table {ROUTES * 10}", f"{ROUTES * 10}table ", f"{ROUTES * 200}table "],
+    ids=["its value", "all of it", "far beyond"],
+)
+def test_a_run_is_not_called_clean_if_a_state_lies_past_64_kib(tmp_path: Path, line: str) -> None:
+    summary = compared(tmp_path, r"table (?P<routes>.*)", *(f"table 0\n{line}{it}" for it in "ab"))
+    assert summary.violation is None and "over 64 KiB" in summary.unjudged
+
+
+def test_nor_is_a_replica_held_to_what_it_said_before_that(tmp_path: Path) -> None:
+    lines = ("table new", f"table old\n{ROUTES * 10}table new")
+    assert compared(tmp_path, r"table (?P<routes>.*)", *lines).violation is None
+
+
+def test_but_a_long_line_about_something_else_costs_no_verdict(tmp_path: Path) -> None:
+    summary = compared(tmp_path, r"table (?P<routes>.*)", *[f"table 0\ndump {ROUTES * 10}"] * 2)
+    assert not (summary.violation or summary.unjudged)
 
 
 def test_long_lines_that_are_no_state_cost_a_loose_pattern_little() -> None:

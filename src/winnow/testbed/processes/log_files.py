@@ -14,9 +14,16 @@ from winnow.trace.crashes import SHORTENED_LINE
 
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
 _MAX_LINE_BYTES = 64 << 10
+_MAX_KEPT_BYTES = 1 << 20  # of a longer line, to tell whether a state may have been in its end
 _READ_BYTES = 1 << 20
 _HEAD_BYTES = 64 << 10  # how much of a log file is watched for being overwritten
 _ONE_CHARACTER = (_parser.ANY, _parser.IN, _parser.LITERAL, _parser.NOT_LITERAL)
+
+
+class CutLine(str):
+    """The start of a line that was too long to be searched."""
+
+    whole: str | None  # None if it was too long even to be kept
 
 
 class LineReader:
@@ -28,14 +35,18 @@ class LineReader:
 
     def feed(self, data: bytes) -> None:
         *lines, rest = (self.unfinished + data).split(b"\n")
-        self.unfinished = rest[:_MAX_LINE_BYTES]
+        self.unfinished = rest[: _MAX_KEPT_BYTES + 1]
         for line in lines:
-            self._on_line(line[:_MAX_LINE_BYTES].decode(errors="replace").rstrip("\r"))
+            text = line[:_MAX_LINE_BYTES].decode(errors="replace").rstrip("\r")
+            if len(line) > _MAX_LINE_BYTES:
+                text = CutLine(text)
+                text.whole = line.decode(errors="replace") if len(line) <= _MAX_KEPT_BYTES else None
+            self._on_line(text)
 
 
 def is_cut(line: str) -> bool:
-    """Whether a `LineReader` may have dropped the end of this line."""
-    return len(line) > SHORTENED_LINE and len(line.encode()) >= _MAX_LINE_BYTES
+    """Whether a `LineReader` has dropped the end of this line."""
+    return isinstance(line, CutLine)
 
 
 def _compile_for_long_lines(pattern: str) -> re.Pattern[str]:
@@ -76,6 +87,12 @@ class LinePattern:
         if found and is_cut(line) and len(line) in map(found.end, self._pattern.groupindex):
             return None
         return found
+
+    def may_be_in_the_end_of(self, line: str) -> bool:
+        """Whether a line in which the pattern was not found may have had it, before it was cut."""
+        if not isinstance(line, CutLine):
+            return False
+        return line.whole is None or all(text in line.whole for text in self._texts)
 
 
 class _Tripwire:

@@ -30,6 +30,7 @@ class Surroundings(NamedTuple):
     on_state: Callable[[int, str, tuple[tuple[str, str], ...], str], None]
     on_output: Callable[[ProcessId, str], None]
     clock: SkippingClock
+    on_lost_state: Callable[[ProcessId, str], None]
 
 
 class CommandContext(NamedTuple):
@@ -196,3 +197,5 @@ class Member:
             if found := pattern.search(line):
                 groups = tuple(found.groupdict("").items())
                 self.around.on_state(self.id.machine, name, groups, self.id.name)
+            elif pattern.may_be_in_the_end_of(line):
+                self.around.on_lost_state(self.id, name)

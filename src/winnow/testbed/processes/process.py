@@ -158,7 +158,7 @@ class Process:
         self.tail.append(line[:SHORTENED_LINE])
         if len(self.log) >= _WHOLE_LINES:
             self.log[-_WHOLE_LINES] = self.log[-_WHOLE_LINES][:SHORTENED_LINE]
-        self.log.append(line)
+        self.log.append(line[:])  # a copy, without the rest of a line that was cut
         self.fresh_lines += 1
 
     def _take_line(self, line: str) -> None:
