@@ -17,7 +17,7 @@ from winnow.testbed.settling.strain import Strain
 from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_violation
+from winnow.trace.words import OUT_OF_MEMORY, describe_violation
 
 _MOST_INPUTS_OF_A_RESULT = 32
 _MOST_PASSED = 6  # each costs a whole `grace`
@@ -157,6 +157,8 @@ class ReplayPlayer(Player):
             idle += () if was_checked else (recorded.invariant,)
         attempt = replace(attempt, violation=seen, tally=tally, idle_invariants=idle)
         is_unprovoked = seen is not None and seen.after_input is None
+        if self._testbed.crashed_short_of_memory:  # which may be its own doing, so it is no miss
+            return replace(attempt, violation=None, reason=OUT_OF_MEMORY, is_controllers_doing=True)
         if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
             return replace(attempt, violation=None, reason=doubt)
         # What fails before the first of its inputs says nothing of them, however alike it looks.

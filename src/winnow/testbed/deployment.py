@@ -86,6 +86,7 @@ class Deployment:
         self._office_holders: dict[str, ProcessId] = {}
         self.voters: list[frozenset[int]] = []  # of each cluster, as the target's `members` said
         self.crash: Violation | None = None
+        self.crashed_short_of_memory = False
         self._crashed: list[ProcessId] = []
         self.why_blind = ""  # if an invariant may have missed a value of its state
         self.excused_exit = ""  # describes the latest exit, if `crash` is not among the invariants
@@ -218,6 +219,8 @@ class Deployment:
         process.tail.clear()
         process.tail.extend(line[:SHORTENED_LINE] for line in tail_with_the_error(log, status))
         if "crash" in self.target.check.invariants:
+            # It may have ended only because the kernel had killed a child of its own.
+            self.crashed_short_of_memory |= self.memory.has_run_out
             self.crash = self.crash or violation
             self._crashed.append(member.id)
         else:

@@ -47,6 +47,7 @@ from winnow.trace.seeds import Seed, with_the_rest_drawn
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
+from winnow.trace.words import OUT_OF_MEMORY
 
 _WARNINGS_IN_AN_ERROR = 5
 _CRASHED_WHEN_PROBED = (
@@ -365,6 +366,7 @@ class Run:
         recording.write_all()
         if violation := summary.violation:
             doubt = self.stop().doubt(was_odd=violation.after_input is None)
+            doubt = OUT_OF_MEMORY if self.testbed.crashed_short_of_memory else doubt
             summary = replace(summary, doubt=doubt)
         if summary.unjudged:
             is_excused = self.testbed.spin_watch.was_a_passing_spell(summary.unjudged)

@@ -154,8 +154,12 @@ def describe_violation(violation: Violation) -> str:
     return f"{violation.invariant} {when}: {violation.witnesses[0].text}"
 
 
+OUT_OF_MEMORY = "the kernel had killed some process for lack of memory"
+
+
 def describe_doubt(doubt: str) -> str:
-    return f"a shortage of CPU may have caused the recorded violation ({doubt})"
+    lacking = "memory" if doubt == OUT_OF_MEMORY else "CPU"
+    return f"a shortage of {lacking} may have caused the recorded violation ({doubt})"
 
 
 def describe_evidence(witness: Witness) -> list[str]:

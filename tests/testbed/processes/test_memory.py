@@ -6,10 +6,12 @@ from pathlib import Path
 import pytest
 
 from tests.minimize.toy import make_target
+from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes import memory
 from winnow.testbed.recorder import record
 from winnow.trace.events import Summary
+from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -34,7 +36,8 @@ def run(counters: Path, kills: int, ending: str) -> Summary:
             {ending}
     """
     target = load_target(make_target(counters.with_name("toy"), code) / "target.toml")
-    return record(target, load_topology("ring:4"), [Line("link-down", a=1, b=2)], None)
+    out = counters.with_name("run.trace")
+    return record(target, load_topology("ring:4"), [Line("link-down", a=1, b=2)], out)
 
 
 @pytest.mark.parametrize("ending", [KILLED, "os._exit(137)"], ids=["itself", "under a shell"])
@@ -64,6 +67,13 @@ def test_an_invariant_is_not_broken_if_its_command_was_killed_for_lack_of_memory
     path.write_text(f'{path.read_text()}[[invariant]]\nname = "up"\ncommand = {command}\n')
     with pytest.raises(ControllerError, match="memory had run out"):
         record(load_target(path), load_topology("ring:4"), [Line("link-down", a=1, b=2)], None)
+
+
+def test_an_exit_at_such_a_time_is_in_doubt_and_no_hit(counters: Path) -> None:
+    assert "memory" in run(counters, 2, "os._exit(bool(os.system('kill -9 $$')))").doubt
+    counters.write_text("oom_kill 1\n")
+    attempt = Replayer(read_trace(counters.with_name("run.trace"))).attempt()
+    assert attempt.outcome == "inconclusive" and "memory" in attempt.reason
 
 
 @pytest.mark.xfail(reason="its exit looks like any other", strict=True)
