@@ -1,9 +1,9 @@
 """A tiny controller for the tests of nights, whose flaw is chosen by MODE."""
 
 import asyncio
+import ctypes
 import json
 import os
-import socket
 import struct
 import sys
 import time
@@ -32,15 +32,13 @@ def count_this_start() -> int:
         return mark.tell() - 1
 
 
-def is_ahead_of_packets() -> bool:
-    """The time that the kernel stamps on a packet is never skipped."""
-    now_s = time.time()
-    ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
-    with ours, theirs:
-        ours.setsockopt(socket.SOL_SOCKET, 29, 1)  # SO_TIMESTAMP
-        theirs.send(b"x")
-        sent_s, sent_us = struct.unpack("2q", ours.recvmsg(1, 99)[1][0][2])
-    return bool(now_s - sent_s - sent_us / 1e6 > 0.05)
+def is_ahead_of_the_kernel() -> bool:
+    """The time that `adjtimex` gives is never skipped."""
+    now_s, details = time.time(), ctypes.create_string_buffer(256)
+    ctypes.CDLL(None).adjtimex(details)
+    kernels_s, kernels_us = struct.unpack_from("2q", details, 72)
+    is_in_ns = struct.unpack_from("i", details, 40)[0] & 0x2000
+    return bool(now_s - kernels_s - kernels_us / (1e9 if is_in_ns else 1e6) > 0.05)
 
 
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -58,7 +56,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             crash()
         if MODE == "second-link" and len(changes) > 2:
             crash()
-        if MODE == "packets" and is_ahead_of_packets():
+        if MODE == "packets" and is_ahead_of_the_kernel():
             crash()
         if MODE == "late":
             while timers:

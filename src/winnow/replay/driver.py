@@ -16,7 +16,7 @@ from winnow.replay.proposals import history_of
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
-from winnow.testbed.errors import ControllerError, FloodError
+from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
@@ -88,7 +88,7 @@ class Replayer:
         controller has started. That shows whether the bug also comes back on a loaded machine.
         """
         began_s, usage_before = time.monotonic(), Usage.so_far()
-        plan = self._plan_for(subsequence)
+        asked, plan = subsequence, self._plan_for(subsequence)
         # A whole replay watches for all of `grace`, in case a build only delays the violation.
         options = replace(
             self._options,
@@ -122,6 +122,9 @@ class Replayer:
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = True
                 player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
+                # A neighbour can wait for minutes, so it cannot be made again in real time.
+                if run.testbed.clock.has_misled and not plan.is_neighbour:
+                    raise SkippedTooSoonError
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
                 strain = run.stop()
                 # An election that other programs may have caused voids a miss, and so a hit too.
@@ -155,6 +158,8 @@ class Replayer:
                 run.finish(
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
+        except SkippedTooSoonError:
+            return self.attempt(asked, log, True, has_rival)
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)

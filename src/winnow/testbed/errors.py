@@ -15,5 +15,9 @@ class StartError(ControllerError):
     has_exited = False  # one of its processes has ended, and was not merely slow
 
 
+class SkippedTooSoonError(Exception):
+    """Abandons a run that must be made again in real time. See `SkippingClock.has_misled`."""
+
+
 class FloodError(ControllerError):
     """The controller sends more messages than a trace can hold."""

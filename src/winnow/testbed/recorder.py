@@ -3,19 +3,21 @@ a scenario file, or from the fuzzer, which chooses them as the run goes on.
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 from typing import Literal
 
 from msgspec.structs import replace
 
+from winnow.testbed.errors import SkippedTooSoonError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.options import Options
 from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
-from winnow.trace.events import Summary
+from winnow.trace.events import Header, Summary
 from winnow.trace.scenarios.lines import SETTLE, Line, orders_timers
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
@@ -45,18 +47,37 @@ def record(
     if isinstance(lines, list) and lines and lines[0].is_opening:
         opening, lines = lines[0], lines[1:]
         topology, seeds = opening.network_of(topology), opening.seeds
-    names = ScenarioNames()
-    gate = Gate(names.number_of, target.check.grace_s)
     if isinstance(lines, list) and orders_timers(lines):
         options = replace(options, orders_timers=True)
     header = new_header(made_by, target, topology, seed, seeds)
     header = replace(header, opening=opening, probes_before_faults=True)
+    with suppress(SkippedTooSoonError):
+        return _record(header, lines, out, options, on_verdict)
+    return _record(header, lines, out, replace(options, real_time=True), on_verdict)
+
+
+def _record(
+    header: Header,
+    lines: Scenario,
+    out: Path | None,
+    options: Options,
+    on_verdict: Callable[[Summary], None],
+) -> Summary:
+    names = ScenarioNames()
+    gate = Gate(names.number_of, header.target.check.grace_s)
+    # What has gone into a pipe cannot be taken back.
+    may_begin_anew = out is None or out.is_file() or not out.exists()
     with open_run(header, gate, out, options) as run:
         names.testbed = run.testbed
         gate.start(lines[0] if isinstance(lines, list) and lines else SETTLE)
         run.start()
+        if run.testbed.clock.has_misled and may_begin_anew:
+            raise SkippedTooSoonError
         if not run.is_over:
             Player(run, gate, names).play(_cues(lines(run.testbed) if callable(lines) else lines))
+        # A fuzzer that has begun has learned from the run, and cannot start again.
+        if run.testbed.clock.has_misled and may_begin_anew and isinstance(lines, list):
+            raise SkippedTooSoonError
         return run.finish(on_verdict=on_verdict)
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.replay.driver import Replayer
+from winnow.testbed.channels import datagrams
 from winnow.testbed.options import Options
 from winnow.testbed.processes import diverting
 from winnow.trace.events import StateChange, Trace
@@ -130,10 +131,9 @@ def ways_in(trace: Trace, name: str) -> set[str]:
         (ANY_PORT, "127.0.0.1"),
         (ANY_PORT, "::ffff:127.0.0.1"),
         ("os.write(lasting[number].fileno(), data)", "127.0.0.1"),
-        ("fresh.sendto(data, address)", "127.0.0.1"),
         ("fresh.connect(address); fresh.send(data)", "127.0.0.1"),
         pytest.param(
-            "fresh.sendmsg([data], [], 0, address)",
+            "fresh.sendto(data, address)",
             "127.0.0.1",
             marks=pytest.mark.xfail(strict=True, reason="no call shows Winnow the socket in time"),
         ),
@@ -164,9 +164,43 @@ def test_a_narrower_partition_stops_only_its_own(
     assert ways_in(trace, "cut") == EVERY_WAY - lost
 
 
+def test_a_heal_reaches_a_socket_that_the_kernels_table_has_skipped(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """That happens if another program closes a socket while the table is being read."""
+    follow = datagrams.Datagrams.follow_partitions
+
+    def follow_and_go_blind(self: datagrams.Datagrams) -> None:
+        follow(self)
+        monkeypatch.setattr(datagrams, "datagram_sockets", dict)
+
+    monkeypatch.setattr(datagrams.Datagrams, "follow_partitions", follow_and_go_blind)
+    trace = run(tmp_path, greeting(ANY_PORT), PARTITION, HEAL, *phase("healed"))
+    assert ways_in(trace, "healed") == EVERY_WAY
+
+
+def test_no_signal_makes_a_sendto_fail(tmp_path: Path) -> None:
+    """Python would try the call again, so it is made through the C library."""
+    sends = """
+    import ctypes, signal, socket
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    libc, sender = ctypes.CDLL(None), socket.socket(type=socket.SOCK_DGRAM)
+    address = struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", peer_port, 127, 0, 0, 1)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+    results = {libc.sendto(sender.fileno(), b".", 1, 0, address, 16) for _ in range(5000)}
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    assert results == {1}
+"""
+    target = toy(2)
+    (file,) = target.files
+    source = file.content.decode().replace("    tls = None\n", f"{sends}    tls = None\n")
+    target = replace(target, files=(replace(file, content=source.encode()),))
+    assert run(tmp_path, target, options=Options(real_time=True)).summary.violation is None
+
+
 def test_a_replica_that_restarts_during_a_partition_is_still_cut_off(tmp_path: Path) -> None:
     crash, start = ({"do": f"controller-{verb}", "replica": 2} for verb in ("crash", "start"))
-    lines = [crash, PARTITION | {"replica": 2}, *phase("cut", start, SETTLE)]
+    lines = [crash, PARTITION | {"replica": 2}, start, SETTLE, WAIT, *phase("cut")]
     trace = run(tmp_path, greeting("own.sendto(data, address)"), *lines)
     assert ways_in(trace, "cut") == {"01", "10"}
 

@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 
 from tests.minimize.toy import cuts, make_target, winnow
+from winnow.replay.driver import Replayer
+from winnow.trace.file import read_trace
 
 SELECTS = r"""
 #include <arpa/inet.h>
@@ -202,17 +204,44 @@ def test_nor_is_one_that_keeps_the_uptime_open_and_reads_it_again(tmp_path: Path
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
-@pytest.mark.xfail(reason="the times of packets stay on the machine's clock", strict=True)
+BY_PACKETS = """
+    time.sleep(3)
+
+    def react(switch):
+        ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
+        with ours, theirs:
+            ours.setsockopt(socket.SOL_SOCKET, 29, 1)  # SO_TIMESTAMP
+            theirs.send(b"x")
+            sent_s, _ = struct.unpack("2q", ours.recvmsg(1, 99)[1][0][2])
+        assert time.time() - sent_s < 2.5, "the packet is stale"
+"""
+
+
 def test_a_controller_that_goes_by_the_time_of_a_packet_is_not_blamed(tmp_path: Path) -> None:
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", BY_PACKETS), tmp_path)
+
+
+def test_nor_in_a_replay(tmp_path: Path) -> None:
+    trace, target = tmp_path / "run.trace", make_target(tmp_path / "toy", BY_PACKETS)
+    winnow("record", target, "-t", "ring:8", "-s", cuts(tmp_path, 1), "-o", trace, "--real-time")
+    assert Replayer(read_trace(trace)).attempt().violation is None
+
+
+def test_nor_by_the_fuzzer_if_it_has_asked_for_such_times_as_it_started(tmp_path: Path) -> None:
+    asks = "socket.socket().setsockopt(socket.SOL_SOCKET, 29, 1)"
+    target = make_target(tmp_path / "toy", f"{BY_PACKETS}\n    {asks}")
+    assert winnow("fuzz", target, "-t", "ring:4", "--seed", 1, "--events", 40)[0] != 1
+
+
+@pytest.mark.xfail(reason="the time of adjtimex stays on the machine's clock", strict=True)
+def test_a_controller_that_goes_by_adjtimex_is_not_blamed(tmp_path: Path) -> None:
     code = """
+        import ctypes
         time.sleep(3)
 
         def react(switch):
-            ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
-            with ours, theirs:
-                ours.setsockopt(socket.SOL_SOCKET, 29, 1)  # SO_TIMESTAMP
-                theirs.send(b"x")
-                sent_s, _ = struct.unpack("2q", ours.recvmsg(1, 99)[1][0][2])
-            assert time.time() - sent_s < 2.5, "the packet is stale"
+            details = ctypes.create_string_buffer(256)
+            ctypes.CDLL(None).adjtimex(details)
+            assert time.time() - struct.unpack_from("q", details, 72)[0] < 2.5, "it is behind"
     """
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)

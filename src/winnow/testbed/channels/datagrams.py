@@ -11,8 +11,8 @@ are not to receive:
     replica 2    marks with 28, and drops what is marked 12
 
 Winnow does that to the sockets that it finds while a partition is in force. It also leaves each
-process's rules in a file, so that its reaper can do the same to a socket that is made for a single
-datagram, before that is sent (see processes/diverting.py).
+process's rules in a file, so that its reaper can do the same to a new socket as that is
+connected (see processes/diverting.py).
 """
 
 import os
@@ -22,7 +22,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from winnow.testbed.channels.addresses import Addresses, ProcessId
-from winnow.testbed.channels.owners import descriptors_of
+from winnow.testbed.channels.owners import descriptors_of, is_udp_in
 from winnow.testbed.channels.ports import datagram_sockets
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.policy import Channel
@@ -77,27 +77,34 @@ class Datagrams:
             with suppress(OSError):  # the disk is full, which the run's summary will say
                 draft.write_bytes(rules)
                 draft.replace(path)
-        self._seen = set()
-        self._apply_rules()
+        # The kernel's table may skip a row, and after a heal no later look would make up for that.
+        ports = datagram_sockets()
+        self._seen, self._next_look_s = set(ports), self._exchange.poller.real_s + _LOOK_EVERY_S
+        if ports or self.are_in_use:
+            self._apply_rules(ports, looks_at_all=True)
 
     def tend(self) -> None:
         """Looks for sockets that are new since the partition began, as after a restart."""
         if not self._exchange.conditions.is_any_cut:
             return
         if self.are_in_use or self._exchange.poller.real_s >= self._next_look_s:
-            self._apply_rules()
+            self._next_look_s = self._exchange.poller.real_s + _LOOK_EVERY_S
+            ports = datagram_sockets()
+            new = {inode: port for inode, port in ports.items() if inode not in self._seen}
+            self._seen = set(ports)
+            if new:
+                self._apply_rules(new, looks_at_all=False)
 
-    def _apply_rules(self) -> None:
-        self._next_look_s = self._exchange.poller.real_s + _LOOK_EVERY_S
-        ports = datagram_sockets()
-        new, self._seen = ports.keys() - self._seen, set(ports)
-        for member in self._members if new else ():
+    def _apply_rules(self, ports: dict[str, int], looks_at_all: bool) -> None:
+        """`ports` has the port of each UDP socket to deal with, by its inode."""
+        for member in self._members:
             for pid in member.pids():
                 for descriptor, inode in descriptors_of(pid):
-                    if inode in new:
+                    if inode in ports or (looks_at_all and is_udp_in(pid, descriptor)):
                         self.are_in_use = True
-                        if not self._confine(member.id, pid, descriptor):
-                            self.have_leaked |= ports[inode] in self._addresses.ports_of(member.id)
+                        is_declared = ports.get(inode) in self._addresses.ports_of(member.id)
+                        if not self._confine(member.id, pid, descriptor) and is_declared:
+                            self.have_leaked = True
 
     def _confine(self, process: ProcessId, pid: int, descriptor: int) -> bool:
         if not self._addresses.is_diverted or len(self._members) > _MOST_MARKS:
@@ -112,13 +119,7 @@ class Datagrams:
             os.close(copy)
 
     def _rules_for(self, process: ProcessId) -> bytes:
-        out_of_reach = [
-            each.real_port
-            for each in self._addresses.endpoints
-            if self._is_cut(process, each.owner, each.channel)
-        ]
-        program = _filter_for(list(self._drops_for(process)))
-        return diverting.pack_rules(self._marks[process], out_of_reach, program)
+        return bytes([self._marks[process]]) + _filter_for(list(self._drops_for(process)))
 
     def _drops_for(self, receiver: ProcessId) -> Iterator[_Drop]:
         endpoints = self._addresses.endpoints

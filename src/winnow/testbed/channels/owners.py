@@ -64,3 +64,10 @@ def descriptors_of(pid: int) -> Iterator[tuple[int, str]]:
             with suppress(OSError):
                 what = os.readlink(descriptor)  # noqa: PTH115
                 yield int(descriptor.name), what.removeprefix("socket:[").rstrip("]")
+
+
+def is_udp_in(pid: int, descriptor: int) -> bool:
+    try:
+        return os.getxattr(f"/proc/{pid}/fd/{descriptor}", "system.sockprotoname")[:3] == b"UDP"
+    except OSError:
+        return False

@@ -31,6 +31,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 _REQUEST = struct.Struct("=iiiiqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _ANSWER = struct.Struct("=qq200s")
+_TIMES_OF_PACKETS = "asks for the times of packets"  # as native/threads.c says it
 
 
 class SkippingClock:
@@ -92,6 +93,13 @@ class SkippingClock:
     @property
     def is_skipping(self) -> bool:
         return self.is_keeping_time and not self._is_real_time
+
+    @property
+    def has_misled(self) -> bool:
+        """Whether time was skipped before the controller was found to read a clock that stays
+        behind. The run then proves nothing, and should be made again in real time.
+        """
+        return _TIMES_OF_PACKETS in self.obstacle and self._poller.skipped_s > 0
 
     @property
     def pids(self) -> list[int]:

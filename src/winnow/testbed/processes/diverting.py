@@ -15,8 +15,8 @@ The kernel stops each `connect` for the reaper (seccomp_unotify(2)), and lends i
 (pidfd_getfd(2)). That needs no root, no namespace and no library in the process, so it reaches Go
 and static programs too. journal/sitting-between-processes.md has the alternatives.
 
-The only other call that is stopped is a `sendto` that names an address. During a partition, that
-and `connect` put a UDP socket under the rules which channels/datagrams.py has made.
+No other call is stopped, since a signal could then make it fail. A `connect` also puts a UDP socket
+under the rules which channels/datagrams.py has made for a partition.
 
 The reaper loads this file at every start, so it imports only standard modules that load quickly.
 """
@@ -36,22 +36,21 @@ RULES_VARIABLE = "WINNOW_DATAGRAM_RULES"
 SWITCH_VARIABLE = "WINNOW_DIVERT"
 COMPLAINT = "winnow: a connection may have gone past Winnow"
 
-# For each processor: its AUDIT_ARCH, and the numbers of `connect`, `seccomp` and `sendto`.
-_NUMBERS = {"x86_64": (0xC000003E, 42, 317, 44), "aarch64": (0xC00000B7, 203, 277, 206)}
+# For each processor: its AUDIT_ARCH, and the numbers of `connect` and `seccomp`.
+_NUMBERS = {"x86_64": (0xC000003E, 42, 317), "aarch64": (0xC00000B7, 203, 277)}
 _PIDFD_GETFD = 438
 _PR_SET_NO_NEW_PRIVS = 38
 _SET_MODE_FILTER, _GET_ACTION_AVAIL = 1, 2
 _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32
 _ALLOW, _NOTIFY = 0x7FFF0000, 0x7FC00000
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
-_NOTICE = struct.Struct("=QI4xi12x5Q8x")  # its id, the thread, the call's number and arguments
+_NOTICE = struct.Struct("=QI20xQQQ24x")  # its id, the thread, and connect's three arguments
 _ANSWER = struct.Struct("=QqiI")  # its id, the result, the error, flags
 _INET, _INET6, _SOL_SOCKET, _SO_TYPE, _STREAM = 2, 10, 1, 3, 1
 _SO_PROTOCOL, _UDP, _SO_ATTACH_FILTER = 38, 17, 26
 _IP_TOS, _IPV6_TCLASS = (0, 1), (41, 67)  # each with its level
 _NETLINK, _RAW, _NETLINK_SOCK_DIAG, _TCP = 16, 3, 4, 6
 _SOCK_DIAG_BY_FAMILY, _REQUEST, _NETLINK_ERROR = 20, 1, 2
-_RULES_HEAD = struct.Struct("=HH")  # the mark, and how many ports come before the filter
 _V4_IN_V6 = bytes(10) + b"\xff\xff"
 _LOOPBACK = bytes((127, 0, 0, 1))
 # The reaper is under the filter too. It passes this as a sixth argument, to be let through.
@@ -101,20 +100,11 @@ def borrow(pid: int, descriptor: int) -> int:
     return copy
 
 
-def pack_rules(mark: int, ports_out_of_reach: list[int], socket_filter: bytes) -> bytes:
-    ports = struct.pack(f"={len(ports_out_of_reach)}H", *ports_out_of_reach)
-    return _RULES_HEAD.pack(mark, len(ports_out_of_reach)) + ports + socket_filter
-
-
-def _unpack_rules(rules: bytes) -> tuple[int, tuple[int, ...], bytes]:
-    mark, count = _RULES_HEAD.unpack_from(rules)
-    ports = struct.unpack_from(f"={count}H", rules, _RULES_HEAD.size)
-    return mark, ports, rules[_RULES_HEAD.size + 2 * count :]
-
-
 def confine(udp_socket: int, rules: bytes) -> bool:
-    """Gives a socket its process's mark and filter, and returns whether that worked."""
-    mark, _, socket_filter = _unpack_rules(rules)
+    """Gives a socket its process's mark and filter, and returns whether that worked. The mark is
+    the first byte of the rules, and the filter is the rest.
+    """
+    mark, socket_filter = rules[0], rules[1:]
     for option in (_IP_TOS, _IPV6_TCLASS):  # an IPv6 socket can send both, and any other only one
         _libc.setsockopt(udp_socket, *option, struct.pack("i", mark), 4)
     code = ctypes.create_string_buffer(socket_filter)
@@ -123,7 +113,7 @@ def confine(udp_socket: int, rules: bytes) -> bool:
 
 
 class Diverter:
-    """Intercepts some calls of this process's children, with a seccomp filter.
+    """Intercepts the `connect` calls of this process's children, with a seccomp filter.
 
     Once this object is made, each such call waits until `serve` has dealt with it.
     """
@@ -133,15 +123,12 @@ class Diverter:
         source, *pairs = routes.split()
         self._source = bytes(map(int, source.split(".")))
         self._ports = {int(pair.split(":")[0]): int(pair.split(":")[1]) for pair in pairs}
-        architecture, self._connect, seccomp, sendto = _NUMBERS[os.uname().machine]
+        architecture, self._connect, seccomp = _NUMBERS[os.uname().machine]
         load, jump_if_equal, answer = 0x20, 0x15, 0x06
         instructions = (
             (load, 0, 0, 4),
-            (jump_if_equal, 0, 8, architecture),
+            (jump_if_equal, 0, 5, architecture),
             (load, 0, 0, 0),
-            (jump_if_equal, 0, 2, sendto),
-            (load, 0, 0, 56),  # the size of the address
-            (jump_if_equal, 4, 3, 0),
             (jump_if_equal, 0, 3, self._connect),
             (load, 0, 0, 56),  # the sixth argument
             (jump_if_equal, 1, 0, _OWN_CALL),
@@ -167,16 +154,11 @@ class Diverter:
         notice = bytearray(_NOTICE.size)
         try:
             fcntl.ioctl(self.descriptor, _RECEIVE, notice)
-            call, thread, number, descriptor, *arguments = _NOTICE.unpack(notice)
-            descriptor &= 0xFFFFFFFF
-            if number == self._connect:
-                self._apply_rules(thread, descriptor, None)
-                result = self._connect_for(thread, descriptor, arguments[0])
-            else:
-                _, size, _, address_at = arguments
-                result = size if self._apply_rules(thread, descriptor, address_at) else None
-            answer = (0, 0, _CONTINUE) if result is None else (max(result, 0), min(result, 0), 0)
-            fcntl.ioctl(self.descriptor, _SEND, bytearray(_ANSWER.pack(call, *answer)))
+            call, thread, descriptor, address_at, _ = _NOTICE.unpack(notice)
+            self._apply_rules(thread, descriptor & 0xFFFFFFFF)
+            error = self._connect_for(thread, descriptor & 0xFFFFFFFF, address_at)
+            answer = (0, _CONTINUE) if error is None else (error, 0)
+            fcntl.ioctl(self.descriptor, _SEND, bytearray(_ANSWER.pack(call, 0, *answer)))
         except OSError:
             return  # the caller has died meanwhile
 
@@ -187,28 +169,20 @@ class Diverter:
         except OSError:
             return b""
 
-    def _apply_rules(self, thread: int, descriptor: int, address_at: int | None) -> bool:
-        """Puts a UDP socket under the rules of the partitions in force. Returns True instead if it
-        is about to send to a declared port that is cut off, which may be too new to have a filter.
-        """
+    def _apply_rules(self, thread: int, descriptor: int) -> None:
+        """Puts a socket under the rules of the partitions in force, if it is for UDP."""
         if not (rules := self._read_rules()):
-            return False
+            return
         try:
-            wanted = _address_in(thread, address_at) if address_at else None
             copy = borrow(_process_of(thread), descriptor)
         except (OSError, OverflowError):
-            return False
-        try:
-            if not is_udp(copy):
-                return False
-            if wanted and wanted[1] in _unpack_rules(rules)[1]:
-                return True
-            # Winnow may change the rules meanwhile, and the old ones must not be left in force.
-            while confine(copy, rules) and (latest := self._read_rules()) not in (rules, b""):
-                rules = latest
-            return False
-        finally:
-            os.close(copy)
+            return
+        applied = b""
+        # Winnow may change the rules meanwhile, and the old ones must not be left in force.
+        while rules and rules != applied and is_udp(copy):
+            confine(copy, rules)
+            applied, rules = rules, self._read_rules()
+        os.close(copy)
 
     def _connect_for(self, thread: int, descriptor: int, address_at: int) -> int | None:
         """Connects the caller's socket to Winnow's proxy, and returns 0 or an error number negated.

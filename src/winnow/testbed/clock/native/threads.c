@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/ptrace.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 struct thread *threads;
@@ -77,7 +78,10 @@ static void begin_call(struct thread *thread)
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call) ||
         begin_file_call(thread, &call) || begin_open(thread, &call))
         return;
-    if (call.orig_rax == SYS_setsockopt) {
+    if (call.orig_rax == SYS_setsockopt && (int)(*argument(&call, 2) & ~1) != SO_RCVTIMEO) {
+        /* skipping.py knows these words. */
+        stop_skipping(thread->process, "asks for the times of packets, which cannot be skipped");
+    } else if (call.orig_rax == SYS_setsockopt) {
         has_socket_timeouts = true;
     } else if (call.orig_rax == SYS_seccomp || call.orig_rax == SYS_prctl) {
         has_own_filter = true;
