@@ -16,4 +16,6 @@ The fix at first knew a hung command by its witness, "no answer", so one that pr
 
 The test suite then found that only an eighth of `grace` was left out at each look, though on a busy machine the looks are further apart. The rest added up, and a starved command was blamed in 3 of 3 runs on overloaded cores. All of a command's wait since the last look is now left out, and 3 of 3 pass. `test_nor_if_winnow_looks_at_it_seldom` shows it.
 
+The test suite, on one core, showed one more gap. Until its reaper has started it, a command has no process, and so was not awake. That time now counts as a wait too, and so does the time before the look that first finds it asleep or gone. `test_nor_while_its_wrapper_is_still_starting_it` shows it.
+
 **Cost.** A command that hangs is reported up to half of `grace` later, and one that waits for the controller gives it that much longer.

@@ -11,6 +11,6 @@ To stop Winnow alone for that long, over and over, did no harm in 12 runs.
 **Fix.** All of a wait is left out. A look notes an *upset* if the waits and lags since the last one, less the CPU that the run itself has used, were over half of the time.
 A violation is blamed only half of `grace` after the latest upset, unless it has stood unchanged for that long while the controller had time to spare. If neither comes about, the run has no verdict, as one that was starved.
 
-**Test.** `tests/testbed/settling/test_overload.py`. HOGS
+**Test.** `tests/testbed/settling/test_overload.py`. With the same busy loops for 40 s, none of 10 runs of Kestrel is now blamed, and each has no verdict.
 
 **Cost.** On such a machine, a true bug whose violation keeps changing gets no verdict, where it was reported with a doubt. A harm that lasts, such as an exit for a lost lease, is [still reported with that doubt](bug-a-paused-worker-failed-a-night.md).

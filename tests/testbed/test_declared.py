@@ -17,6 +17,7 @@ from winnow.testbed import testbed
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.testbed.options import Options
+from winnow.testbed.processes import reaper
 from winnow.testbed.settling import grace
 from winnow.trace.errors import BadInputError
 from winnow.trace.output import output_of
@@ -214,6 +215,21 @@ def test_nor_if_winnow_looks_at_it_seldom(tmp_path: Path, monkeypatch: pytest.Mo
     slow = in_shell(f"! test -e {{state_dir}}/red || taskset -c {core} {work}")
     with busy(core, loops=12):
         assert run(tmp_path, declaring(MARKING, slow), MARK).summary.violation is None
+
+
+def test_nor_while_its_wrapper_is_still_starting_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """On a crowded core that takes long, and the command has no process yet."""
+    slow_reaper = tmp_path / "reaper.py"
+    slow_reaper.write_text(
+        "import os, sys, time\n"
+        "until_s = time.monotonic() + 1.5\n"
+        "while sys.argv[-1] == 'true' and time.monotonic() < until_s: pass\n"
+        f"os.execv(sys.executable, [sys.executable, '-IS', {reaper.__file__!r}, *sys.argv[1:]])"
+    )
+    monkeypatch.setattr(reaper, "__file__", str(slow_reaper))
+    assert run(tmp_path, declaring(in_shell("true"))).summary.violation is None
 
 
 def test_one_that_loops_for_ever_on_a_crowded_core_still_hangs(

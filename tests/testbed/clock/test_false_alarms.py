@@ -10,7 +10,11 @@ import pytest
 
 from tests.minimize.toy import cuts, make_target, winnow
 from winnow.replay.driver import Replayer
+from winnow.testbed.recorder import record
 from winnow.trace.file import read_trace
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 SELECTS = r"""
 #include <arpa/inet.h>
@@ -230,7 +234,9 @@ def test_nor_in_a_replay(tmp_path: Path) -> None:
 def test_nor_by_the_fuzzer_if_it_has_asked_for_such_times_as_it_started(tmp_path: Path) -> None:
     asks = "socket.socket().setsockopt(socket.SOL_SOCKET, 29, 1)"
     target = make_target(tmp_path / "toy", f"{BY_PACKETS}\n    {asks}")
-    assert winnow("fuzz", target, "-t", "ring:4", "--seed", 1, "--events", 40)[0] != 1
+    loaded, ring = load_target(target / "target.toml"), load_topology("ring:4")
+    summary = record(loaded, ring, lambda _: [Line("link-down", a=1, b=2)], None, made_by="fuzz")
+    assert summary.violation is None and not summary.skipped_s
 
 
 @pytest.mark.xfail(reason="the time of adjtimex stays on the machine's clock", strict=True)

@@ -7,7 +7,7 @@ import pytest
 from tests.minimize.toy import make_target
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
-from winnow.testbed.settling import grace
+from winnow.testbed.settling import grace, strain
 from winnow.testbed.settling.settle import STARVED
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
@@ -56,6 +56,7 @@ def summary_of(
 
     monkeypatch.setattr(grace, "cpu_waits_s", waits_s)
     monkeypatch.setattr(grace, "used_cpu_s", lambda _: 0.0)
+    monkeypatch.setattr(strain, "own_cpu_wait_s", lambda: waits_s([]).get("winnow", 0.0))
     path = make_target(folder, GIVING_UP % steps, '"one-master"') / "target.toml"
     path.write_text(path.read_text().replace("grace = 0.5", "grace = 2"))
     options = Options(watches_out_grace=True)
@@ -67,6 +68,7 @@ def test_a_controller_that_never_comes_to_rest_on_an_overloaded_machine_is_not_b
 ) -> None:
     summary = summary_of(tmp_path, monkeypatch, FOR_EVER, waiting_share=0.7)
     assert summary.violation is None and summary.unjudged.endswith(STARVED)
+    assert summary.was_held_up and not summary.is_controllers_doing
 
 
 @pytest.mark.parametrize(

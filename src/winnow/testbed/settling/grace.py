@@ -6,7 +6,7 @@ from math import inf
 from typing import NamedTuple
 
 from winnow.testbed.channels.poller import Stalls
-from winnow.testbed.processes.idleness import cpu_waits_s, is_any_awake, own_cpu_s, used_cpu_s
+from winnow.testbed.processes.idleness import cpu_waits_s, own_cpu_s, used_cpu_s
 from winnow.testbed.processes.process import Process
 from winnow.testbed.testbed import Testbed
 
@@ -31,6 +31,7 @@ class _CommandWatch:
         self._testbed = testbed
         self._command: Process | None = None
         self._real_s, self._used_s = testbed.poller.real_s, 0.0
+        self._is_awake = False
         self._seen_to_use_s: dict[int, float] = {}  # by each of its processes, living or not
 
     def note_processes(self) -> None:
@@ -43,11 +44,14 @@ class _CommandWatch:
         command, real_s = self._testbed.command, self._testbed.poller.real_s
         if command is not self._command:
             self._command, self._used_s, self._seen_to_use_s = command, 0.0, {}
+            self._is_awake = False
         pids = command.pids() if command else []
         used_s = max(used_cpu_s(pids), sum(self._seen_to_use_s.values()), self._used_s)
         unused_s = real_s - self._real_s - (used_s - self._used_s)
         self._real_s, self._used_s = real_s, used_s
-        return max(unused_s, 0.0) if is_any_awake(pids) else 0.0
+        # One that has ended since the last call has been awake until then.
+        was_awake, self._is_awake = self._is_awake, command is not None and command.is_awake()
+        return max(unused_s, 0.0) if was_awake or self._is_awake else 0.0
 
 
 class GraceClock:
