@@ -11,6 +11,7 @@ from tests.minimize.toy import failure, make_target, winnow
 from winnow.minimize.entries import Started
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
+from winnow.trace.violation import Violation
 
 
 def crashing_after(outage: Path, switches: set[int]) -> str:
@@ -88,6 +89,19 @@ def test_a_budget_with_room_for_only_one_slow_batch_is_first_used_to_shrink() ->
     run = RunWithIdleTime(Bug(6, (frozenset([0, 5]),)), 0, 2, Limits(topology=False, is_local=True))
     best = run.until(lambda search: search.mind_the_time(36, 36 - run.now_s, 2)).ledger.best
     assert best and best.inputs == 2
+
+
+@pytest.mark.parametrize(("other", "said"), [(None, "none"), (Violation("crash", ()), "some")])
+def test_a_search_with_no_hit_says_whether_any_replay_failed_in_another_way(
+    other: Violation | None, said: str
+) -> None:
+    class Missing(Run):
+        def attempt(self, started: Started) -> Attempt:
+            violation = other if started.number == 0 else None
+            return Attempt("missed", started.subsequence.identity(), violation=violation)
+
+    finished = Missing(Bug(6, (frozenset([0, 5]),)), 0, 1).until().ledger.finished
+    assert finished and finished.other_violations == said
 
 
 def test_no_single_input_can_go_from_the_result_of_a_window_in_time(tmp_path: Path) -> None:

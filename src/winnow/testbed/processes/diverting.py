@@ -203,7 +203,8 @@ class Diverter:
             if _option(copy, _SO_TYPE) != _STREAM:
                 return None
             mark = f"{self._rules_file.rpartition('/')[0]}/{closed_mark(port)}"
-            if os.access(mark, os.F_OK) and _is_closed(port):
+            # A kernel that cannot be asked says the same of Winnow's own port.
+            if os.access(mark, os.F_OK) and _is_closed(port) and not _is_closed(self._ports[port]):
                 return -errno.ECONNREFUSED
             # This fails if the caller has already bound the socket. The proxy then asks the kernel
             # which process the caller is (see channels/owners.py).
