@@ -11,7 +11,7 @@ from tests.minimize.toy import failure, make_target, winnow
 from winnow.minimize.entries import Started
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
-from winnow.trace.violation import Violation
+from winnow.trace.violation import Violation, Witness
 
 
 def crashing_after(outage: Path, switches: set[int]) -> str:
@@ -91,7 +91,10 @@ def test_a_budget_with_room_for_only_one_slow_batch_is_first_used_to_shrink() ->
     assert best and best.inputs == 2
 
 
-@pytest.mark.parametrize(("other", "said"), [(None, "none"), (Violation("crash", ()), "some")])
+LOOP = Violation("loop", (Witness("loop", "switch 9", "It goes round."),), 0)
+
+
+@pytest.mark.parametrize(("other", "said"), [(None, "none"), (LOOP, "some")])
 def test_a_search_with_no_hit_says_whether_any_replay_failed_in_another_way(
     other: Violation | None, said: str
 ) -> None:
