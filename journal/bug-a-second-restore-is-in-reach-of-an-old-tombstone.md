@@ -10,4 +10,4 @@
 
 **Test.** `test_nor_on_a_farm_that_has_been_restored_before` and `test_nor_is_a_trace_that_is_submitted_again_after_a_restore` in `tests/farm/operate/test_backup_faults.py`.
 
-**Cost.** Stores of an earlier release neither take nor see files with such long generations. Each blob that the farm had already costs one more call and a tombstone. Some room is never freed: the books and counts of a night that was open in the backup, and copies under a base that the restored ledger does not know, unless the restore has replaced them. A store that was away [doubles its blobs](bug-a-store-that-missed-a-restore-doubles-its-blobs.md).
+**Cost.** Stores of an earlier release neither take nor see files with such long generations. Each blob that the farm had already costs one more call and a tombstone. Some room is never freed: the books and counts of a night that was open in the backup, and copies under a base that the restored ledger does not know, unless the restore has replaced them. A store that was away at first [doubled its blobs](bug-a-store-that-missed-a-restore-doubles-its-blobs.md).

@@ -425,7 +425,6 @@ async def test_no_copy_is_dropped_for_a_blob_that_was_not_saved_in_its_place(
         assert await blobs.generations(other.blob_id) == {0}
 
 
-@pytest.mark.xfail(reason="a copy that is newer than its tombstone is always kept", strict=True)
 async def test_a_store_that_was_away_during_a_restore_does_not_double_its_blobs(
     rig: BlobRig, tmp_path: Path
 ) -> None:

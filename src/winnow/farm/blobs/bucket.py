@@ -117,7 +117,7 @@ class BlobBucket:
         async for _ in self.read(key.blob_id):
             pass
 
-    async def delete(self, key: Key, unix_s: float = math.inf) -> None:
+    async def delete(self, key: Key, unix_s: float = math.inf, heir: int | None = None) -> None:
         with _outages():
             await self._store.delete_async(str(key))
 

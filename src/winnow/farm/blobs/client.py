@@ -138,8 +138,8 @@ class StoredBlobs:
             if spare.blob_id == saved.blob_id and spare != saved:
                 try:
                     # The blob is still wanted, so these tombstones have no date, and remove no copy
-                    # elsewhere.
-                    await self._bury(spare, LONG_AGO_UNIX_S)
+                    # elsewhere. Such a copy becomes one more of the generation that was saved.
+                    await self._bury(spare, LONG_AGO_UNIX_S, heir=saved.generation)
                 except UnavailableError:
                     # A copy that stays may be the one that a bucket gives out, so it must be sound.
                     with contextlib.suppress(UnavailableError):
@@ -189,11 +189,10 @@ class StoredBlobs:
         """
         await self._bury(Key(blob_id, generation), self.unix_s())
 
-    async def _bury(self, key: Key, unix_s: float) -> None:
+    async def _bury(self, key: Key, unix_s: float, heir: int | None = None) -> None:
+        stores = self._in_order(key.blob_id)
         try:
-            await first_answers(
-                self._in_order(key.blob_id), lambda store: store.delete(key, unix_s), self._copies
-            )
+            await first_answers(stores, lambda store: store.delete(key, unix_s, heir), self._copies)
         except TooFewAnswersError as error:
             raise UnavailableError(f"blob {key.blob_id} cannot be deleted now: {error}") from error
 

@@ -180,19 +180,19 @@ class BlobFolder:
         self._trust(name for name in doubted - {*map(str, suspects)} if name.startswith(prefix))
         return cost_s
 
-    async def delete(self, key: Key, unix_s: float = math.inf) -> None:
+    async def delete(self, key: Key, unix_s: float = math.inf, heir: int | None = None) -> None:
         """`unix_s` is the farm's time. A later date could delete copies that are yet to come."""
-        await asyncio.to_thread(self._bury, key, min(time.time(), unix_s))
+        await asyncio.to_thread(self._bury, key, min(time.time(), unix_s), heir)
 
     def deletions(self, keys: Iterable[Key]) -> list[tuple[Key, Deletion]]:
         """When each of these files was deleted, of those that have a tombstone. It blocks."""
         found = []
         for key in keys:
             with contextlib.suppress(FileNotFoundError):
-                unix_s = _date_in(self._path(key, _DELETED))
+                unix_s, heir = _read_tombstone(self._path(key, _DELETED))
                 # A date in the future shows that the clock was set back, so it could be any.
                 unix_s = unix_s if unix_s <= time.time() else LONG_AGO_UNIX_S
-                found.append((key, Deletion(unix_s, time.time() - unix_s)))
+                found.append((key, Deletion(unix_s, time.time() - unix_s, heir)))
         return found
 
     def follow_deletion(self, key: Key, deletion: Deletion) -> None:
@@ -204,14 +204,19 @@ class BlobFolder:
 
         The date misleads if the two stores' clocks differ, and the age if either clock has been set
         since. So a copy goes only if it is older by both.
+
+        A restore's tombstone has no date, and names the generation that has taken this one's place.
+        The copy is kept as that, since repair would make three copies of a generation of its own.
         """
         deleted_unix_s = min(deletion.unix_s, time.time() - deletion.age_s)
-        path, later = self._path(key), self._path(Key(key.blob_id, key.generation + 1))
+        heir = deletion.heir if deletion.heir != key.generation else None
+        kept_as = Key(key.blob_id, key.generation + 1 if heir is None else heir)
+        path, later = self._path(key), self._path(kept_as)
         # A copy that is there already may be old enough for a tombstone of its own.
         if _written_unix_s(path) > max(deleted_unix_s, _written_unix_s(later)):
             with self._changing(key):
                 path.rename(later)
-        self._bury(key, deleted_unix_s)
+        self._bury(key, deleted_unix_s, heir)
 
     def drop(self, key: Key) -> None:
         """Removes this store's copy of a file, without marking the file as deleted from
@@ -286,12 +291,13 @@ class BlobFolder:
             self._damage_found += 1
             self._trust([str(key)])
 
-    def _bury(self, key: Key, deleted_unix_s: float) -> None:
+    def _bury(self, key: Key, deleted_unix_s: float, heir: int | None) -> None:
         tombstone = self._path(key, _DELETED)
+        text = repr(deleted_unix_s) if heir is None else f"{deleted_unix_s!r} {heir}"
         with contextlib.ExitStack() as drafts:
             try:
                 stream = self._open_draft(drafts)
-                os.write(stream.fileno(), _with_checksum(repr(deleted_unix_s).encode()))
+                os.write(stream.fileno(), _with_checksum(text.encode()))
                 os.fsync(stream.fileno())
                 with self._changing(key):
                     tombstone.parent.mkdir(exist_ok=True)
@@ -397,15 +403,18 @@ def _written_unix_s(path: Path) -> float:
         return -math.inf
 
 
-def _with_checksum(date: bytes) -> bytes:
-    return b"%s %08x\n" % (date, zlib.crc32(date))
+def _with_checksum(text: bytes) -> bytes:
+    return b"%s %08x\n" % (text, zlib.crc32(text))
 
 
-def _date_in(tombstone: Path) -> float:
-    """The date of a deletion is written in its tombstone, since copying a file changes its own."""
-    text = tombstone.read_bytes()
-    date = text.partition(b" ")[0]
-    return float(date) if text == _with_checksum(date) else LONG_AGO_UNIX_S
+def _read_tombstone(tombstone: Path) -> tuple[float, int | None]:
+    """Gives its date and any heir. The date is in it, since copying changes a file's own."""
+    line = tombstone.read_bytes()
+    text = line.rpartition(b" ")[0]
+    if not text or line != _with_checksum(text):
+        return LONG_AGO_UNIX_S, None
+    date, _, heir = text.partition(b" ")
+    return float(date), int(heir) if heir else None
 
 
 def _blocks_read() -> int:

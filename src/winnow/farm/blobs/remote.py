@@ -64,6 +64,8 @@ class Deletion(Struct, frozen=True, array_like=True):
 
     unix_s: float
     age_s: float
+    # The generation under which a restore has saved the blob anew, if that is why this one went.
+    heir: int | None = None
 
 
 class Stock(Struct, frozen=True):
@@ -148,8 +150,9 @@ class RemoteStore:
         async with self._call("POST", f"copies/{key}/confirm"):
             pass
 
-    async def delete(self, key: Key, unix_s: float = math.inf) -> None:
-        async with self._call("DELETE", f"copies/{key}", params={"unix_s": repr(unix_s)}):
+    async def delete(self, key: Key, unix_s: float = math.inf, heir: int | None = None) -> None:
+        query = {"unix_s": repr(unix_s), "heir": "" if heir is None else str(heir)}
+        async with self._call("DELETE", f"copies/{key}", params=query):
             pass
 
     async def deletions(self, keys: Sequence[Key]) -> dict[Key, Deletion]:

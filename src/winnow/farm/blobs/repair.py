@@ -367,7 +367,8 @@ class Repairer:
             now_s = time.monotonic()
             unix_s = min(told[name][key].unix_s for name in deleted[key])
             age_s = max(told[name][key].age_s + now_s - told_s[name] for name in deleted[key])
-            self._folder.follow_deletion(key, Deletion(unix_s, age_s))
+            heir, *others = {told[name][key].heir for name in deleted[key]}
+            self._folder.follow_deletion(key, Deletion(unix_s, age_s, None if others else heir))
 
         for key in keys:
             if all(key in told[name] for name in deleted[key]):

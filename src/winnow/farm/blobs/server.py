@@ -224,7 +224,9 @@ class BlobServer:
         return web.Response()
 
     async def _delete(self, request: web.Request) -> web.Response:
-        await self._copies.delete(_key_in(request), float(request.query.get("unix_s", "inf")))
+        key, unix_s = _key_in(request), float(request.query.get("unix_s", "inf"))
+        heir = Key.parse(f"{key.blob_id}.{request.query.get('heir')}")
+        await self._copies.delete(key, unix_s, heir.generation if heir else None)
         return web.Response()
 
     async def _list(self, request: web.Request) -> web.Response:
