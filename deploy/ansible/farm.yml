@@ -117,11 +117,25 @@
         coordinator_units: "{{ settings.coordinators | selectattr('host', 'eq', inventory_hostname) | map(attribute='name') | map('regex_replace', '^', 'winnow-coordinator@') | list }}"
         worker_units: "{{ ['winnow-workers'] if 'worker' in roles_here else [] }}"
 
-    # A file and not a fact, so that a run which stops half-way is finished by the next.
+    # These go by files and not by what this run has changed, so that a run which stops half-way is
+    # finished by the next.
+    - name: See whether the units were marked for what is installed now
+      ansible.builtin.shell: |
+        installed=$({ readlink /opt/winnow; cat /etc/winnow/*.json /etc/winnow/*.key /etc/systemd/system/winnow-*.service; } 2>/dev/null | sha256sum)
+        echo "$installed"
+        [ "$installed" = "$(cat /etc/winnow/marked-for 2>/dev/null)" ]
+      register: marked
+      changed_when: marked.rc != 0
+      failed_when: marked.rc not in [0, 1]
+
     - name: Mark the units that must be restarted
       ansible.builtin.copy: { content: "", dest: "/run/{{ item }}.outdated", mode: "0644" }
       loop: "{{ store_units + coordinator_units + worker_units }}"
-      when: program is changed or secrets is changed or key is changed or units is changed
+      when: marked is changed or program is changed or secrets is changed or key is changed or units is changed
+
+    - name: Note what they were marked for
+      ansible.builtin.copy: { content: "{{ marked.stdout }}", dest: /etc/winnow/marked-for, mode: "0600" }
+      when: marked is changed
 
     - name: Stop every node, since old and new passwords do not mix
       ansible.builtin.systemd: { name: "{{ item }}", state: stopped }

@@ -99,3 +99,33 @@ def test_the_playbook_stops_at_once_for_a_store_that_its_inventory_lacks(tmp_pat
             [*command, DEPLOY / "ansible/farm.yml"], stdin=subprocess.DEVNULL, capture_output=True
         )
         assert (done.returncode != 0, b"Add s6 to [stores]" in done.stdout) == (last == 5,) * 2
+
+
+def test_a_playbook_that_was_interrupted_still_restarts_the_nodes_when_it_is_run_again(
+    tmp_path: Path,
+) -> None:
+    """Only the tasks that switch the release and that mark the units are run, in a folder."""
+    text = (DEPLOY / "ansible/farm.yml").read_text()
+    for folder in ("opt", "etc", "run"):
+        text = text.replace(f"/{folder}/", f"{tmp_path}/{folder}/")
+    for folder in ("opt/old", "opt/new", "etc/winnow", "run"):
+        (tmp_path / folder).mkdir(parents=True)
+    tasks = re.split(r"(?=^    - name: )", text, flags=re.MULTILINE)
+    switching = [task for task in tasks if "register: program" in task]
+    marking = [task for task in tasks if re.match(r".*([Mm]ark)", task)]
+    mark = tmp_path / "run/winnow-workers.outdated"
+
+    def is_marked_after(release: str, some: list[str]) -> bool:
+        mark.unlink(missing_ok=True)
+        facts = {"release": f"{tmp_path}/opt/{release}", "worker_units": ["winnow-workers"]}
+        facts |= {"store_units": [], "coordinator_units": []}
+        unchanged = {name: {"changed": False} for name in ("secrets", "key", "units")}
+        play = "- hosts: localhost\n  gather_facts: false\n  tasks:\n" + "".join(some)
+        (tmp_path / "play.yml").write_text(play)
+        _run("ansible-playbook", "-e", json.dumps(facts | unchanged), tmp_path / "play.yml")
+        return mark.exists()
+
+    assert is_marked_after("old", switching + marking)
+    assert not is_marked_after("new", switching)
+    assert is_marked_after("new", switching + marking)
+    assert not is_marked_after("new", switching + marking)
