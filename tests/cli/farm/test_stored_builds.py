@@ -20,6 +20,7 @@ from winnow import api
 from winnow.cli import connection
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
+from winnow.farm.rechecks.bug_traces import traces_of_bug
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.farm.store.client import connect
@@ -275,6 +276,22 @@ def test_one_fixed_bug_whose_trace_is_past_the_retention_does_not_stop_regress(
     assert done.returncode == 0, (
         f"the check of another controller exits with {done.returncode}: {done.stderr}"
     )
+
+
+def test_a_bug_that_a_fix_has_set_apart_by_its_result_alone_is_checked_by_that(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """While it was only one more failure of another bug, the retention deleted its original."""
+    old, client = toy_build(tmp_path / "v1", "crash"), connection.connect()
+    bug = bug_found_in(old, "v1")
+    assert bug_found_in(old, "v1") == bug
+    assert asyncio.run(sweep(farm, spares_originals=True)) == 1
+    listed = client.bug(bug)
+    (other,) = (each.job for each in listed.failures if each.job != listed.bug.job)
+    made, warnings = client.split(bug, [other], "key", is_news=True), list[str]()
+    traces = traces_of_bug(client, made, with_original=True, other_shapes=0, warn=warnings.append)
+    assert [each.name for each in traces] == ["minimal trace"]
+    assert "original was deleted" in warnings[0]
 
 
 def compiled_build(folder: Path, mode: str, name: str) -> Path:

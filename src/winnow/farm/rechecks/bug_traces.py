@@ -35,7 +35,9 @@ def traces_of_bug(
     then the best of each bug that was merged into it, and each result by which it has come back.
 
     If one of them is gone, it raises BadInputError after giving all the others. A check that lacks
-    a trace can still find the bug, but cannot call it fixed.
+    a trace can still find the bug, but cannot call it fixed. The exception is a bug that the fix of
+    another has set apart by its result alone, since the retention had deleted its original. That
+    result stands in for the original here too, as it did there (leftovers.py).
     """
     if bug.state == "unsorted":
         raise BadInputError(f"{bug.bug} may be several bugs (give it a trace of one, as a file)")
@@ -69,6 +71,9 @@ def traces_of_bug(
         try:
             trace = FailingTrace(name, client.fetch(blob), blob)
         except BadInputError as error:
+            if name == "original" and bug.split_unix_s is not None:
+                warn("Its original was deleted before it became a bug, so it is not replayed.")
+                continue
             advice = "submit it again, or give `winnow fixed` an --original"
             gone.append(f"its {name} cannot be replayed: {error} ({advice})")
             continue
