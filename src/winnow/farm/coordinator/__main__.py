@@ -46,6 +46,18 @@ class _Server(uvicorn.Server):
         """Turns uvicorn's graceful shutdown off. Clients must cope with a sudden end anyway."""
         yield
 
+    async def main_loop(self) -> None:
+        """Hangs up as it ends. Otherwise uvicorn would answer each request that is cancelled with
+        500, although it may have made a job.
+        """
+        try:
+            await super().main_loop()
+        finally:
+            for listening in self.servers:
+                listening.close()
+            for connection in [*self.server_state.connections]:
+                connection.transport.abort()
+
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
