@@ -1,6 +1,7 @@
 """The Python API, and the pytest plugin on top of it."""
 
 import json
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -101,3 +102,17 @@ def test_pytest_runs_results_and_scenarios_once_a_target_is_named(tmp_path: Path
     told = outcome("--winnow-target", "bad", "-m", "winnow")
     for words in ("2 failed, 1 deselected", "The bug is back", "crash after input 1", "no port 1"):
         assert words in told
+
+
+def test_an_older_result_is_not_returned_to_a_caller_that_ignores_its_children(
+    tmp_path: Path,
+) -> None:
+    """Such a caller is told that every child has exited with 0."""
+    older = crash_trace(toy_build(tmp_path / "bad", "crash"), tmp_path / "older.trace")
+    (tmp_path / "junk").write_text("no trace")
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        with pytest.raises(RuntimeError, match="this is not a trace"):
+            api.minimize(tmp_path / "junk", older)
+    finally:
+        signal.signal(signal.SIGCHLD, before)

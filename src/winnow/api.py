@@ -201,9 +201,12 @@ def minimize(
         command += ["--json", *(["--jobs", str(jobs)] if jobs else [])]
         command += [] if max_seconds is None else ["--max-seconds", str(max_seconds)]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
-        if done.returncode == _NOT_CERTIFIED:
-            raise NotCertifiedError(json.loads(done.stdout)["reason"])
-        if done.returncode:
+        # A caller that ignores SIGCHLD is told 0 whatever the status was, so the answer decides.
+        has_ended = done.returncode in (0, _NOT_CERTIFIED) and done.stdout
+        answer = json.loads(done.stdout) if has_ended else {}
+        if answer.get("certified") is False:
+            raise NotCertifiedError(answer["reason"])
+        if not answer.get("certified"):
             kind = BadInputError if done.returncode == _BAD_INPUT else RuntimeError
             raise kind(done.stderr.strip())
         return file.read_trace(result)

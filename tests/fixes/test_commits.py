@@ -1,6 +1,8 @@
 """`winnow bisect` over a git repository, whose build step writes the controller's mode."""
 
+import json
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -59,6 +61,15 @@ def test_a_commit_that_does_not_build_stays_a_suspect(trace: Path) -> None:
     suspects = [commit("does-not-build", ""), commit("has-the-bug", BAD)]
     found = as_json("bisect", trace, "--good", "v1", "--build-command", BUILD, status=4)
     assert (found["first_bad"], found["suspects"]) == (None, suspects)
+
+
+def test_even_if_winnow_was_started_by_a_program_that_ignores_its_children(trace: Path) -> None:
+    """That is inherited, and makes every command seem to have exited with 0."""
+    suspects = [commit("does-not-build", ""), commit("has-the-bug", BAD)]
+    command = [sys.executable, "-m", "winnow", "bisect", str(trace), "--good", "v1", "--json"]
+    command += ["--build-command", BUILD]
+    done = subprocess.run(["env", "--ignore-signal=CHLD", *command], capture_output=True)
+    assert (done.returncode, json.loads(done.stdout).get("suspects")) == (4, suspects)
 
 
 def test_a_commit_that_is_wrongly_called_good_blames_no_later_one(trace: Path) -> None:

@@ -357,3 +357,13 @@ def test_the_states_of_that_side_are_compared(tmp_path: Path) -> None:
 def test_an_invariant_with_nobody_to_look_at_has_judged_nothing(tmp_path: Path) -> None:
     summary = run(tmp_path, at_fault(1), *cuts((0, 1), (2, 3), (3, 4)), MARK).summary
     assert "tidy" in summary.idle_invariants
+
+
+def test_a_failed_command_is_not_forgotten_if_the_controller_then_drops_its_switches(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    failed = tmp_path / "failed"
+    check = in_shell(f"! test -e {{state_dir}}/red || ! touch {failed}")
+    monkeypatch.setattr(testbed.Testbed, "is_healthy", lambda *_: not failed.exists())
+    summary = run(tmp_path, declaring(MARKING, check), MARK).summary
+    assert summary.violation or summary.unjudged

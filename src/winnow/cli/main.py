@@ -191,6 +191,8 @@ def _repeat_a_lost_interrupt(lost: "sys.UnraisableHookArgs") -> None:
 
 def main() -> None:
     sys.unraisablehook = _repeat_a_lost_interrupt
+    # If our parent has had it ignored, every command that we run would seem to exit with 0.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     try:
         app()
     except OSError:  # not even a mistake in the arguments could be told

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, all_of, run, toy
 from winnow.testbed.processes.log_files import LogFile
 from winnow.trace.events import StateChange
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import Target, TargetFile
 
 
 def test_a_log_is_followed_through_half_lines_rotation_and_truncation(tmp_path: Path) -> None:
@@ -89,3 +89,11 @@ def test_a_line_in_a_log_file_is_a_state_change(tmp_path: Path) -> None:
 def test_a_crash_is_known_by_the_error_in_its_log_file(tmp_path: Path) -> None:
     violation = run(tmp_path, logging_to_a_file(toy(MODE="crash")), LINK_DOWN).summary.violation
     assert violation and violation.witnesses[0].place == "ValueError: no port #"
+
+
+def test_a_log_that_came_with_the_targets_files_is_no_part_of_the_run(tmp_path: Path) -> None:
+    target, stale = toy(), TargetFile("log", b"rerouted 7\n")
+    command = ("sh", "-c", '"$@" >> {here}/log', "sh", *target.command)
+    target = replace(target, command=command, logs=("{here}/log",), files=(*target.files, stale))
+    changes = all_of(run(tmp_path, target, LINK_DOWN), StateChange)
+    assert [change.groups for change in changes] == [(("count", "1"),)] * 2

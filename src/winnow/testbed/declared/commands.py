@@ -46,9 +46,9 @@ def ask_for_voters(testbed: Testbed) -> list[frozenset[int]]:
 
 def check_commands(
     testbed: Testbed, elapsed_s: Callable[[], float], grace_s: float
-) -> Violation | None:
+) -> Violation | str | None:
     """Checks each invariant that the target file gives as a command, and returns the first
-    violation, if there is one.
+    violation, if there is one. If a command failed and could not be tried again, it says so.
 
     `grace_s` is the time that the controller gets to mend a violation, and `elapsed_s` tells how
     much of it has been used so far.
@@ -74,6 +74,9 @@ def check_commands(
             if not invariant.retry or began_s >= deadline_s or has_hung:
                 return testbed.crash or Violation(invariant.name, (witness,))
             testbed.run_until(lambda: False, own_grace_s / _TRIES_PER_GRACE)
+            may_retry = testbed.run_until(partial(testbed.may_judge, invariant), own_grace_s)
+            if not (may_retry or testbed.crash):
+                return f'"{invariant.name}" failed, and then lacked the replicas that it needs'
     return testbed.crash
 
 

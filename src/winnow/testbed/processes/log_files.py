@@ -143,6 +143,15 @@ class LogFile:
                 self._stream = self._path.open("rb", buffering=0)
                 self._drain()
 
+    def pass_over(self) -> None:
+        """Goes past what the file holds already, and hands none of it on."""
+        on_line, self._on_line = self._on_line, lambda _line: None
+        self._lines = LineReader(self._on_line)
+        self.read()
+        if self._stream:
+            self._stream.seek(0, os.SEEK_END)
+        self._on_line, self._lines = on_line, LineReader(on_line)
+
     def end_line(self) -> None:
         """Hands on a last line that has no newline. Call it once the writer has ended."""
         if self._lines.unfinished:

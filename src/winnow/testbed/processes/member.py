@@ -76,6 +76,8 @@ class Member:
         self._logs = [
             LogFile(here / expand(path, placeholders), self._read_logged_line) for path in spec.logs
         ]
+        for log in self._logs:
+            log.pass_over()  # it may have come with the target's files
         self.readiness = ReadinessProbe(spec.ready, placeholders, self.run)
 
     def __str__(self) -> str:

@@ -221,6 +221,8 @@ def _judge_by_commands(testbed: Testbed, clock: GraceClock, grace_s: float) -> S
         return inf if clock.is_exhausted() else clock.elapsed_s()
 
     violation = check_commands(testbed, elapsed_s, grace_s)
+    if isinstance(violation, str):
+        return Settled(None, unjudged=violation)
     if violation and clock.is_exhausted() and not testbed.crash:
         return Settled(None, was_starved=True, unjudged="the invariants' commands took too long")
     return Settled(violation, unjudged=_why_dead(testbed))
