@@ -8,10 +8,12 @@ import pytest
 
 from bench.farm.standin import TARGET
 from tests.farm.store.memory import MemoryStorage
+from winnow.farm.worker import installer as installers
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.processes.installs import installed_folder
+from winnow.testbed.processes.installs import install, installed_folder
+from winnow.trace.targets import bundles
 from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.targets.target import Target
 
@@ -69,3 +71,69 @@ def test_a_workers_advice_names_the_folder_to_install_in(
     installer = Installer(cast(Sandbox, None), MemoryStorage().blobs, may_install=False)
     with pytest.raises(ChildFailedError, match=f"WINNOW_INSTALLS={tmp_path.resolve()}"):
         asyncio.run(installer.provide(TARGET))
+
+
+@pytest.fixture
+def bundled(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> tuple[Target, Path, MemoryStorage]:
+    """A target, the program in its unpacked bundle, and stores that have the archive."""
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    monkeypatch.setattr(installers, "CHECKING_SHARE", 1e9, raising=False)
+    (tmp_path / "dist" / "bin").mkdir(parents=True)
+    (tmp_path / "dist" / "bin" / "program").write_text("add")
+    (tmp_path / "dist" / "link").symlink_to("/nowhere")
+    bundle, storage = bundles.pack_bundle(tmp_path / "dist"), MemoryStorage()
+    asyncio.run(storage.blobs.put(bundles.archive_of(bundle)))
+    target = Target("example", ("true",), bundle=bundle)
+    return target, bundles.unpacked_folder(bundle) / "bin" / "program", storage
+
+
+def new_installer(storage: MemoryStorage, folder: Path) -> Installer:
+    return Installer(Sandbox("bubblewrap", (), folder), storage.blobs, may_install=True)
+
+
+@pytest.mark.parametrize("harm", ["flipped", "removed", "flipped, and never listed"])
+def test_a_worker_mends_a_bundle_that_its_disk_has_damaged(
+    bundled: tuple[Target, Path, MemoryStorage], tmp_path: Path, harm: str
+) -> None:
+    target, program, storage = bundled
+    asyncio.run(new_installer(storage, tmp_path).provide(target))
+    program.unlink() if harm == "removed" else program.write_text("aed")
+    if "listed" in harm:
+        program.parents[1].with_suffix(".hashes").unlink(missing_ok=True)
+    asyncio.run(new_installer(storage, tmp_path).provide(target))
+    assert program.read_text() == "add"
+
+
+def test_no_worker_of_that_machine_hands_in_a_failure_of_the_damaged_copy(
+    bundled: tuple[Target, Path, MemoryStorage], tmp_path: Path
+) -> None:
+    target, program, storage = bundled
+    workers = [new_installer(storage, tmp_path) for _ in range(2)]
+
+    async def story() -> None:
+        for each in workers:
+            await each.provide(target)
+        program.parents[1].with_suffix(".hashes").write_text("only the list is damaged")
+        program.with_name("added").touch()
+        for each in workers:
+            await each.require_undamaged()
+        program.write_text("aed")
+        for each in workers:
+            with pytest.raises(OSError, match="damaged"):
+                await each.require_undamaged()
+            await each.provide(target)
+            await each.require_undamaged()
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="only a worker's bundles are read back", strict=True)
+def test_a_damaged_file_that_an_install_command_made_is_mended_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    target = installing("echo add > {installed}/program")
+    install(target)
+    (installed_folder(target) / "program").write_text("aed\n")
+    asyncio.run(new_installer(MemoryStorage(), tmp_path).provide(target))
+    assert (installed_folder(target) / "program").read_text() == "add\n"

@@ -2,7 +2,9 @@
 
 import asyncio
 import dataclasses
+import logging
 import os
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from itertools import filterfalse
@@ -19,12 +21,18 @@ from winnow.trace.targets.target import Bundle, Target
 
 # How package managers find a mirror, a proxy and the certificates for them.
 _PASSED_ON = ("PIP_", "UV_", "NPM_CONFIG_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_")
+# Reading a bundle back takes at most this share of a worker's time, so a large one is read seldom.
+CHECKING_SHARE = 0.02
+
+logger = logging.getLogger(__name__)
 
 
 class Installer:
     def __init__(self, sandbox: Sandbox, blobs: Blobs, may_install: bool) -> None:
         self._blobs = blobs
         self._fetches: dict[Bundle, asyncio.Task[None]] = {}
+        self._checked_until_s: dict[Bundle, float] = {}
+        self._provided: dict[Bundle, int | None] = {}  # last, with when each had been mended
         self._sandbox = sandbox
         self._may_install = may_install
         # A sandbox protects the folder of installs, and hides the locks in it, only if those exist
@@ -43,6 +51,9 @@ class Installer:
             # The fetch goes on if this task is cancelled, so that the next task need not begin it
             # again.
             await asyncio.shield(self._fetches[bundle])
+        for bundle in target.bundles:
+            await self._check(bundle)
+        self._provided = {bundle: bundles.last_mended_ns(bundle) for bundle in target.bundles}
         if is_installed(target):
             return
         if not self._may_install:
@@ -56,6 +67,42 @@ class Installer:
         except StartError as error:
             raise ChildFailedError(str(error)) from error
 
+    async def require_undamaged(self) -> None:
+        """Raises OSError if this disk has damaged a bundle since it was provided.
+
+        A run that has used it was not of the build that its trace names. Any worker of this machine
+        may be the one that has noticed.
+        """
+        for bundle, mended_ns in self._provided.items():
+            await self._check(bundle)
+            if bundles.last_mended_ns(bundle) != mended_ns:
+                raise OSError(f"its disk had damaged the bundle {bundle.blob_id[:12]}")
+
+    async def _check(self, bundle: Bundle) -> None:
+        """Reads an unpacked bundle back, if that is due, and mends it if need be."""
+        began_s = time.monotonic()
+        is_due = began_s >= self._checked_until_s.get(bundle, began_s)
+        # With no sandbox, the controller itself may have changed its files.
+        if is_due and self._sandbox.kind != "none" and bundles.is_unpacked(bundle):
+            is_undamaged = await asyncio.to_thread(bundles.is_undamaged, bundle)
+            took_s = time.monotonic() - began_s
+            if not is_undamaged:
+                logger.error("bundle %s may be damaged, and is fetched again", bundle.blob_id[:12])
+                await asyncio.shield(self._mend(bundle))
+            self._checked_until_s[bundle] = began_s + took_s / CHECKING_SHARE
+
+    async def _mend(self, bundle: Bundle) -> None:
+        with ExitStack() as stack:
+            await asyncio.to_thread(stack.enter_context, bundles.unpacking_lock(bundle))
+            draft = stack.enter_context(bundles.draft_file())
+            await self._download(bundle, draft)
+            await asyncio.to_thread(bundles.mend_bundle, bundle, draft)
+
+    async def _download(self, bundle: Bundle, draft: Path) -> None:
+        with draft.open("wb") as stream:
+            async for chunk in self._blobs.stream(bundle.blob_id):
+                await asyncio.to_thread(stream.write, chunk)
+
     async def _fetch(self, bundle: Bundle) -> None:
         """Downloads and unpacks a build.
 
@@ -67,9 +114,7 @@ class Installer:
             if bundles.is_unpacked(bundle):
                 return  # by another worker on this machine
             draft = stack.enter_context(bundles.draft_file())
-            with draft.open("wb") as stream:
-                async for chunk in self._blobs.stream(bundle.blob_id):
-                    await asyncio.to_thread(stream.write, chunk)
+            await self._download(bundle, draft)
             await asyncio.to_thread(bundles.unpack_bundle, bundle, draft)
 
     def _install(self, target: Target) -> None:

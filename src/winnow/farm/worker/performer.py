@@ -327,6 +327,7 @@ class SandboxedPerformer:
         summary = (await vet(parse_cover, trace)).summary
         if summary.violation is None:
             raise ChildFailedError("its failing trace has no violation")
+        await self._installer.require_undamaged()
         receipt = await self._outbox.send(task.job, trace)
         if receipt is None:
             return Fuzzed(events, unjudged=_UNDELIVERED, is_undelivered=True)

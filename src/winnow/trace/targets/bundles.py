@@ -6,6 +6,8 @@ as `{bundle}`. In the folder of installs:
 
     bundles/ID.tar.zst     the archive. It may be the only copy, so Winnow never deletes it
     bundles/ID/            unpacked. Deleted when it has been idle for long, or room is short
+    bundles/ID.hashes      the hash of each unpacked file, by which a worker notices damage
+    bundles/ID.mended      touched whenever such damage is mended
     bundles/packed/HASH    which archive a folder gave, by the hash of its files' sizes and times
     locks/NAME.lock        held while a build is unpacked or installed
 
@@ -14,6 +16,7 @@ A worker keeps only the unpacked folder, since the farm has the archive.
 
 import fcntl
 import hashlib
+import json
 import os
 import re
 import secrets
@@ -39,6 +42,7 @@ INSTALLS_VARIABLE = "WINNOW_INSTALLS"
 IDLE_S = (3 * 86400.0, 600.0)
 # So much of the disk must stay free after a bundle is unpacked, for the runs themselves.
 SPARE_BYTES = 2**30
+_END_OF_HASHES = "end"
 
 # Where Python's installers note the folder from which a package is imported in place.
 _PATH_LINE = re.compile(r"^(/.*?)\s*$", re.MULTILINE)
@@ -173,16 +177,92 @@ def is_unpacked(bundle: Bundle) -> bool:
 
 def unpack_bundle(bundle: Bundle, source: Path) -> None:
     """Unpacks a large build from the archive at `source`. The caller must hold `unpacking_lock`."""
+    with _fresh_copy(bundle, source) as fresh:
+        fresh.rename(unpacked_folder(bundle))
+
+
+def is_undamaged(bundle: Bundle) -> bool:
+    """Whether every file of an unpacked build is known to be as it was. It reads them all."""
+    folder = unpacked_folder(bundle)
+    with suppress(OSError, ValueError, TypeError):
+        return all(_hash_of(folder / name) == hashed for name, hashed in _listed_hashes(folder))
+    return False
+
+
+def mend_bundle(bundle: Bundle, source: Path) -> None:
+    """Puts back the damaged files of an unpacked build.
+
+    The folder stays in place, since other runs may be using it. The caller must hold
+    `unpacking_lock`.
+    """
+    folder = unpacked_folder(bundle)
+    with _fresh_copy(bundle, source) as fresh:
+        for name, hashed in _listed_hashes(folder):
+            if _hash_of(folder / name) != hashed:
+                (folder / name).parent.mkdir(parents=True, exist_ok=True)
+                # Before and after, for the runs that end or begin meanwhile.
+                folder.with_suffix(".mended").touch()
+                (fresh / name).replace(folder / name)
+                folder.with_suffix(".mended").touch()
+
+
+def last_mended_ns(bundle: Bundle) -> int | None:
+    with suppress(OSError):
+        return unpacked_folder(bundle).with_suffix(".mended").stat().st_mtime_ns
+    return None
+
+
+@contextmanager
+def _fresh_copy(bundle: Bundle, source: Path) -> Iterator[Path]:
+    """Unpacks a build beside its folder, and lists the hashes of its files."""
     folder = unpacked_folder(bundle)
     partial = folder.with_suffix(".partial")
     remove_folder(partial)
     _make_room(folder.parent, bundle.unpacked_bytes + SPARE_BYTES)
     try:
         archive.unpack(source, partial, bundle.unpacked_bytes)
+        with draft_file() as draft:
+            with draft.open("w") as hashes:
+                for path in _files_in(partial):
+                    print(json.dumps([str(path.relative_to(partial)), _hash_of(path)]), file=hashes)
+                print(_END_OF_HASHES, file=hashes)
+            draft.rename(folder.with_suffix(".hashes"))
         os.sync()  # or a power cut could leave the folder without its files
-        partial.rename(folder)
+        yield partial
     finally:
         remove_folder(partial)
+
+
+def _files_in(folder: Path) -> Iterator[Path]:
+    """It does not recurse, since an archive may nest its folders very deeply."""
+    waiting = [folder]
+    while waiting:
+        with os.scandir(waiting.pop()) as entries:
+            for entry in entries:
+                if entry.is_dir(follow_symlinks=False):
+                    waiting.append(Path(entry.path))
+                else:
+                    yield Path(entry.path)
+
+
+def _listed_hashes(folder: Path) -> Iterator[tuple[str, str]]:
+    with folder.with_suffix(".hashes").open() as lines:
+        for line in lines:
+            if line.strip() == _END_OF_HASHES:
+                return
+            name, hashed = map(str, json.loads(line))
+            yield name, hashed
+    raise ValueError("the list of hashes is cut short")
+
+
+def _hash_of(path: Path) -> str:
+    try:
+        if path.is_symlink():
+            return f"link to {path.readlink()}"
+        with path.open("rb") as stream:
+            return hashlib.file_digest(stream, "sha256").hexdigest()
+    except OSError:
+        return "unreadable"
 
 
 @contextmanager
@@ -226,5 +306,6 @@ def _make_room(bundles: Path, needed_bytes: int) -> None:
                 with locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
                     # It is renamed first, so that no run can take a half-deleted bundle for whole.
                     remove_folder(folder.rename(folder.with_suffix(".gone")))
+                    folder.with_suffix(".hashes").unlink(missing_ok=True)
     if (free_bytes := shutil.disk_usage(bundles).free) < needed_bytes:
         raise OSError(0, f"it needs {needed_bytes >> 20} MiB, and {free_bytes >> 20} are free")
