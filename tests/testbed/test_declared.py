@@ -22,6 +22,7 @@ from winnow.testbed.settling import grace
 from winnow.trace.errors import BadInputError
 from winnow.trace.output import output_of
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.violation import Violation
@@ -336,6 +337,7 @@ TWO_FROM_THREE = [(one, other) for one in (3, 4) for other in (0, 1, 2)]
         (1, cuts(*TWO_FROM_THREE, way="in"), False),
         (1, [*cuts(*TWO_FROM_THREE, way="in"), *cuts(*TWO_FROM_THREE, way="out")], True),
         (1, [*cuts(*TWO_FROM_THREE[:3]), {"do": "controller-crash", "replica": 4}], True),
+        (1, [*cuts((1, 4)), {"do": "partition", "replica": 4, "way": "in"}], False),
     ],
 )
 def test_in_a_split_between_pairs_the_majoritys_side_is_judged(
@@ -343,6 +345,12 @@ def test_in_a_split_between_pairs_the_majoritys_side_is_judged(
 ) -> None:
     violation = verdict(tmp_path, at_fault(replica), *partitions, MARK)
     assert (violation is not None) == is_blamed
+
+
+def test_but_not_while_both_sides_reach_a_store_on_another_machine(tmp_path: Path) -> None:
+    store = ProcessSpec("store", ("sleep", "3600"), on="store")
+    target = replace(at_fault(1), processes=(store,), machines={"store": 1})
+    assert verdict(tmp_path, target, *cuts(*TWO_FROM_THREE), MARK) is None
 
 
 def test_the_states_of_that_side_are_compared(tmp_path: Path) -> None:

@@ -273,8 +273,10 @@ class Deployment:
         reachable = set(filter(self.is_reachable, everyone))
         if not (machine in reachable and self.machines[machine].is_ready):
             return False
-        side = conditions.side_of(machine, reachable)
-        return 2 * len(side) > len(everyone) and conditions.cut_from(machine) <= everyone - side
+        running = {each.id.machine for each in self.supervisor.members if each.is_running}
+        side = conditions.side_of(machine, running)
+        has_majority = 2 * len(side & reachable) > len(everyone)
+        return has_majority and conditions.cut_from(machine) <= everyone - side
 
     def answerable_for(self, invariant: DeclaredInvariant) -> list[int]:
         on = machines_for(invariant.on, self.target) if invariant.command else None
