@@ -30,7 +30,8 @@ from winnow.farm.messages import (
 )
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker import child
-from winnow.farm.worker.child_requests import ChildAnswer
+from winnow.farm.worker.child_handle import ChildHandle
+from winnow.farm.worker.child_requests import ChildAnswer, NextRun
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -38,7 +39,9 @@ from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
+from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Subsequence
+from winnow.testbed.processes.memory import MemoryWatch
 from winnow.trace.events import Input, Summary
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.scenarios.lines import Line
@@ -353,3 +356,26 @@ def test_a_single_run_that_its_machine_has_spoilt_is_made_again(
         assert isinstance(outcome, Fuzzed) and outcome.unjudged == why
     else:
         assert outcome == Failed(f"no verdict: {why}", "task")
+
+
+@pytest.mark.parametrize(
+    ("ending", "unfinished"), [("kill -9 $$", 0), ("exit 137", 0), ("exit 1", 1)]
+)
+def test_a_run_is_not_held_against_the_controller_if_somebody_has_killed_the_child(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str, unfinished: int
+) -> None:
+    """A sandbox passes a kill on as 137, and the watchdog for a hang exits with 1."""
+    counts = ShiftCounts(runs=1)
+
+    async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
+        if not isinstance(request, NextRun):
+            return ChildAnswer(lesson=counts, has_more_runs=True)
+        dying = ["sh", "-c", f"head -c 1 > /dev/null; {ending}"]
+        return await (await ChildHandle.open(Sandbox("none", (), tmp_path), dying)).ask(
+            request, 120
+        )
+
+    monkeypatch.setattr(MemoryWatch, "has_run_out", False)
+    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
+    asyncio.run(_fuzz("true", tmp_path, book="", seconds=60))
+    assert (counts.unjudged, counts.unfinished) == (1, unfinished)

@@ -27,6 +27,8 @@ MEASURE_EVERY_S = 0.25
 # Only one measurement in this many includes the controller's open files, since 400 switches make
 # for thousands of them.
 THOROUGH_EVERY = 8
+# A sandbox may pass the signal on as a shell does.
+_KILLED = {status for it in (signal.SIGKILL, signal.SIGTERM) for status in (-it, 128 + it)}
 _TAIL_BYTES = 1500
 _LOOK_FOR_FIRST_PROCESS_S = 0.005
 
@@ -39,6 +41,10 @@ class ChildFailedError(Exception):
     def __init__(self, reason: str, *, may_be_a_bug: bool = False) -> None:
         super().__init__(reason)
         self.may_be_a_bug = may_be_a_bug  # of the controller's, which may come only now and then
+
+
+class ChildKilledError(ChildFailedError):
+    """Somebody other than its worker has killed the child, and not for lack of memory."""
 
 
 def _mark_of_installs() -> str:
@@ -128,13 +134,24 @@ class ChildHandle:
         lacked_memory = exchange.done() and memory.has_run_out
         trouble = "died" if exchange.done() else f"was stopped after {limit_s:.0f} s"
         trouble += " when the machine's memory had run out" if lacked_memory else ""
+        was_killed = exchange.done() and not lacked_memory and await self._status() in _KILLED
         exchange.cancel()
         await self.close()
         if self._stopped_for:
             raise self._stopped_for
         last_words = self._tail.decode(errors="replace").strip()
         reason = f"the process that ran it {trouble}. {last_words}".strip()
+        if was_killed:
+            raise ChildKilledError(reason)
         raise ChildFailedError(reason, may_be_a_bug=lacked_memory)
+
+    async def _status(self) -> int | None:
+        """The child's exit status, if it ends in a moment."""
+        # Without a sandbox, a stray descendant may hold the pipe open for ever.
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ABORT_PATIENCE_S):
+                await self._process.wait()
+        return self._process.returncode
 
     async def close(self) -> None:
         if self._watcher:
@@ -190,10 +207,7 @@ class ChildHandle:
                 os.killpg(self._process.pid, signal.SIGKILL)
         assert self._process.stdin is not None
         self._process.stdin.close()
-        # Without a sandbox, a stray descendant may hold the pipe open for ever.
-        with suppress(TimeoutError):
-            async with asyncio.timeout(ABORT_PATIENCE_S):
-                await self._process.wait()
+        await self._status()
         await asyncio.wait([self._listener], timeout=ABORT_PATIENCE_S)
         self._listener.cancel()
         await asyncio.to_thread(remove_folder, self._scratch)

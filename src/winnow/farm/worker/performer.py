@@ -41,7 +41,7 @@ from winnow.farm.store.interface import (
 )
 from winnow.farm.vetting import vet
 from winnow.farm.worker import child_requests
-from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
+from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle, ChildKilledError
 from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
 from winnow.farm.worker.cores import Cores
 from winnow.farm.worker.disk import BlobCache, Outbox, ReplayTimesLog
@@ -302,7 +302,8 @@ class SandboxedPerformer:
         except ChildFailedError as error:
             self._sandbox.require_room()
             if answer.lesson is not None:  # the run that was under way must not vanish
-                answer.lesson.add(ShiftCounts.of_unjudged(1, str(error)))
+                is_its_own = not isinstance(error, ChildKilledError)
+                answer.lesson.add(ShiftCounts.of_unjudged(1, str(error), is_unfinished=is_its_own))
         counts = answer.lesson
         if counts is None:
             raise ChildFailedError("it did not say what it had done")

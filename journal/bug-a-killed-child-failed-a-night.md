@@ -1,0 +1,13 @@
+# One kill of a worker's child process failed a sound build's night
+
+**How it showed.** The sandboxed child of one worker got `SIGKILL` during a timed night. All of the night's runs were clean, yet it exited with 3: "1 run could not be finished".
+
+**Found by.** An independent check of the running farm.
+
+**Cause.** Whatever ended the child in the middle of a shift was held against the controller.
+
+**Fix.** If `SIGKILL` or `SIGTERM` has ended the child, and neither its worker nor a lack of memory was the cause, that run is put down to the machine. It is still counted and shown.
+
+**Test.** `test_a_run_is_not_held_against_the_controller_if_somebody_has_killed_the_child` in `tests/farm/worker/test_performer.py`.
+
+**Cost.** A controller that seeks out Winnow's own process and kills it, in only a few runs, looks the same.
