@@ -12,6 +12,9 @@ The first form of this fix let any pause in a run excuse a loop, as another inde
 
 A timed night still put a run with no verdict down to its machine if there was any trouble in that run, even the controller's own load. Now a fuzzing run that has lost its verdict waits, at its end and before each fault that would end a hang, until every replica has been seen asleep and has read a probe. It counts only what a replica has really had: the CPU time that it used, and the time in which the controller slept. If that reaches four times `grace` plus `warmup`, the replica hangs, and no trouble excuses the run.
 
+An independent check found two mistakes in that. The CPU time of a pool's workers was summed, so a sound replica with four of them was said to hang on a loaded machine. It is now divided by the number of threads that are awake, up to the number of cores that they may use.
+And a deadlocked replica whose listener's queue had filled up had no connection to be probed on, and so was not suspected. A replica that listens but lets no switch connect now is, unless it is a standby.
+
 **Still open.** A troubled machine still excuses a hang from before the controller listens or is ready, since `startup` is measured on the wall. So it does a replica that goes on reading, if its loop sleeps now and then or has under half a core, since timers alone can keep a starved replica busy. And so it does a replica that has not had its time after two minutes. To hold every such run against the build would fail sound nights on loaded farms.
 
 **Test.** `tests/farm/worker/test_endless_loops.py`, `tests/farm/worker/test_runaway_controllers.py` and `tests/night/test_runaway_shift.py`, whose last test is expected to fail.

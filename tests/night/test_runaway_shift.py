@@ -1,5 +1,6 @@
 """A hang counts against a night's build, whatever trouble its machine had in that run."""
 
+import os
 from pathlib import Path
 
 import pytest
@@ -11,9 +12,11 @@ from winnow.fuzz.knowledge import Knowledge
 from winnow.night.shift import Shift
 from winnow.testbed.options import Options
 from winnow.testbed.processes.idleness import used_cpu_s
+from winnow.testbed.recorder import record
 from winnow.testbed.settling import hangs
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.events import Summary
+from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -82,6 +85,40 @@ def test_but_not_one_that_was_busy_for_long_only_since_it_got_little_cpu(
     monkeypatch.setattr(hangs, "used_cpu_s", lambda pids: used_cpu_s(pids) / 100)
     spell = "while time.monotonic() < began_s + 12: pass"
     assert not _fuzz(never_restarted(tmp_path, ONCE % spell)).is_controllers_doing
+
+
+@pytest.mark.usefixtures("troubled")
+def test_nor_one_whose_workers_would_have_shared_that_time_on_an_idle_machine(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The kernel is made to say that its two workers need six times `grace` of CPU together."""
+    done, used_s = tmp_path / "done", [0.0]
+    spell = f"""child = os.fork()
+        while not os.path.exists({str(done)!r}): sum(range(10**4))
+        child or os._exit(0)"""
+    target = never_restarted(tmp_path, ONCE % spell)
+
+    def more_and_more(_: list[int]) -> float:
+        if used_s[0] >= 6 * target.check.grace_s:
+            done.touch()
+        else:
+            used_s[0] += target.check.grace_s / 4
+        return used_s[0]
+
+    monkeypatch.setattr(hangs, "used_cpu_s", more_and_more)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    assert not _fuzz(target).is_controllers_doing
+
+
+@pytest.mark.usefixtures("troubled")
+def test_a_deadlock_counts_once_the_listeners_queue_is_full_too(tmp_path: Path) -> None:
+    """No switch is then connected, so no probe can be sent."""
+    target = never_restarted(tmp_path, ONCE % f"listener.listen(0); {HANGS['deadlock']}")
+    resets = [Line(do, switch=it) for do in ("switch-down", "switch-up") for it in (1, 2, 3, 4)]
+    lines = [Line("link-down", a=1, b=2), SETTLE, *resets, SETTLE, *resets]
+    options = Options(watches_out_grace=True)
+    summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
+    assert summary.unjudged and summary.is_controllers_doing
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-hang-was-run-again-until-it-passed.md")

@@ -397,6 +397,15 @@ class Testbed(Deployment):
                 return f"replica {port.replica} had stopped reading from its switches"
         return "the controller has said nothing on its new connections" if self._is_mute() else ""
 
+    def leaves_switches_waiting(self, port: ControlPort) -> bool:
+        """Whether a replica that should serve the switches listens, but has no connection to any.
+        Its listener's queue is then full, and there is nothing to send a probe on.
+        """
+        is_needed = self.are_all_in_service and (not port.may_stand_by or self._served_last(port))
+        return (
+            is_needed and port.has_been_reached and not (port.has_any or port.listener.was_refused)
+        )
+
     def _is_mute(self) -> bool:
         """Whether no replica speaks to a switch any longer, though no fault stands in the way."""
         is_hindered = self.cut_channels or self.exchange.conditions.are_any

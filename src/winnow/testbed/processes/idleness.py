@@ -202,10 +202,19 @@ def cpu_waits_s(pids: list[int]) -> dict[str, float]:
     return waits
 
 
-def is_any_awake(pids: list[int]) -> bool:
-    """Whether a thread of these processes is at work, or waits for a core or the timekeeper."""
+def count_awake(pids: list[int]) -> int:
+    """How many threads of these processes are at work, or wait for a core or the timekeeper."""
     paths = (f"/proc/{pid}/task/{thread}/stat" for pid in pids for thread in _threads_of(pid))
-    return any(_fields_of(path)[:1] in ([b"R"], [b"D"], [b"t"]) for path in paths)
+    return sum(_fields_of(path)[:1] in ([b"R"], [b"D"], [b"t"]) for path in paths)
+
+
+def count_cores(pids: list[int]) -> int:
+    """On how many different cores these processes may run."""
+    cores: set[int] = set()
+    for pid in pids:
+        with suppress(OSError):
+            cores |= os.sched_getaffinity(pid)
+    return len(cores)
 
 
 def used_cpu_s(pids: list[int]) -> float:

@@ -16,7 +16,7 @@ from pathlib import Path
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes import reaper
-from winnow.testbed.processes.idleness import IdleProbe, are_stopped, is_any_awake
+from winnow.testbed.processes.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.processes.log_files import LineReader
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
 
@@ -96,7 +96,7 @@ class Process:
 
     def is_awake(self) -> bool:
         """Whether the command has work to do, or its reaper has, as when that starts or ends it."""
-        return self._is_watched and is_any_awake([self._reaper.pid, *self.pids()])
+        return self._is_watched and count_awake([self._reaper.pid, *self.pids()]) > 0
 
     def is_idle(self, heard: int) -> bool:
         return not self._is_watched or self._probe.is_idle(heard)

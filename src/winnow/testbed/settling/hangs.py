@@ -6,14 +6,15 @@ time in which the whole controller slept. Neither grows while the machine is cro
 
 Say that a settle waits 8 s at most, and that a replica gets a tenth of a core. If it has 1 s of
 work left, it reads a probe after 10 s, and does not hang. If it is in an endless loop, it has used
-its 8 s of CPU after 80 s, and would have had no verdict on an idle machine either.
+its 8 s of CPU after 80 s, and would have had no verdict on an idle machine either. There, threads
+that have work at the same time would each have had a core, so their CPU time is shared out.
 
 A replica that does read its probe hangs only if it never sleeps though it has half a core. With
 less, its own timers may be enough to keep it busy.
 """
 
 from winnow.testbed.channels.control import ControlPort
-from winnow.testbed.processes.idleness import used_cpu_s
+from winnow.testbed.processes.idleness import count_awake, count_cores, used_cpu_s
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES
 from winnow.testbed.testbed import Testbed
 
@@ -39,6 +40,11 @@ def find_hang(testbed: Testbed, probed: list[ControlPort]) -> str | None:
         busy = {it for it in busy if waited_s < 2 * allowed_s[it] and not testbed.is_idle(it)}
         suspects = {number: f"replica {number} was busy without a pause" for number in busy}
         suspects |= {port.replica: why for port in probed if (why := testbed.why_unread([port]))}
+        suspects |= {
+            port.replica: f"replica {port.replica} had stopped accepting its switches"
+            for port in probed
+            if testbed.leaves_switches_waiting(port)
+        }
         if not suspects:
             break
         if _to_send(probed) < to_send:  # each batch of probes gets the whole time
@@ -71,6 +77,7 @@ class _TimeHad:
     def __init__(self, testbed: Testbed) -> None:
         self._testbed = testbed
         self._used_before_s = [used_cpu_s(machine.pids()) for machine in testbed.machines]
+        self._worked_s = [0.0 for _ in testbed.machines]
         self._slept_s = 0.0
 
     def run_once(self) -> None:
@@ -81,5 +88,8 @@ class _TimeHad:
         self._slept_s += 0.0 if is_any_spinning else testbed.quiet.idle_clock_s - before_s
 
     def seconds(self, number: int) -> float:
-        used_s = used_cpu_s(self._testbed.machines[number].pids()) - self._used_before_s[number]
-        return used_s + self._slept_s
+        pids = self._testbed.machines[number].pids()
+        used_s, side_by_side = used_cpu_s(pids), min(count_awake(pids), count_cores(pids))
+        self._worked_s[number] += (used_s - self._used_before_s[number]) / max(side_by_side, 1)
+        self._used_before_s[number] = used_s
+        return self._worked_s[number] + self._slept_s
