@@ -66,7 +66,7 @@ class Store(Peer):
 
     async def stock(self, revisions: bool = False) -> Stock:
         self._answer()
-        return Stock(0, True, {TRACE[0]: 1})
+        return Stock(0, True, {TRACE[0]: 1}, sees_long_generations=True)
 
     async def listing(self, prefix: str) -> Listing:
         self._answer()

@@ -26,7 +26,14 @@ from winnow.farm.blobs.remote import (
     by_preference,
     remote_stores,
 )
-from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, first_line, seal
+from winnow.farm.blobs.sealed import (
+    FIRST_LONG_GENERATION,
+    Key,
+    SealedReader,
+    WrongBytesError,
+    first_line,
+    seal,
+)
 from winnow.farm.config import COPIES, Access
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, is_blob_id, manifest_of
@@ -294,6 +301,11 @@ class StoredBlobs:
             if error.statuses.count(None) > len(stores) - self._copies:
                 self._stalled_up_bytes = max(self._stalled_up_bytes, size_bytes)
             # Some copies may have been made, but nothing refers to them yet.
+            if key.generation >= FIRST_LONG_GENERATION and "no blob's id" in str(error):
+                raise UnavailableError(
+                    "some stores run an earlier release, which cannot hold the blobs of a restored"
+                    f" farm: upgrade them first ({error})"
+                ) from error
             raise UnavailableError(self._too_few(error)) from error
 
     def _too_few(self, error: TooFewAnswersError) -> str:

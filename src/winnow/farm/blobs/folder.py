@@ -249,7 +249,8 @@ class BlobFolder:
             free_bytes = shutil.disk_usage(self._root).free
             has_room = free_bytes >= self._reserve_bytes
             fault = min((f"{name} ({why})" for name, why in self.unusable.items()), default="")
-            return Stock(free_bytes, has_room, self._revisions() if revisions else {}, fault=fault)
+            listed = self._revisions() if revisions else {}
+            return Stock(free_bytes, has_room, listed, fault=fault, sees_long_generations=True)
 
         return await asyncio.to_thread(take_stock)
 

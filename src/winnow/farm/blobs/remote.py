@@ -91,6 +91,7 @@ class Stock(Struct, frozen=True):
     # How many stores its configuration lists. Stores are only ever added, at the end of that list.
     stores_known: int = 0
     is_behind: bool = False  # it may have lost blobs, and cannot ask a store that was added
+    sees_long_generations: bool = False  # as a restore makes. Earlier releases do not say
 
 
 class RemoteStore:

@@ -10,7 +10,8 @@ Say a blob's order of stores is 4, 1, 5, 2, 3, and 1 loses its disk. While 1 is 
 the first three, and fetches the blob. When 1 is back it fetches the blob too, and 2 drops it again.
 The same rules fill a new store. A store that cannot use one of its files or folders is passed over
 for the blobs that belong there, so that the next store makes the third copy. So is a store that has
-not yet been told of a new one, for the blobs that only the new one has.
+not yet been told of a new one, for the blobs that only the new one has, and one of an
+earlier release, for the blobs that a restore has saved.
 
 No copy is ever dropped on the word of a store that comes later in the order. So the first three
 copies of a blob always stay, however many stores act at once and whatever each of them believes.
@@ -22,7 +23,7 @@ import logging
 import random
 import time
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec import Struct
 
@@ -37,7 +38,7 @@ from winnow.farm.blobs.remote import (
     Stock,
     by_preference,
 )
-from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
+from winnow.farm.blobs.sealed import FIRST_LONG_GENERATION, Key, WrongBytesError, checked
 from winnow.farm.config import COPIES
 from winnow.farm.store.interface import DamagedError, StoreError
 from winnow.farm.tasks import keep_running
@@ -81,6 +82,7 @@ class RepairPlan(Struct):
     surplus: dict[Key, list[str]] = {}
     scarce: set[Key] = set()  # it has no copy, and fewer than three others have
     broken: set[Key] = set()  # its copy is damaged, and no other store has a good one
+    stranded: set[Key] = set()  # fewer than three stores are new enough to hold it
 
 
 def plan_repair(
@@ -88,11 +90,13 @@ def plan_repair(
     listings: Mapping[str, Listing],
     takers: Sequence[str],
     behind: Mapping[str, set[str]] | None = None,
+    outdated: Collection[str] = (),
 ) -> RepairPlan:
     """Works out which files the store named `own` should fetch or remove, from what each store has.
 
     `takers` are the stores on which copies can be placed: those that have room, and have not been
     silent for long. `behind` has the stores that know only some of the others, each with those.
+    The stores in `outdated` may be unable to see a long generation.
     """
     plan = RepairPlan()
     tombstones = set[str]().union(*(listing.tombstones for listing in listings.values()))
@@ -104,12 +108,15 @@ def plan_repair(
         if (key := Key.parse(name)) is None:
             continue
         holders = [store for store, listing in listings.items() if name in listing.copies]
+        blind = {*outdated} - {*holders} if key.generation >= FIRST_LONG_GENERATION else set()
+        if blind and len({*takers, *holders} - blind) < COPIES:
+            plan.stranded.add(key)
         if own not in holders:
             if len(holders) < COPIES:
                 plan.scarce.add(key)
             unable = {store for store, starts in ailing.items() if name.startswith(starts)}
             unable |= {at for at, known in (behind or {}).items() if known.isdisjoint(holders)}
-            if own in by_preference({*takers, *holders} - unable, key.blob_id)[:COPIES]:
+            if own in by_preference({*takers, *holders} - unable - blind, key.blob_id)[:COPIES]:
                 plan.lacking[key] = holders
         elif len(holders) > COPIES:
             first = by_preference(holders, key.blob_id)[:COPIES]
@@ -229,7 +236,8 @@ class Repairer:
         # These are set together, and only after every prefix has been compared. Otherwise the store
         # could report that it lacks nothing too early.
         self.unheard = tuple(name for name in self._stores if name not in stocks)
-        self._lacking = lacked = sum(len(plan.lacking) + len(plan.broken) for plan in plans)
+        lacked = sum(len(plan.lacking) + len(plan.broken) for plan in plans)
+        self._lacking = before = lacked + sum(len(plan.stranded) for plan in plans)
         most_known = max(stock.stores_known for stock in stocks.values())
         self.is_behind = self.scarce is None and most_known > len(self._stores)
         if not (self.unheard or self.is_behind):
@@ -239,7 +247,7 @@ class Repairer:
             fetched = await self._carry_out(plan)
             self._lacking -= fetched
         if lacked:
-            logger.info("fetched %d of the %d blobs that it lacked", lacked - self._lacking, lacked)
+            logger.info("fetched %d of the %d blobs that it lacked", before - self._lacking, lacked)
 
     async def _compare(self, prefix: str, stocks: dict[str, Stock]) -> RepairPlan | None:
         """Compares the stores' lists of the files whose ids begin with `prefix`.
@@ -259,11 +267,12 @@ class Repairer:
             for name, stock in stocks.items()
             if 0 < stock.stores_known < len(self._stores)
         }
+        outdated = {name for name, stock in stocks.items() if not stock.sees_long_generations}
         revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
         if not any(revisions.values()) and not self._rolls.get(prefix):
             self.lost.pop(prefix, None)
             return None
-        if self._settled.get(prefix) == (revisions, takers, behind):
+        if self._settled.get(prefix) == (revisions, takers, behind, outdated):
             return None
         listings = {}
         for name in stocks:
@@ -276,7 +285,7 @@ class Repairer:
 
         def compare() -> tuple[RepairPlan, set[str]]:
             began_s = time.thread_time()
-            plan = plan_repair(self._own, listings, takers, behind)
+            plan = plan_repair(self._own, listings, takers, behind, outdated)
             held, gone = take_roll(self._own, listings, {*self._rolls.get(prefix, "").split()})
             self._rolls[prefix] = " ".join(held | gone)
             self._comparing_s += time.thread_time() - began_s
@@ -295,7 +304,7 @@ class Repairer:
         plan.broken -= self._beyond_repair
         if plan != RepairPlan():
             return plan
-        self._settled[prefix] = (revisions, takers, behind)
+        self._settled[prefix] = (revisions, takers, behind, outdated)
         return None
 
     async def scrub(self) -> None:
