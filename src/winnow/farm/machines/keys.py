@@ -16,6 +16,7 @@ from winnow.farm.config import Access, WorkerConfig, load_config
 from winnow.trace.errors import BadInputError
 
 KEY_FILE = "machine.key"
+LONGEST_STEM = 50
 REVOKED_LOG = "revoked-machines"  # in the ledger; each entry is an identity
 IDENTITY = re.compile(r"[A-Za-z0-9_-]{1,50}-[0-9a-f]{6}")
 
@@ -36,7 +37,7 @@ def stem_of(host: str) -> str:
     """The first part of a machine's identity: its host name, in characters that NATS subjects
     allow.
     """
-    return re.sub("[^A-Za-z0-9_-]", "-", host)[:50]
+    return re.sub("[^A-Za-z0-9_-]", "-", host)[:LONGEST_STEM]
 
 
 def new_key(access: Access, host: str) -> str:

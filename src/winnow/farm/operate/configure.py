@@ -70,6 +70,13 @@ class Farm(Struct):
     def add_machines(self, hosts: Sequence[str]) -> None:
         """Makes a key for each workers' machine that has none. No node needs to be told."""
         for host in hosts:
+            is_new = host not in self.machine_keys and len(host) <= keys.LONGEST_STEM
+            for other in self.machine_keys if is_new else ():
+                if keys.stem_of(other) == keys.stem_of(host):
+                    raise BadInputError(
+                        f"{host} and {other} would be revoked together, since their keys cannot"
+                        " tell them apart (give one of them another name)"
+                    )
             self.machine_keys.setdefault(host, keys.new_key(self.store.access, host))
 
     def add_stores(self, hosts: Sequence[str]) -> None:

@@ -14,11 +14,12 @@ import msgspec
 from msgspec import Meta, Struct
 
 from winnow.farm.jobs import NotFoundError
-from winnow.farm.machines.keys import IDENTITY, REVOKED_LOG, Revoked, stem_of
+from winnow.farm.machines.keys import IDENTITY, LONGEST_STEM, REVOKED_LOG, Revoked, stem_of
 from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
+from winnow.trace.errors import BadInputError
 
 LOG = "roster"
 SUBJECT = "winnow.coordinator.roster"
@@ -140,6 +141,15 @@ class Roster:
         await self._reads.join()
         known = {each.machine for each in self.workers()}
         machines = {each for each in known if each.rpartition("-")[0] == stem_of(name)}
+        if machines and len(name) > LONGEST_STEM:
+            # Identities have only the start of so long a name, and other hosts may share that.
+            is_identity = IDENTITY.fullmatch(name) and name.rpartition("-")[0] == stem_of(name)
+            if not (is_identity or name in known):
+                raise BadInputError(
+                    f"other hosts' names may begin as {name} does, so give its identity, which is"
+                    f" its key up to the dot (such as {min(machines)})"
+                )
+            machines = set()
         # A key may be stolen before it has ever been used, so an identity need not be known.
         if IDENTITY.fullmatch(name) and (name in known or not machines):
             machines.add(name)

@@ -1,0 +1,13 @@
+# To revoke one machine revoked all whose names began alike
+
+**How it showed.** Three hosts' names shared their first 50 characters, as in a cloud's pool. `winnow workers --revoke` with one of them shut all three out for good.
+
+**Found by.** An independent check of the operator's tools.
+
+**Cause.** An identity holds only the first 50 characters of its host's name, with `-` for each dot, and a name revoked every identity with that stem. So did the whole identity of such a machine.
+
+**Fix.** A longer name is refused, and the error says how to find the machine's identity. That revokes only the one. `winnow configure` refuses a new short name whose stem another host has.
+
+**Test.** `tests/farm/records/test_revoking.py`
+
+**Cost.** Keys that were made earlier for hosts such as `a.b` and `a-b` are still revoked together by either name. Their identities tell them apart.

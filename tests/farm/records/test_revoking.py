@@ -1,0 +1,35 @@
+"""A revocation is for good, so it must hit only the machine that was meant."""
+
+import asyncio
+
+import pytest
+
+from tests.farm.store.memory import MemoryStorage
+from winnow.farm.machines.keys import stem_of
+from winnow.farm.operate.configure import new_farm
+from winnow.farm.records.roster import Presence, Roster, _Change
+from winnow.trace.errors import BadInputError
+
+POOL = "gke-winnow-production-europe-west4-fuzzing-pool-7f9c2a1b"
+
+
+def test_machines_whose_long_names_begin_alike_are_revoked_one_by_one() -> None:
+    async def story() -> None:
+        roster = Roster(MemoryStorage().ledger)
+        one, other = (f"{stem_of(POOL)}-{ending}" for ending in ("aaaaaa", "bbbbbb"))
+        seen = tuple(Presence(each, "host", "1.0", each) for each in (one, other))
+        await roster._write(_Change(seen=seen))
+        with pytest.raises(BadInputError, match="identity"):
+            await roster.revoke(f"{POOL}-a")
+        await roster.revoke(one)
+        assert one in roster.revoked
+        assert other not in roster.revoked
+
+    asyncio.run(story())
+
+
+def test_two_short_names_that_give_one_stem_get_no_keys() -> None:
+    farm = new_farm()
+    farm.add_machines(["w.7", f"{POOL}-a", f"{POOL}-b", "w.7"])
+    with pytest.raises(BadInputError, match="revoked together"):
+        farm.add_machines(["w-7"])
