@@ -14,3 +14,5 @@ The first fix went by the words of the search's reason alone. That passed a buil
 
 **Cost.** Two cases are still open, since their traces and replays are the same for a sound controller and for a faulty one. A true bug passes a night or a campaign if it never replays, and shows only in a few runs that were frozen.
 And a sound controller's failure on a machine that was only short of CPU is not excused, since on a loaded farm that would excuse every bug that seldom replays. Its night exits with 3, and its campaign reports the violation with the doubt.
+
+To fuzz the same seed again on a calm machine would settle neither. A replay already repeats the run more closely than its seed does, so a bug that never replays will hardly come again, and a clean second run is what both controllers give. To let that run count in place of one that failed, and never in place of a clean one, would turn the false alarm into a false pass.

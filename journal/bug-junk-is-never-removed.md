@@ -8,4 +8,4 @@
 
 **Fix.** None yet. Backups now work out which blobs a ledger names, so a sweep of all the others was considered. It would delete what is promised to stay: the traces of a ledger that was set aside, those submitted after a backup that has been restored, and a finding that its worker has uploaded but not yet handed in. A safe sweep needs each store to record which machine wrote each blob.
 
-**Test.** `tests/farm/records/test_trace_registry.py::test_junk_that_a_worker_has_written_goes_with_the_retention`, which is expected to fail.
+**Test.** `tests/farm/records/test_trace_registry.py::test_junk_that_a_worker_has_written_goes_with_the_retention`, which is expected to fail. So is the second case of `test_a_clean_runs_trace_comes_under_the_retention_though_its_coordinator_dies`: only the memory of its coordinator names that trace until the campaign has ended.

@@ -36,6 +36,7 @@ from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
 _PAUSES_FOR_A_CLEAN_RUN_S = [2.0**doublings for doublings in range(17)]  # a day and a half in all
+_MOST_TURNED_AWAY = 8  # traces that a job's record names
 
 CREATE_AT_ONCE = 32
 EXAMINE_AT_ONCE = 2
@@ -140,12 +141,14 @@ class Frontend:
         the farm takes one machine's word for the trace and its diagnosis.
         """
         try:
-            data, cover, build = await self._fetch_a_workers(trace)
-        except store.UnavailableError:
-            await self._note_turned_away(campaign)
+            return await self._take_finding(campaign, trace, guessed_by)
+        except (store.StoreError, BadInputError):
+            await self._note_turned_away(campaign, trace)
             raise
-        # No client's key holds a line break, so no client can take this job's id.
-        job_id, by = job_id_for(f"found\n{trace}"), f"campaign {campaign}"
+
+    async def _take_finding(self, campaign: str, trace: str, guessed_by: str) -> Receipt:
+        data, cover, build = await self._fetch_a_workers(trace)
+        job_id, by = jobs.finding_id_for(trace), f"campaign {campaign}"
         job = _minimization(cover, trace, build, job_id, by, self._farm_time())
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
@@ -164,12 +167,18 @@ class Frontend:
             await self._catalog.create(job)
         return Receipt(trace, job.job)
 
-    async def _note_turned_away(self, campaign: str) -> None:
-        """Stores that are nearly full still take a night's clean reports, but not its failures."""
+    async def _note_turned_away(self, campaign: str, trace: str) -> None:
+        """Keeps later clean runs from hiding a failure whose trace has to wait on its worker.
+
+        Stores that are nearly full still take clean reports, but no failures.
+        """
 
         def change(job: Job) -> Job:
             # A night would count a shift twice if that changed after its end.
-            return replace(job, has_turned_away=True) if job.campaign and job.is_open else job
+            if not (job.campaign and job.is_open) or trace in job.turned_away:
+                return job
+            latest = (*job.turned_away, trace)[-_MOST_TURNED_AWAY:]
+            return replace(job, has_turned_away=True, turned_away=latest)
 
         if self._catalog.get(campaign):
             with suppress(store.StoreError):

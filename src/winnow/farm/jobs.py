@@ -188,7 +188,8 @@ class Job(Struct, frozen=True, kw_only=True):
     other_violations: str = ""  # as in `Finished`, at the end of its search
     fuzzed_on: str = ""  # the machine whose report ended a campaign
     held_runs: tuple[HeldRun, ...] = ()  # of a campaign, at most one for each machine
-    has_turned_away: bool = False  # the stores could not take a trace that this campaign found
+    has_turned_away: bool = False  # the farm did not take a trace that this campaign found
+    turned_away: tuple[str, ...] = ()  # the latest of the traces that a coordinator did not take
 
     @property
     def is_open(self) -> bool:
@@ -308,6 +309,11 @@ class Receipt(Struct, frozen=True):
 def job_id_for(key: str, run: int = 0) -> str:
     """Makes a job's id from its request's key, so that a repeated request finds the same job."""
     return _short_hash(key, str(run))
+
+
+def finding_id_for(trace: str) -> str:
+    """The id of the job that minimizes a failing trace which a worker has found."""
+    return job_id_for(f"found\n{trace}")  # no client's key holds a line break
 
 
 def night_id_for(key: str, attempt: int = 0) -> str:

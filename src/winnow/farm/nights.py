@@ -220,8 +220,7 @@ class Nights:
         cut_off = ("cancelled",) if job.is_open else ("cancelled", "running")
         lost = (it.lost_reports + bool(it.started_unix_s and it.state in cut_off) for it in shifts)
         reported = (it for it in shifts if it.state == "done")
-        turned_away = (it.job for it in shifts if it.has_turned_away)
-        undelivered = sum(not self._catalog.count_found_by(it) for it in turned_away)
+        undelivered = sum(map(self._catalog.lacks_a_finding, shifts))
         searches = filter(None, map(self._catalog.get, self._sorter.searched_among(found)))
         return NightReport(
             job,

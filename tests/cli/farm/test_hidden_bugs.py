@@ -89,3 +89,19 @@ def test_a_failure_of_a_build_with_other_replicas_does_not_keep_a_bug_open(tmp_p
     mended = toy_target(tmp_path / "mended")
     as_json("fixed", bug, "--target", mended, "--confidence", "0.75")
     assert as_json("bugs", bug)["bug"]["state"] == "fixed"
+
+
+@pytest.mark.usefixtures("farm")
+def test_a_night_under_a_new_name_replays_the_other_failures_too_and_records_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old = toy_target(tmp_path / "old", "crash")
+    bug = bug_of(record_cuts(old, tmp_path / "one.trace", (1, 2)))
+    assert bug_of(record_cuts(old, tmp_path / "two.trace", (1, 2), (3, 4))) == bug
+    monkeypatch.setattr(known_bugs, "check_build", lambda *_: FixReport("fixed", "it passed"))
+    client = Client.from_environment()
+    for mode, finding in (("second-link", "still-there"), ("", "gone")):
+        new = load_target(toy_target(tmp_path / finding, mode, name="toy-2"))
+        (recheck,) = known_bugs.KnownBugs(client, new, finding).recheck(math.inf)
+        assert recheck.finding == finding, recheck.reason
+    assert [(each.bug, each.check) for each in client.bugs().bugs] == [(bug, None)]

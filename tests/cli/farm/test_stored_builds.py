@@ -328,6 +328,8 @@ def test_a_night_under_a_new_name_replays_the_fixed_bugs(renamed: Path, tmp_path
 def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_path: Path) -> None:
     as_json("cancel", as_json("submit", crash_trace(renamed, tmp_path / "new.trace"))["job"])
     assert winnow("regress", renamed).returncode == 1
+    (bug,) = as_json("regress", renamed, "--seconds", "0", status=4)["bugs"]
+    assert "no time was left" in bug["reason"]
     second = compiled_build(tmp_path / "second", "", "acme")
     assert as_json("regress", second)["bugs"] == [], "nothing is demanded of a second controller"
 

@@ -14,6 +14,7 @@ from tests.farm.simulation.test_night_accounts import _start as _start_night
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.test_sick_campaigns import _ended, _start
 from tests.farm.simulation.world import World
+from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.night_complaints import complaints_about
@@ -82,6 +83,30 @@ def test_a_campaign_is_made_again_if_only_a_pause_of_its_machine_made_it_fail(
     ended = world.run(story())
     assert ended.state == "done" and ended.reason.endswith(reason)
     assert bool(ended.found_job) == ("violated" in ended.reason)
+
+
+@pytest.mark.parametrize("replays", ["clean", "alike"])
+def test_a_takeover_while_it_waits_for_that_search_does_not_change_the_answer(
+    world: World, monkeypatch: pytest.MonkeyPatch, replays: str
+) -> None:
+    """The next coordinator has the run made again, which is clean, and ends before the search."""
+
+    async def story() -> Job:
+        await world.start(coordinators=1, workers=4)
+        (job,) = await _start(world, range(1))
+        monkeypatch.setattr(MinimizeRun, "_wants", lambda _run: (0, 0))
+        await world.until(lambda: "being replayed" in world.job(job).reason, within_s=60)
+        world.coordinators[0].machine.is_dead = True
+        world.coordinators = [world.new_coordinator()]
+        await asyncio.sleep(100)
+        assert world.job(job).tenure == 2 and "being replayed" in world.job(job).reason
+        monkeypatch.setattr(MinimizeRun, "_wants", wants)
+        return (await _ended(world, [job]))[0]
+
+    wants = MinimizeRun._wants
+    _fail_in_doubt(world, monkeypatch, 1, 0.3, replays)
+    ended = world.run(story())
+    assert (ended.state, bool(ended.found_job)) == ("done", replays == "alike")
 
 
 @pytest.mark.parametrize(("count", "is_clean"), [(1, False), (4, True)])

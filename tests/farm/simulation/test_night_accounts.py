@@ -19,11 +19,12 @@ from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.night_complaints import complaints_about, remarks_on
-from winnow.farm.store.interface import UnavailableError
+from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.book import pack
 from winnow.night.shift import ShiftCounts
+from winnow.trace.hashing import blob_id
 
 # ruff: noqa: F811
 
@@ -153,6 +154,32 @@ def test_a_night_is_not_clean_if_the_stores_had_no_room_for_its_failure(
         report = await _ended(world, night)
         assert report.clean_runs and report.missing_failures == (not does_arrive)
         assert does_arrive or "lacks 1 failing trace" in complaints_about(report)[0]
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("arrives", ["nothing", "another trace", "the trace"])
+def test_nor_if_the_farm_has_refused_its_failure(world: World, arrives: str) -> None:
+    """The stores lack the upload, as after a restore. The worker sends it again much later."""
+    trace = standin_trace(PLANTED, "look", "run")
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        night = await _start(world, replace(REQUEST, seconds=100))
+        await asyncio.sleep(10)
+        shift = next(it.job for it in _jobs(world, "campaign") if it.state == "running")
+
+        async def offer(node: Coordinator) -> None:
+            with pytest.raises(NoSuchBlobError):
+                await node.frontend.take_finding(shift, blob_id(trace))
+
+        await world.ask(offer)
+        if arrives != "nothing":
+            data = trace if arrives == "the trace" else standin_trace(PLANTED, "look", "other")
+            blob = await world.ask(lambda each: each.storage.blobs.put(data))
+            await world.ask(lambda each: each.frontend.take_finding(shift, blob))
+        report = await _ended(world, night)
+        assert report.clean_runs and report.missing_failures == (arrives != "the trace")
 
     world.run(story())
 

@@ -11,8 +11,9 @@ from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
 from winnow.farm.coordinator import assignments, census
 from winnow.farm.coordinator.job_runs import campaign_run
+from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import CampaignPlan, Job
-from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.messages import Audit, Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker.node import Permit
 
 DEAF = Fuzzed(0, unjudged="at the start, it kept no switch")
@@ -182,11 +183,14 @@ def test_a_campaign_that_needs_another_machine_says_so() -> None:
     world.run(story())
 
 
+@pytest.mark.parametrize("does_restart", [False, True])
 @pytest.mark.parametrize("does_arrive", [True, False])
 def test_a_campaign_waits_without_a_worker_for_a_trace_that_the_farm_has_no_room_for(
-    monkeypatch: pytest.MonkeyPatch, does_arrive: bool
+    monkeypatch: pytest.MonkeyPatch, does_arrive: bool, does_restart: bool
 ) -> None:
-    """If the trace is lost with its worker's disk, the run is made again."""
+    """If the trace is lost with its worker's disk, or the coordinator restarts, the run is made
+    again. It is clean then, which does not undo the failure.
+    """
     monkeypatch.setattr(campaign_run, "_UNDELIVERED_FOR_S", 200)
     world, seeds = World(seed=1), list[int]()
 
@@ -202,14 +206,20 @@ def test_a_campaign_waits_without_a_worker_for_a_trace_that_the_farm_has_no_room
         await asyncio.sleep(100)
         assert seeds == [0, 1] and "short of room" in world.job(job).reason
         assert world.job(job).has_turned_away
+        if does_restart:
+            world.coordinators[0].machine.is_dead = True
+            world.coordinators = [world.new_coordinator()]
+            await asyncio.sleep(150)
+            assert "short of room" in world.job(job).reason
         found = None
         if does_arrive:
             trace = standin_trace(PLANTED, "look", "run")
             blob = await world.ask(lambda each: each.storage.blobs.put(trace))
             found = (await world.ask(lambda each: each.frontend.take_finding(job, blob))).job
         (ended,) = await _ended(world, [job], within_s=5 if does_arrive else 120)
-        assert (ended.state, ended.found_job) == ("done", found)
-        assert seeds.count(0) == (1 if does_arrive else 2)
+        assert (ended.state, ended.found_job) == ("done" if does_arrive else "failed", found)
+        assert does_arrive or "never got its trace" in ended.reason
+        assert seeds.count(0) == (1 if does_arrive and not does_restart else 2)
 
     _spoil(monkeypatch, spoilt)
     world.run(story())
@@ -287,3 +297,46 @@ def test_a_sick_machine_that_vanishes_before_its_retries_fails_no_campaign(
 
     _spoil(monkeypatch, spoilt, after_s=1)
     assert [job.state for job in world.run(story())] == ["done"]
+
+
+@pytest.mark.parametrize(
+    "does_die",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="journal/bug-junk-is-never-removed.md"),
+        ),
+    ],
+)
+def test_a_clean_runs_trace_comes_under_the_retention_though_its_coordinator_dies(
+    monkeypatch: pytest.MonkeyPatch, does_die: bool
+) -> None:
+    world, honest = World(seed=1), StandinPerformer.perform
+    world.trusts_one_machine = False
+    checked, noted = list[str](), list[str]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Audit):
+            checked.append(task.work.file)
+            await asyncio.sleep(3)
+        return await honest(self, task, permit)
+
+    async def take_clean_run(_self: Frontend, _campaign: str, trace: str) -> None:
+        noted.append(trace)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        jobs = await _start(world, range(1))
+        await world.until(lambda: checked, within_s=60)
+        if does_die:
+            world.coordinators[0].machine.is_dead = True
+            world.coordinators = [world.new_coordinator()]
+        await _ended(world, jobs)
+        await asyncio.sleep(10)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    monkeypatch.setattr(Frontend, "take_clean_run", take_clean_run)
+    world.run(story())
+    assert noted == checked

@@ -262,24 +262,27 @@ def test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other(
 
 
 @pytest.mark.parametrize(
-    "shape",
+    ("first_shape", "shape"),
     [
-        pytest.param(None, id="a duplicate"),
+        pytest.param("flap", None, id="a duplicate"),
         pytest.param(
+            "flap",
             "flap",
             id="a result",
             marks=pytest.mark.xfail(reason="the bug is then summed up anew", strict=True),
         ),
+        pytest.param(None, None, id="a duplicate in an unsorted pile"),
     ],
 )
 def test_one_more_failure_costs_no_more_for_a_bug_that_has_thousands(
-    monkeypatch: pytest.MonkeyPatch, shape: str | None
+    monkeypatch: pytest.MonkeyPatch, first_shape: str | None, shape: str | None
 ) -> None:
     """That work holds a coordinator's loop, and at some millions outlasts its lease."""
     sorter, looked_at, size_of = Sorter(), [], sorting._size_of
-    sorter.take_job(failure("first", "flap"))
+    like = "first" if first_shape else None
+    sorter.take_job(failure("first", first_shape, state="done" if first_shape else "duplicate"))
     for number in range(2000):
-        sorter.take_job(failure(str(number), None, state="duplicate", duplicate_of="first"))
+        sorter.take_job(failure(str(number), None, state="duplicate", duplicate_of=like))
     sorter.bugs(0)
 
     def spy(each: Failure) -> object:
@@ -287,7 +290,8 @@ def test_one_more_failure_costs_no_more_for_a_bug_that_has_thousands(
         return size_of(each)
 
     monkeypatch.setattr(sorting, "_size_of", spy)
-    sorter.take_job(failure("last", None))
-    duplicate = failure("last", None, state="duplicate", duplicate_of="first")
+    if first_shape:  # it waits in the unsorted pile first, and then moves to the bug
+        sorter.take_job(failure("last", None))
+    duplicate = failure("last", None, state="duplicate", duplicate_of=like)
     sorter.take_job(failure("last", shape) if shape else duplicate)
     assert sorter.bugs(0)[0].failures == 2002 and len(looked_at) < 100

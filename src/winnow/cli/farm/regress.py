@@ -86,9 +86,9 @@ def regress(
             fetch_bundles(connect(), (trace for each in traces.values() for trace in each.found))
     site, assurance = site or fixes.replays_here(jobs), Assurance(confidence, times)
     found = check_bugs(traces, target, site, assurance, began_s + seconds - time.monotonic())
+    found |= _back_under_another_name(others, target, jobs, began_s + seconds)
     if bugs:
         found = after_a_glance_at_originals(connect(), bugs, found, target, site, began_s + seconds)
-    found |= _back_under_another_name(others, target, jobs, began_s + seconds)
     _report(target, found, bugs, time.monotonic() - began_s, junit)
 
 
@@ -183,7 +183,8 @@ def _back_under_another_name(
 ) -> dict[str, FixReport]:
     """Finds the bugs of other controllers that this one plainly has, since it may be one of them.
 
-    They are replayed here, so that the farm stores no build under a name that it does not have.
+    They are replayed here, so that the farm stores no build under a name that it does not have. One
+    for which no time is left is inconclusive.
     """
     from winnow.farm.rechecks.bug_traces import fetch_bundles
     from winnow.farm.rechecks.former_names import order_under_its_name, report_if_back
@@ -191,7 +192,10 @@ def _back_under_another_name(
     back, site = {}, fixes.replays_here(jobs)
     for name, traces in others.items():
         order = order_under_its_name(traces.found[0], target) if traces.found else None
-        if order and time.monotonic() < deadline_s:
+        if order and time.monotonic() >= deadline_s:
+            reason = "no time was left to see whether this is its controller under a new name"
+            back[name] = FixReport("inconclusive", f"{reason} (raise --seconds)")
+        elif order:
             note(f"Trying bug {name} all the same, in case this is its controller renamed.")
             options.install_aloud(target)
             fetch_bundles(connect(), traces.found[:1])

@@ -187,15 +187,10 @@ class KnownBugs:
                 self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
-        if bug.target != self._stored.target:
-            if verdict == "inconclusive":
-                return Recheck(bug, "inconclusive", reason)
-            if verdict == "fixed":
-                return Recheck(bug, "still-fixed" if was_fixed else "gone", reason)
-            return Recheck(bug, "back" if was_fixed else "still-there", reason)
+        is_own = bug.target == self._stored.target
         if not was_fixed and is_gone_by_its_own_road(report):
             try:
-                leftovers = sort_leftovers(self._client, bug, self._target, site)
+                leftovers = sort_leftovers(self._client, bug, self._target, site, may_split=is_own)
             except NotFixedError as error:
                 leftovers, jobs = "", [*jobs, *error.jobs]
                 if verdict == "fixed":
@@ -205,15 +200,17 @@ class KnownBugs:
             reason = f"{reason}. {leftovers}".rstrip(". ")
         if was_fixed and verdict == "fixed":
             return Recheck(bug, "still-fixed", reason)
-        build = self._stored.build
-        check = FixCheck(verdict, build.label, reason[:1000], build.digest)
-        # The same verdict is news again if another check has come in between.
-        key = f"{self._key} {verdict} {bug.checked_unix_s}"
-        bug = self._client.note_check(bug.bug, check, key, jobs)
+        if is_own:
+            build = self._stored.build
+            check = FixCheck(verdict, build.label, reason[:1000], build.digest)
+            # The same verdict is news again if another check has come in between.
+            key = f"{self._key} {verdict} {bug.checked_unix_s}"
+            bug = self._client.note_check(bug.bug, check, key, jobs)
         if verdict == "inconclusive":
             return Recheck(bug, "inconclusive", reason)
         if verdict == "fixed":
-            return Recheck(bug, "gone" if bug.state == "fixed" else "still-there", reason)
+            is_gone = bug.state == "fixed" or not is_own
+            return Recheck(bug, "gone" if is_gone else "still-there", reason)
         return Recheck(bug, "back" if was_fixed else "still-there", reason)
 
 

@@ -50,12 +50,15 @@ def is_gone_by_its_own_road(report: FixReport) -> bool:
     return report.verdict == "fixed" or is_of_others
 
 
-def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -> str:
+def sort_leftovers(
+    client: Client, bug: Bug, fixed: Target, site: FarmReplays, *, may_split: bool = True
+) -> str:
     """Replays a fixed bug's other failures on the fixed build, and separates those that still fail.
 
     Such failures were never that bug, so they become a new one. Returns sentences that say what was
     done, or "" if every one of them has passed. Raises NotFixedError if they must stay in the
-    bug, as when they are all that it had before a merge, or if one got no verdict.
+    bug, as when they are all that it had before a merge, or if one got no verdict. Without
+    `may_split` they always stay, and the list of bugs is not changed.
     """
     build, told = build_of(fixed), []
     owed: list[str] = []
@@ -70,6 +73,8 @@ def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -
             jobs = [*jobs, *more.failing]
             owed.extend(more.unjudged)
             unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
+        if jobs and not may_split:
+            raise NotFixedError("still-there", f"the failure of job {jobs[0]} still fails", jobs)
         if jobs:
             key = f"leftovers {what} {jobs[0]}"
             try:

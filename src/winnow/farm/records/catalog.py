@@ -17,7 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm import ids
-from winnow.farm.jobs import NIGHTS, Job
+from winnow.farm.jobs import NIGHTS, Job, finding_id_for
 from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import (
@@ -196,6 +196,12 @@ class Catalog:
         """How many failing traces the fuzzing job `campaign` has uploaded."""
         query = "SELECT count(*) FROM jobs WHERE submitted_by = ?"
         return int(self._database.execute(query, [f"campaign {campaign}"]).fetchone()[0])
+
+    def lacks_a_finding(self, campaign: Job) -> bool:
+        """Whether a fuzzing job is known to have found a failing trace that has no job yet."""
+        if campaign.has_turned_away and not self.count_found_by(campaign.job):
+            return True
+        return any(self.get(finding_id_for(trace)) is None for trace in campaign.turned_away)
 
     def nights(self) -> Iterator[Job]:
         """The record of every overnight fuzzing job, the newest first."""

@@ -21,6 +21,9 @@ controller does not start, floods, or takes more than its machine has or allows.
 A pause or an overload of its machine can make a sound controller fail. If a trace says so, it is
 kept and searched as ever, but its campaign waits for a replay that fails. If the search blames the
 pause, the run is made again. A night does not wait, since it judges its failures at its end.
+
+A failing trace that the farm did not take waits on its worker, and the job's record says so. No
+clean run undoes that failure. The campaign waits for the trace, and has no verdict without it.
 """
 
 import logging
@@ -90,7 +93,8 @@ class CampaignRun(JobRun):
         self._outcome: Fuzzed | None = None
         self._ended_early: Fuzzed | None = None  # stands for a task that its controller has failed
         self._undelivered: Fuzzed | None = None  # an answer that counts once its trace has a job
-        self._unconfirmed: Fuzzed | None = None  # one that waits for a failure's search
+        self._unconfirmed: Fuzzed | None = None  # one that waits for a failure's trace or search
+        self._has_waited_for_a_trace = False  # in vain
         self._looked_s = -math.inf  # for those jobs
         self._held = {run.machine: run for run in job.held_runs}
         # When the job last had a task, and when the machine that it waits for was last there.
@@ -239,7 +243,13 @@ class CampaignRun(JobRun):
             answer, self._undelivered = self._undelivered, None
             self._end_with(answer)
         elif now_s - self._worked_s > _UNDELIVERED_FOR_S:
-            self._undelivered = None
+            self._undelivered, self._has_waited_for_a_trace = None, True
+
+    @property
+    def _lacks_a_finding(self) -> bool:
+        """A night looks after those of its own jobs."""
+        job = self._catalog.get(self.job.job) or self.job
+        return not job.part_of and self._catalog.lacks_a_finding(job)
 
     def _findings(self) -> list[Job]:
         """The jobs of its failing traces, newest first, but for those that a pause has caused."""
@@ -250,7 +260,9 @@ class CampaignRun(JobRun):
         return [each for each in found if each.freeze != "blamed"]
 
     def _end_with(self, answer: Fuzzed) -> None:
-        """Ends the job, unless that must wait for a search, or the run must be made again."""
+        """Ends the job, unless that must wait for a trace or a search, or the run must be made
+        again.
+        """
         self._unconfirmed, receipt = None, answer.receipt
         if self.job.part_of or (receipt and not (answer.is_in_doubt and receipt.job)):
             self._outcome = answer
@@ -258,15 +270,20 @@ class CampaignRun(JobRun):
         findings = self._findings()
         is_unseen = receipt and receipt.job and self._catalog.get(receipt.job) is None
         is_pending = findings and all(each.is_open and each.freeze for each in findings)
-        if (is_unseen or is_pending) and self._now_s - self._worked_s < _IN_DOUBT_FOR_S:
+        is_owed = not (findings or self._has_waited_for_a_trace) and self._lacks_a_finding
+        waited_s = self._now_s - self._worked_s
+        if ((is_unseen or is_pending) and waited_s < _IN_DOUBT_FOR_S) or (
+            is_owed and waited_s < _UNDELIVERED_FOR_S
+        ):
             self._unconfirmed = answer
         elif findings or is_unseen or not (receipt or answer.is_undelivered):
             self._outcome = answer
 
     def _why_it_waits(self) -> str:
-        if self._undelivered and self._maker:
+        if self._undelivered or (self._unconfirmed and self._lacks_a_finding):
+            worker = self._maker.worker if self._undelivered and self._maker else "a worker"
             return (
-                f"{HELD_UP}: a failing trace waits on {self._maker.worker} until the farm takes it"
+                f"{HELD_UP}: a failing trace waits on {worker} until the farm takes it"
                 " (the stores may be short of room)"
             )
         if self._unconfirmed:
@@ -340,6 +357,8 @@ class CampaignRun(JobRun):
             )
         if outcome.receipt is None and outcome.unjudged:
             return ended("failed", f"no verdict: {outcome.unjudged}")
+        if outcome.receipt is None and self._lacks_a_finding:
+            return ended("failed", "no verdict: a run failed, but the farm never got its trace")
         if outcome.receipt is None:
             return ended("done", f"no violation in {outcome.events} events")
         return ended(
