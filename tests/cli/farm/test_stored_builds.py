@@ -346,8 +346,7 @@ def test_nor_if_its_check_has_changed_too_and_the_bug_is_no_crash(
 
     resigns = "ask_for_role(switch, SLAVE)"
     bug = bug_found_in(compiled("v1", "ctl", resigns), "v1", [scripted.DOWN])
-    mended = compiled("v2", "ctl", "pass")
-    assert as_json("fixed", bug, "--target", mended, "--confidence", "0.75")["verdict"] == "fixed"
+    connection.connect().note_check(bug, FixCheck("fixed", "v2", "it passed", "22" * 32))
     other_bug = compiled("v3", "acme", "len(changed_at) < 2 or crash()", grace=0.4)
     trace = scripted.record(other_bug, scripted.DOWN, scripted.UP)
     as_json("cancel", as_json("submit", trace)["job"])
