@@ -7,7 +7,7 @@
 **Cause.** Links were packed as they were written.
 
 **Fix.** An absolute link that leads back into the bundle is packed as a relative one. A target is refused if such a link leads to anything else in its git repository, or in its own folder if it is in none. A link to the system stays, as does one that a root file system means for itself. To pack what the link leads to was considered, but that may be the whole tree, and a program often cannot be moved by itself.
-A target is also refused if a `.pth`, `.egg-link` or `direct_url.json` file of its bundle has Python import from the rest of that tree, as after `pip install --editable`.
+A target is also refused if a `.pth`, `.egg-link` or `direct_url.json` file of its bundle has Python import from that tree or the bundle's own folder by an absolute path, as after `pip install --editable`.
 
 **Still open.** A bundle can still reach code outside it: by a path in one of its scripts or programs, by a link to a build tool's cache outside the tree, or by any link if the target's folder is the home folder. Such a path cannot be told from one to installed software, nor from the harmless ones that every virtual environment and every program with debugging symbols holds. Bundles that were packed earlier keep their links.
 

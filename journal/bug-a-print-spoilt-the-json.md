@@ -8,4 +8,4 @@
 
 **Fix.** While it is imported or called, `sys.stdout` is standard error. A program that it starts still inherits Winnow's standard output, unless it captures that.
 
-**Test.** `test_what_a_function_prints_stays_out_of_the_json`.
+**Test.** `test_what_a_function_prints_stays_out_of_the_json`. `test_and_so_does_what_a_program_prints_that_it_starts` is expected to fail.

@@ -12,6 +12,9 @@ A file that the module opened while it was imported was still the recording's co
 Afterwards the recorded folder gets copies, so that the open file is the run's own and has only one link. If the two builds carry that file with different contents, the module is imported again once the run has written to it.
 
 A function that asked the controller for a dump did not see that either. So if a file comes or goes during a call, the function is called again, [as a command is](bug-a-recorded-invariant-missed-a-fresh-dump.md). Its folder's path then leads to the controller's.
+Each changed file that it names is the recorded one from the start, since it may keep what it reads. An exception in that call is ignored if the first call passed and missed nothing.
+
+**Still open.** A function that waits for its dump with no limit hangs in the first call.
 
 **Test.** `tests/fixes/test_recorded_judges.py::test_a_recorded_function_sees_what_the_controller_writes_beside_it`, and the one after it.
 

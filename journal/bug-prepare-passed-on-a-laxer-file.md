@@ -6,10 +6,11 @@
 
 **Cause.** Whatever changed in the controller's folder was taken for the run's output, and replaced the recorded file.
 
-**Fix.** What `prepare` does to a file in which the two builds differ is not passed on. If both `prepare` and an invariant name that file, the recorded `prepare` is run on the recorded one.
+**Fix.** If both `prepare` and an invariant name a file in which the two builds differ, the recorded `prepare` is run on the recorded files, and the new one's edits are not passed on. A path that it writes there leads to the controller's folder.
+At first those edits were withheld even if the recorded `prepare` was not run. An invariant then got a raw template, and passed an unchanged bug.
 
-**What is left.** A file of settings that `prepare` makes anew is [the new build's](bug-a-checker-was-built-from-the-new-source.md).
+**What is left.** A file that the run rewrites, or that `prepare` edits without naming it, is passed on, since that looks like the run's output. A file of settings that `prepare` makes anew is [the new build's](bug-a-checker-was-built-from-the-new-source.md).
 
-**Test.** `test_a_laxer_limit_fixes_nothing_though_prepare_edits_its_file`.
+**Test.** `test_a_laxer_limit_fixes_nothing_though_prepare_edits_its_file`, and `test_settings_that_prepare_fills_in_lead_to_the_new_builds_dump`. `test_a_laxer_limit_fixes_nothing_though_the_run_rewrites_its_file` is expected to fail.
 
 **Cost.** Such a replay runs `prepare` twice. If `prepare` writes something random into that file, such as a key that the invariant needs, a fix that changes the file gets no verdict.

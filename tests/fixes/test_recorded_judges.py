@@ -266,8 +266,9 @@ def test_a_recorded_function_sees_what_the_controller_writes_beside_it(
 
 
 _ASKS = """
-import os, pathlib, signal, time
+import functools, os, pathlib, signal, time
 here = pathlib.Path(__file__).resolve().parent
+word = functools.cache((here / "word").read_text)
 def sound(_):
     dump, done = here / "routes.dump", here.parent / "state-0/done"
     if not (here / "pid").exists():
@@ -287,7 +288,7 @@ def test_and_a_dump_that_it_has_asked_for(tmp_path: Path, guard: str) -> None:
         load += f"with open('pid', 'w') as pid: print(os.getpid(), file=pid)  # {name}"
         settings = {"env": 'STATE = "{state_dir}"\nBUG = ""', "invariant": "check.py:sound"}
         folder = build(tmp_path / name, "pass", "pass", load, top='files = ["word"]', **settings)
-        verdict = f"{guard}(here / 'word').read_text() in dump.read_text() and 'stale'"
+        verdict = f"{guard}word() in dump.read_text() and 'stale'"
         (folder / "check.py").write_text(_ASKS.replace("VERDICT", verdict))
         (folder / "word").write_text(word)
         return folder
@@ -326,3 +327,56 @@ def test_what_a_function_prints_stays_out_of_the_json(tmp_path: Path) -> None:
     (folder / "check.py").write_text("print('loaded')\ndef sound(_): print('called')")
     done = winnow("replay", record(folder, DOWN), "--json")
     assert json.loads(done.stdout) and "called" in done.stderr
+
+
+@pytest.mark.parametrize("files", ["*.conf", "ctl.conf"])
+def test_settings_that_prepare_fills_in_lead_to_the_new_builds_dump(
+    tmp_path: Path, files: str
+) -> None:
+    def filling(name: str) -> Path:
+        folder = dumping(tmp_path / name, '. "$1"; ! grep -s stale "$DUMP"', has_bug=True)
+        steps = json.dumps(["sh", "-c", f"sed -i 's|@|{{here}}|' {files}"])
+        text = (folder / "target.toml").read_text().replace("check.sh", "check.sh {here}/ctl.conf")
+        (folder / "target.toml").write_text(text.replace('"*.sh"]', f'"c*.*"]\nprepare = {steps}'))
+        (folder / "ctl.conf").write_text(f"DUMP=@/routes.dump # {name}")
+        with (folder / "toy.py").open("r+") as program:
+            code = program.read().replace("import signal", "import signal; open('ctl.conf').read()")
+            program.seek(0)
+            program.write(code)
+        return folder
+
+    assert api.replay(record(filling("old"), DOWN), target=filling("same")).reproduced
+
+
+def test_a_fix_may_rename_a_setting_of_a_function_that_keeps_a_log(tmp_path: Path) -> None:
+    def keeping(name: str, react: str) -> Path:
+        settings = {"top": 'files = ["key"]', "invariant": "check.py:sound"}
+        folder = build(tmp_path / name, react, load="open('key').read()", **settings)
+        (folder / "key").write_text(name)
+        (folder / "check.py").write_text(
+            "import pathlib\nhere = pathlib.Path(__file__).parent\ndef sound(_):\n"
+            f"    (here / 'log').touch(); assert (here / 'key').read_text() == '{name}'\n"
+            "    return 'harm' if (here / 'harm').exists() else None"
+        )
+        return folder
+
+    assert_mended(record(keeping("old", HARM), DOWN), keeping("new", "pass"))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-prepare-passed-on-a-laxer-file.md")
+def test_a_laxer_limit_fixes_nothing_though_the_run_rewrites_its_file(tmp_path: Path) -> None:
+    def limited(name: str, limit: int) -> Path:
+        script = "[ $(ls | grep -c harm) -le $(cat most) ]"
+        load = "os.system('sed -i s/@// most')"
+        folder = judged_by(tmp_path / name, script, HARM, top='files = ["most"]', load=load)
+        (folder / "most").write_text(str(limit))
+        return folder
+
+    assert api.replay(record(limited("old", 0), DOWN), target=limited("lax", 9)).reproduced
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-print-spoilt-the-json.md")
+def test_and_so_does_what_a_program_prints_that_it_starts(tmp_path: Path) -> None:
+    folder = build(tmp_path, "crash()", invariant="check.py:sound")
+    (folder / "check.py").write_text("import os\ndef sound(_): os.system('echo called')")
+    assert json.loads(winnow("replay", record(folder, DOWN), "--json").stdout)

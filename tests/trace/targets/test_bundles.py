@@ -110,6 +110,7 @@ def test_nor_one_to_an_open_stream_wherever_that_leads_just_now(tmp_path: Path, 
     ("name", "text"),
     [
         ("__editable__.acme-1.pth", "PLACE\n"),
+        ("own.pth", "PLACE/dist/lib\n"),
         ("acme.egg-link", "PLACE\n."),
         ("acme.dist-info/direct_url.json", '{"dir_info":{"editable": true},"url":"file://PLACE"}'),
     ],

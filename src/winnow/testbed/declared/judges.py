@@ -151,6 +151,7 @@ def build_recorded_judges(testbed: Testbed) -> None:
                 for spec, command in _prepare_steps(author, machine.number):
                     _prepare(testbed, author, machine, spec, command)
                 _keep_programs(folder, author, machine)
+            folder.note_own_prepare()
 
 
 def _prepare_steps(author: Target, machine: int) -> list[tuple[ProcessSpec, tuple[str, ...]]]:

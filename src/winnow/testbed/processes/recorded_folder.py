@@ -56,9 +56,14 @@ class RecordedFolder:
         added = differing - {file.path for file in recorded.files}
         # To hide a file may upset a controller that has yet to read it. So one that the command
         # knows nothing of is hidden only if the new build would fail otherwise.
-        words = recorded.judges_words if added else set()
+        words = recorded.judges_words
         self._unheard_of = {live / it for it in added if self._first_new_name(it) not in words}
-        self._judges_own: set[Path] = set()  # the command has been seen to read these
+        # Those that the invariant names, or has been seen to read.
+        self._judges_own = {live / it for it in differing if Path(it).name in words}
+        self._awaits_prepare = bool(
+            recorded.prepare or any(it.prepare for it in recorded.processes)
+        )
+        self._live_was_renewed = False
 
         # Programs that the recorded `prepare` left in {state_dir}, if the new one makes others.
         self.programs_of_state = StandIns({}, parent / "kept-programs")
@@ -74,6 +79,15 @@ class RecordedFolder:
         self._stand_ins.originals[self._live / path] = self.path / path
         self._judges_own.add(self._live / path)
 
+    def note_own_prepare(self) -> None:
+        """Call it once the recorded `prepare` has run here. A path that it has written into a file
+        must lead to the controller's folder, as it did in the recording.
+        """
+        self._awaits_prepare = False
+        for file in (self.path / path for path in self.differing):
+            if (text := _content(file)) and b"\0" not in text and bytes(self.path) in text:
+                file.write_bytes(text.replace(bytes(self.path), bytes(self._live)))
+
     def note_prepared(self) -> None:
         """Call it once the new build has been prepared, and before its controller starts."""
         programs = self.programs_of_state.originals
@@ -86,6 +100,8 @@ class RecordedFolder:
     def _overlook_prepare(self, paths: Set[str]) -> None:
         """A file of the new build is still its own once its `prepare` has edited it."""
         now = _stamps_in(self._live)
+        if self._awaits_prepare:  # the recorded files may be mere templates
+            paths = set()
         for path in paths:
             self._live_before.pop(path, None)
         self._live_before |= {path: now[path] for path in paths & now.keys()}
@@ -123,6 +139,7 @@ class RecordedFolder:
         stand_ins, originals = self._stand_ins, self._stand_ins.originals
         self._judges_own |= {file for file in originals if was_read(originals[file])}
         unlike = self._unlike if failure else self._unlike - self._unheard_of
+        is_sound_here = not (failure or self._live_was_renewed)
         while True:
             run = live_run()
             with stand_ins.placed(self._judges_own | unlike):
@@ -130,6 +147,8 @@ class RecordedFolder:
             more = stand_ins.were_read - stand_ins.in_use() - self._judges_own
             self._judges_own |= more
             if not more or (live_failure and not may_retry):
+                if isinstance(live_failure, Exception) and is_sound_here:
+                    return None  # it had missed nothing, and has tripped over the new build's files
                 # The new build's own files may convict it, but never acquit it.
                 return failure if failure and self._new_files_were_seen else live_failure
 
@@ -214,6 +233,7 @@ class RecordedFolder:
         yield
         own_now, live_now = _inodes_in(self.path), _inodes_in(self._live)
         renewed = {path for path, _ in live_now.items() ^ _inodes(self._live_before).items()}
+        self._live_was_renewed = bool(renewed)
         self._fell_out_of_step = bool(renewed) or own_now != own_before
         self._carry(self.path, self._live, own_before, own_now, renewed)
 

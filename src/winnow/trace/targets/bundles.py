@@ -116,7 +116,7 @@ def links_into(tree: Path, folder: Path) -> Iterator[Path]:
 
 
 def editable_installs_of(tree: Path, folder: Path) -> Iterator[tuple[Path, Path]]:
-    """Yields each file in a bundle's folder that has Python import from the rest of `tree`, as
+    """Yields each file in a bundle's folder that has Python import from it or from `tree`, as
     after `pip install --editable`, with the place to which it leads.
     """
     for entry in archive.members_of(folder):
@@ -130,7 +130,7 @@ def editable_installs_of(tree: Path, folder: Path) -> Iterator[tuple[Path, Path]
             if "\0" in written or os.path.lexists(f"{folder}{written}"):
                 continue
             place = archive.real_path(Path(written))
-            if place.is_relative_to(tree) and not place.is_relative_to(folder) and place.exists():
+            if any(map(place.is_relative_to, (tree, folder))) and place.exists():
                 yield Path(entry.path), place
 
 
