@@ -20,6 +20,7 @@ from winnow.farm.jobs import CampaignPlan, Job, NotFoundError, Receipt, job_id_f
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog, append_settled
+from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.store import interface as store
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
@@ -234,8 +235,10 @@ class Frontend:
     ) -> list[str]:
         """Creates one fuzzing job for each seed, and returns their ids."""
         await self.require_bundle(plan.target)
-        await self.require_key_for("campaign", key)
+        existing = await self.require_key_for("campaign", key)
         blob = await self._put(msgspec.msgpack.encode(plan))
+        if existing and existing.campaign:
+            blob = await self._as_before(existing.campaign.plan, blob, CampaignPlan)
         build = await asyncio.to_thread(build_of, plan.target)
         runs = [
             Job(
@@ -294,7 +297,10 @@ class Frontend:
         another.
         """
         stored = wanted.build
-        await self.require_key_for("replay", key)
+        existing = await self.require_key_for("replay", key)
+        if stored and existing and existing.replaying and existing.replaying.build:
+            as_before = await self._as_before(existing.replaying.build, stored.blob, Target)
+            stored = replace(stored, blob=as_before)
         # The ledger is asked first. While a store is away, the others cannot say that it is gone.
         with _nothing_changed():
             if not await self.registry.hold(wanted.trace):
@@ -354,6 +360,10 @@ class Frontend:
         """Records that a trace is safely on the stores. Its job is created only after that."""
         saved = Saved(self._farm_time(), by, is_kept_for_good=cover.header.made_by == "replay")
         await self.registry.register(trace, data, saved)
+
+    async def _as_before(self, earlier: str, blob: str, shape: type) -> str:
+        """The blob that a key's first request has named, if only its encoding differs."""
+        return earlier if await holds_the_same(self._storage.blobs, earlier, blob, shape) else blob
 
     async def _put(self, data: bytes | Path) -> str:
         with _nothing_changed():

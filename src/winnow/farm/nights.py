@@ -42,6 +42,7 @@ from winnow.farm.jobs import (
     night_id_for,
 )
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.run_tally import tally_runs
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.sorting import Sorter
@@ -170,6 +171,9 @@ class Nights:
             if job is None:
                 break
             if job.is_open or (job.night and job.night.runs):
+                for name, earlier in job.night.plans.items() if job.night else ():
+                    if await holds_the_same(blobs, earlier, plans.get(name, ""), CampaignPlan):
+                        plans[name] = earlier
                 return _if_it_is(wanted, plans, job)
         kinds = [  # of each topology, since this refuses one on which no fault is possible
             await asyncio.to_thread(usable_weights, target, each)
