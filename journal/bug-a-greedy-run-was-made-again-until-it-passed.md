@@ -10,5 +10,6 @@ Besides, the worker marked its child as the kernel's first victim only after the
 **Fix.** The worker says whether a failed task may be the controller's bug. The coordinator [holds such an answer](bug-one-sick-machine-failed-campaigns.md), and drops it only if the same machine fails every retry and another does not. A shift of many runs is still let off a bad start, since it counts those of its later runs. The child now sets the mark itself.
 
 **Test.** `test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign` in `tests/farm/simulation/test_sick_campaigns.py`. `test_to_take_too_much_or_not_to_start_may_be_a_bug_that_comes_only_now_and_then` and the two tests after it in `tests/farm/worker/test_limits.py`.
+The two tests in `test_pythonpath.py` used to wait for a second try of a controller that never starts. A farm of one machine now makes none, so they wait for the job to fail, and assert what they did before.
 
 **Cost.** If another program uses up a worker's memory for a moment, a sound controller's run there has no verdict, and its campaign or night says so. The kernel does not tell who had used the memory. A worker's `Failed` answer has the new field `may_be_a_bug`.
