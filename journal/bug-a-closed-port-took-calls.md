@@ -6,9 +6,11 @@
 
 **Cause.** The proxy listens for a process all through its life, and made a caller wait until the process listened. That was meant only for a process that is starting.
 
-**Fix.** Once a process is ready, and its caller has waited for an eighth of `grace` of idle time, the caller is reset, as if the listener had closed with the call in its queue. The port is then marked.
-For a marked port the caller's reaper asks the kernel whether anyone listens, and refuses the call if not. So no call is refused after the port has opened.
+**Fix.** If a port is closed when the start-up ends, all the ports of that name are marked for the rest of the run. For a marked port the caller's reaper asks the kernel whether anyone listens, and refuses the call if not, as plain TCP would.
+A call that was taken before that can only be reset. That is done once its callee is ready and has been idle for twice `grace`, and the start-up waits for it.
 
-**Test.** `test_a_port_that_a_started_process_keeps_closed_refuses_calls_until_it_opens`, in `tests/testbed/channels/test_plain_tcp.py`.
+The first form of this fix reset a waiting call after an eighth of `grace`, and forgot the mark at each restart. An independent check found that a sound caller, which tried again only when it was refused, then got a certified crash if its peer was slow to listen.
 
-**Cost.** A caller that never tries again now fails if its peer counts as ready and then sleeps before it listens, as it would without Winnow. Where connections cannot be diverted, every such call is reset and none is refused.
+**Test.** `test_a_port_that_a_started_process_keeps_closed_refuses_calls_until_it_opens` and the three tests after it, in `tests/testbed/channels/test_plain_tcp.py`.
+
+**Cost.** A run starts twice `grace` later if a process calls a closed port during the start-up. Such a caller sees one reset where plain TCP would refuse it. Where connections cannot be diverted, every call to a marked port that is closed is reset, and none is refused.

@@ -19,7 +19,7 @@ from winnow.replay.study import Study, study_of
 from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
-from winnow.testbed.run import Run, new_header, open_run
+from winnow.testbed.run import TALK_OVER_UDP, Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, Trace
@@ -28,9 +28,12 @@ from winnow.trace.targets.target import Target
 
 
 def _inputs_without_effect(trace: Trace) -> frozenset[int]:
-    """The recording's failed commands, and its partitions if there was nothing for them to cut."""
+    """The recording's failed commands, and its partitions if they had nothing to cut, or could not
+    cut it all.
+    """
     failed = frozenset(trace.summary.failed_inputs)
-    if any(type(each) is Message and each.route for each in trace.records):
+    has_leaked = any(each.startswith(TALK_OVER_UDP) for each in trace.summary.warnings)
+    if not has_leaked and any(type(each) is Message and each.route for each in trace.records):
         return failed
     inputs = (each for each in trace.records if type(each) is Input)
     return failed | {each.number for each in inputs if each.line.do == "partition"}

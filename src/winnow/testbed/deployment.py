@@ -120,7 +120,7 @@ class Deployment:
             self._disconnect,
             self._note_exit,
         )
-        patience_s = target.check.grace_s / 8
+        patience_s = min(2 * target.check.grace_s, target.check.startup_s / 2)
         self.proxy = Proxy(addresses, self.machines, self.exchange, self._has_come_up, patience_s)
         self.datagrams = Datagrams(addresses, self.supervisor.members, self.exchange)
         self.control_ports: list[ControlPort] = []

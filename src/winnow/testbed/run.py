@@ -54,9 +54,9 @@ _CRASHED_WHEN_PROBED = (
     "the crash came after the switches had sent the ECHO_REQUEST that looks for a deadlock, which "
     "is not among the trace's events"
 )
+TALK_OVER_UDP = "the controller's processes also talk over UDP"
 _LETS_DATAGRAMS_THROUGH = (
-    "the controller's processes also talk over UDP, which Winnow cannot cut on this system "
-    "(see docs/faults.md)"
+    f"{TALK_OVER_UDP}, which Winnow cannot cut on this system (see docs/faults.md)"
 )
 _ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "

@@ -34,6 +34,9 @@ OVER_UDP = """
 """
 
 
+UNSEEN = pytest.mark.xfail(strict=True, reason="no call shows Winnow the socket in time")
+
+
 def over_udp(keeps_tcp: bool = False, **env: str) -> Target:
     target = toy(3, 0.5, 30, **env)
     (file,) = target.files
@@ -132,11 +135,8 @@ def ways_in(trace: Trace, name: str) -> set[str]:
         (ANY_PORT, "::ffff:127.0.0.1"),
         ("os.write(lasting[number].fileno(), data)", "127.0.0.1"),
         ("fresh.connect(address); fresh.send(data)", "127.0.0.1"),
-        pytest.param(
-            "fresh.sendto(data, address)",
-            "127.0.0.1",
-            marks=pytest.mark.xfail(strict=True, reason="no call shows Winnow the socket in time"),
-        ),
+        pytest.param("fresh.sendto(data, address)", "127.0.0.1", marks=UNSEEN),
+        pytest.param("fresh.sendmsg([data], [], 0, address)", "127.0.0.1", marks=UNSEEN),
     ],
 )
 def test_however_they_are_sent_and_only_until_it_heals(
@@ -205,6 +205,14 @@ def test_a_replica_that_restarts_during_a_partition_is_still_cut_off(tmp_path: P
     assert ways_in(trace, "cut") == {"01", "10"}
 
 
+@pytest.mark.xfail(strict=False, reason="a datagram may come before Winnow has found the socket")
+def test_even_in_the_first_moments_of_its_socket(tmp_path: Path) -> None:
+    crash, start = ({"do": f"controller-{verb}", "replica": 2} for verb in ("crash", "start"))
+    lines = [crash, PARTITION | {"replica": 2}, *phase("cut", start, SETTLE)]
+    trace = run(tmp_path, greeting("own.sendto(data, address)"), *lines)
+    assert ways_in(trace, "cut") == {"01", "10"}
+
+
 @pytest.mark.usefixtures("undiverted")
 @pytest.mark.parametrize("target", [toy(3, 0.5), over_udp(), over_udp(keeps_tcp=True)])
 def test_a_run_says_if_its_partition_lets_datagrams_through(tmp_path: Path, target: Target) -> None:
@@ -232,3 +240,10 @@ def test_and_so_is_one_that_was_always_out_of_reach(tmp_path: Path) -> None:
     trace = run(tmp_path, over_udp(MODE="crash"), PARTITION, LINK_DOWN)
     older = replace(trace, summary=replace(trace.summary, failed_inputs=()))
     assert not any("UDP" in why_unjudged(tmp_path, each, over_udp()) for each in (trace, older))
+
+
+@pytest.mark.usefixtures("undiverted")
+def test_or_was_half_in_reach_when_an_earlier_version_recorded_it(tmp_path: Path) -> None:
+    trace = run(tmp_path, over_udp(keeps_tcp=True, BUILD="old"), LINK_DOWN, SETTLE, PARTITION)
+    older = replace(trace, summary=replace(trace.summary, failed_inputs=()))
+    assert "UDP" not in why_unjudged(tmp_path, older, over_udp(keeps_tcp=True))

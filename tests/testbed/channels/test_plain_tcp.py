@@ -136,6 +136,56 @@ def test_a_port_that_a_started_process_keeps_closed_refuses_calls_until_it_opens
     assert seen(tmp_path, code) == ["a refusal", "b'hello\\n'"]
 
 
+AT_ONCE = """
+    if sys.argv[1] == "0":
+        open("go", "w")
+"""
+
+
+def test_a_call_that_waits_for_a_slow_listener_is_put_through(tmp_path: Path) -> None:
+    code = """
+    def answer():
+        wait_for("called")
+        time.sleep(1.5)
+        listen().accept()[0].sendall(b"hello\\n")
+
+    def call():
+        connection = dial()
+        open("called", "w")
+        saw(connection.recv(9))
+    """
+    assert seen(tmp_path, AT_ONCE + code) == ["b'hello\\n'"]
+
+
+def test_after_the_start_a_call_to_a_closed_port_is_refused_and_never_reset(tmp_path: Path) -> None:
+    code = """
+    def answer():
+        pass
+
+    def call():
+        dial().recv(9)
+    """
+    restart = [{"do": f"controller-{verb}", "replica": 1} for verb in ("crash", "start")]
+    assert seen(tmp_path, code, *restart, SETTLE, GO, WAIT) == ["ConnectionRefusedError"]
+
+
+def test_one_that_was_taken_during_the_start_is_ended_before_the_first_input(
+    tmp_path: Path,
+) -> None:
+    code = """
+    def answer():
+        pass
+
+    def call():
+        try:
+            dial().recv(9)
+        except ConnectionError:
+            saw(f"an end, after the input: {os.path.exists('input')}")
+    """
+    first_input = GO | {"command": ["touch", "input"]}
+    assert seen(tmp_path, AT_ONCE + code, first_input, WAIT) == ["an end, after the input: False"]
+
+
 def test_a_sender_that_is_far_ahead_of_its_reader_only_has_to_wait(tmp_path: Path) -> None:
     code = """
         def answer():

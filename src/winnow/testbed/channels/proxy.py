@@ -2,9 +2,10 @@
 disturb their messages. It listens on behalf of each port that the target declares.
 
 While a process is down, calls to it are refused, as its own port would refuse them. While it is
-starting, a caller waits, and is put through once the process listens. Once it has started, it
-may keep a port closed, as a standby does. Those who wait there are then reset, and the port is
-marked, so that each later caller's reaper first looks whether anyone listens.
+starting, a caller waits, and is put through once the process listens. But a process may keep a port
+closed, as a standby does. Once one has been seen to, all ports of that name are *marked* for the
+rest of the run: a caller's reaper looks whether anyone listens, and refuses the call if not. A call
+that waits already can only be reset, which no closed port does, so that is put off for long.
 """
 
 import socket
@@ -21,6 +22,7 @@ from winnow.testbed.channels.poller import OpenWire, Wire
 from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.channels.relay import Relay
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.processes.diverting import is_closed
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
 from winnow.trace.scenarios.lines import Line
@@ -71,13 +73,13 @@ class Proxy:
         # Each caller's latest connection to each port.
         self._latest: dict[tuple[ProcessId, Endpoint], Relay] = {}
         self._numbers = count()
+        self._marked: set[str] = set()  # the names of ports that may be closed on purpose
         # Reading a key takes a millisecond, which not every connection should pay.
         self._wire_opener = cache(self._make_wire_opener)
 
     def process_started(self, process: ProcessId) -> None:
         for endpoint in self.addresses.endpoints:
             if endpoint.owner == process:
-                self.addresses.closed_mark(endpoint).unlink(missing_ok=True)
                 address = (LOOPBACK, endpoint.front_port)
                 listener = socket.create_server(address, backlog=_MAX_RELAYS)
                 listener.setblocking(False)
@@ -122,10 +124,25 @@ class Proxy:
         idle_s = self.exchange.quiet.idle_clock_s
         if relay.refused_at_idle_s is None:
             relay.refused_at_idle_s = idle_s
-        if idle_s - relay.refused_at_idle_s >= self.patience_s:
-            with suppress(OSError):  # the disk is full, which the run's summary will say
-                self.addresses.closed_mark(relay.called).touch()
+        if relay.is_to_a_marked_port or idle_s - relay.refused_at_idle_s >= self.patience_s:
+            self._mark(relay.called.channel)
             relay.reset()
+
+    @property
+    def has_waiting_calls(self) -> bool:
+        return any(relay.is_refused and relay.is_open for relay in self._relays)
+
+    def mark_closed_ports(self) -> None:
+        for each in self.addresses.endpoints:
+            if is_closed(each.real_port) and not is_closed(each.front_port):
+                self._mark(each.channel)
+
+    def _mark(self, channel: str) -> None:
+        self._marked.add(channel)
+        for endpoint in self.addresses.endpoints:
+            if endpoint.channel == channel:
+                with suppress(OSError):  # the disk is full, which the run's summary will say
+                    self.addresses.closed_mark(endpoint).touch()
 
     def _accept(self, endpoint: Endpoint) -> None:
         try:
@@ -142,6 +159,7 @@ class Proxy:
         as_callee = self._wire_opener(endpoint, endpoint.owner, True)
         openers = (as_callee, self._wire_opener(endpoint, caller, False))
         relay = Relay(next(self._numbers), caller, endpoint, connection, openers, self.exchange)
+        relay.is_to_a_marked_port = endpoint.channel in self._marked
         self._relays.append(relay)
         self._latest[caller, endpoint] = relay
         relay.tend()

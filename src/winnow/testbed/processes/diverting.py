@@ -204,7 +204,7 @@ class Diverter:
                 return None
             mark = f"{self._rules_file.rpartition('/')[0]}/{closed_mark(port)}"
             # A kernel that cannot be asked says the same of Winnow's own port.
-            if os.access(mark, os.F_OK) and _is_closed(port) and not _is_closed(self._ports[port]):
+            if os.access(mark, os.F_OK) and is_closed(port) and not is_closed(self._ports[port]):
                 return -errno.ECONNREFUSED
             # This fails if the caller has already bound the socket. The proxy then asks the kernel
             # which process the caller is (see channels/owners.py).
@@ -217,13 +217,13 @@ class Diverter:
 
 
 def closed_mark(port: int) -> str:
-    """The name of a file beside the rules. If it exists, the port's process has started, so a call
-    is refused unless it listens.
+    """The name of a file beside the rules. If it exists, a call to this port is refused unless
+    its process listens.
     """
     return f"closed-{port}"
 
 
-def _is_closed(port: int) -> bool:
+def is_closed(port: int) -> bool:
     """Whether the kernel says that nobody listens on this port of loopback. See sock_diag(7)."""
     query = bytes((_INET, _TCP, 0, 0)) + b"\xff" * 4
     query += struct.pack(">HH16s20x", port, 0, _LOOPBACK) + b"\xff" * 8

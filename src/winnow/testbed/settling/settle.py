@@ -75,8 +75,12 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     testbed.run_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
     settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
+    if testbed.proxy.has_waiting_calls and not (settled.violation or settled.unjudged):
+        testbed.run_until(lambda: not testbed.proxy.has_waiting_calls, limit_s)
+        settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
     if not settled.violation:
         _require_alive(testbed)
+    testbed.proxy.mark_closed_ports()
     return settled
 
 
