@@ -591,3 +591,39 @@ async def test_the_retention_frees_later_generations_and_earlier_bases_but_no_un
     await expire(rig, trace)
     left = {f".{of_a_restore_under_way}"}
     await until(lambda: {path.suffix for path in copies_of(rig, trace)} == left)
+
+
+async def test_a_restored_ledger_does_not_take_a_fresh_trace_for_an_old_one(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The trace was submitted again, and the backup knows only of the first time."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    trace = (await submit(rig, a_trace(0), "first", minimize=False)).trace
+    await back_up(access, saved)
+    between_unix_s = time.time()
+    await asyncio.sleep(1)  # a decree is dated in whole seconds
+    await submit(rig, a_trace(0), "again", minimize=False)
+    await restore(access, saved, may_replace=True)
+    async with rig.client("sweeper") as storage:
+        registry = Frontend(storage, Catalog(storage.ledger)).registry
+        assert await patiently(lambda: registry.sweep(between_unix_s)) == 0
+        assert await patiently(lambda: storage.blobs.get(trace)) == a_trace(0)
+    await expire(rig, trace)
+
+
+async def test_the_retention_frees_a_trace_after_a_restore_was_undone(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The ledger that the restore has set aside knows nothing of the generations that it saved."""
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
+    await back_up(access, saved)
+    await submit(rig, a_trace(1), "later", minimize=False)
+    await restore(access, saved, may_replace=True)
+    await rig.whole(*STORES)
+    set_aside = next(rig.farm.folder.glob("nodes/*/ledger/set-aside-*.sqlite"))
+    await restore(access, set_aside, may_replace=True)
+    await rig.whole(*STORES)
+    assert await read_after_deletions(rig, trace, set()) == a_trace(0)
+    await expire(rig, trace)
+    await until(lambda: not holders(rig, trace))

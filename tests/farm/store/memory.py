@@ -81,6 +81,9 @@ class MemoryLedger:
     def unix_s(self) -> float:
         return time.time()
 
+    def taken_back_unix_s(self) -> float:
+        return 0
+
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         names.check_pattern(logs)
 

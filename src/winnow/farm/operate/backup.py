@@ -293,24 +293,26 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
             await patiently(partial(_require_unused, access))
         base = restores.draw_base()
         async with connect_blobs(access) as blobs:
-            await _put_back(blobs, source, named, transfer, base)
+            inherited = await _put_back(blobs, source, named, transfer, base)
         if not may_replace:
             await patiently(partial(_require_unused, access))
         await backup.open()
         with contextlib.closing(backup):
-            backup.apply([[restores.record_of(base)]])
+            backup.apply([[restores.record_of(base, inherited)]])
             await epochs.decree(access, backup)
     return transfer
 
 
 async def _put_back(
     blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer, base: int
-) -> None:
+) -> list[int]:
     """Uploads a backup's blobs, and notes those that neither it nor the farm has a good copy of.
 
     They are saved as the generation `base`, which nothing but the restored ledger can delete. The
     folder also has every trace that the retention has deleted since the first backup. Those are
     left out, since nothing would delete them again.
+
+    Returns the bases of the farm's own copies of the blobs that are named and were not uploaded.
     """
     earlier = await _keys_on_the_farm(blobs)
     restored: set[str] = set()
@@ -342,6 +344,8 @@ async def _put_back(
     await for_each(named.all() - restored - unsound, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing.sort()
+    kept = (key for blob_id in named.all() - restored for key in earlier.get(blob_id, ()))
+    return restores.bases_among(key.generation for key in kept)
 
 
 async def _keys_on_the_farm(blobs: StoredBlobs) -> dict[str, list[Key]]:

@@ -49,6 +49,9 @@ class FolderLedger:
     def unix_s(self) -> float:
         return time.time()
 
+    def taken_back_unix_s(self) -> float:
+        return 0
+
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         # With the plus sign, SQLite goes through the new appends and not through all that match.
         condition = "+log GLOB ?" if "*" in logs else "log = ?"

@@ -129,6 +129,10 @@ class TraceRegistry:
         deleted, has_more = 0, True
         while has_more:
             await self._read_cursor()
+            # A ledger that was taken back has forgotten which traces were submitted again, or came
+            # to be needed. So every trace counts as submitted at that time.
+            if self._storage.ledger.taken_back_unix_s() >= older_than_unix_s:
+                break
             count, has_more = await self._sweep_a_page(older_than_unix_s, is_kept)
             deleted += count
             await self._save_cursor()

@@ -79,6 +79,13 @@ class Ledger(Protocol):
         It may be relied on once any other call of this ledger has succeeded.
         """
 
+    def taken_back_unix_s(self) -> float:
+        """When an operator last made the ledger go on from a backup or from some stores' copy, so
+        that it may lack writes from before then. It is 0 if that has never happened.
+
+        It too may be relied on once any other call has succeeded.
+        """
+
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         """Reads the writes to a log above version `after`, including all that have been
         acknowledged.

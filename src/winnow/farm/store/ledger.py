@@ -76,6 +76,9 @@ class ReplicatedLedger:
     def unix_s(self) -> float:
         return self._monitor.clock.unix_s()
 
+    def taken_back_unix_s(self) -> float:
+        return self._decree or 0  # a decree is the farm's time when it was made (see epochs.py)
+
     async def barrier(self) -> None:
         """Returns once three stores have just agreed on the replicated log, which proves a quorum.
 

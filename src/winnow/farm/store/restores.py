@@ -10,15 +10,22 @@ generation, and records it in the ledger that it puts in place:
 The retention deletes only under the bases that its own ledger has, and no ledger from before the
 restore has this one. No clock is involved. A count would not do, since a backup does not know of
 the restores that came after it.
+
+A restore from a ledger alone uploads nothing, and relies on the copies that the farm has. So its
+record also lists the bases of those, which it *inherits*, or the retention could never free them.
 """
 
 import secrets
+from collections import Counter
+from collections.abc import Iterable
 
 from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY, Ledger
 from winnow.farm.store.ledger import RECORD_FORMAT
 
 GENERATIONS_OF_A_BASE = 10**6
+# This keeps a record small, however many generations a hostile machine has made up.
+MOST_INHERITED_BASES = 100
 
 
 def draw_base() -> int:
@@ -26,8 +33,15 @@ def draw_base() -> int:
     return (10**11 + secrets.randbelow(9 * 10**11)) * GENERATIONS_OF_A_BASE
 
 
-def record_of(base: int) -> Write:
-    return Write(f"restore.{base}", EMPTY, str(base), (b"%d" % base,), RECORD_FORMAT)
+def record_of(base: int, inherited: Iterable[int] = ()) -> Write:
+    entries = tuple(b"%d" % each for each in (*inherited, base))
+    return Write(f"restore.{base}", EMPTY, str(base), entries, RECORD_FORMAT)
+
+
+def bases_among(generations: Iterable[int]) -> list[int]:
+    """The bases from which most of these generations count."""
+    counts = Counter(each - each % GENERATIONS_OF_A_BASE for each in generations)
+    return [base for base, _ in counts.most_common(MOST_INHERITED_BASES)]
 
 
 async def read_bases(ledger: Ledger) -> list[int]:
