@@ -10,6 +10,7 @@ from pathlib import Path
 
 import httpx
 import pytest
+import trustme
 from msgspec.structs import replace
 
 from bench.farm.rig import local_farm, wait_until
@@ -18,7 +19,7 @@ from tests.farm.operate.test_backup import WINNOW
 from winnow.farm.config import Token
 from winnow.farm.operate import readiness
 from winnow.farm.operate.backup import restore
-from winnow.farm.operate.certificates import Authority
+from winnow.farm.operate.certificates import Authority, is_signed_by
 from winnow.farm.operate.configure import load_farm, new_farm
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.store.calls import Report
@@ -30,6 +31,11 @@ def configure(folder: Path, *options: str, status: int = 0) -> str:
     done = subprocess.run([WINNOW, "configure", "-o", folder, *options], capture_output=True)
     assert done.returncode == status, done.stderr
     return (done.stdout + done.stderr).decode()
+
+
+def a_companys_authority() -> Authority:
+    made = trustme.CA(organization_name="A company")
+    return Authority(made.cert_pem.bytes().decode(), made.private_key_pem.bytes().decode())
 
 
 def processes_of(folder: Path) -> list[int]:
@@ -157,7 +163,7 @@ def test_a_backup_has_a_rotation_that_no_coordinator_has_seen_yet(
 def test_the_coordinators_are_not_left_with_a_certificate_that_no_rotation_replaces(
     tmp_path: Path,
 ) -> None:
-    folder, company = tmp_path / "config", Authority.new()
+    folder, company = tmp_path / "config", a_companys_authority()
     identity = company.issue(["127.0.0.1"])
     (own := tmp_path / "own.pem").write_text(identity.key + identity.certificate)
     (authority := tmp_path / "company.pem").write_text(company.certificate)
@@ -168,3 +174,17 @@ def test_the_coordinators_are_not_left_with_a_certificate_that_no_rotation_repla
     assert load_farm(folder) == before
     assert "Stop every node" in configure(folder, *for_stores, "--certificate", str(own))
     assert "Restart every node in turn" in configure(folder, *for_stores)
+
+
+def test_a_rotation_replaces_the_farms_own_authority_though_its_key_is_kept_elsewhere(
+    tmp_path: Path,
+) -> None:
+    configure(tmp_path, "--tls")
+    (tmp_path / "authority.key").unlink()
+    before = load_farm(tmp_path)
+    configure(tmp_path, "--rotate-secrets")
+    after = load_farm(tmp_path)
+    for stolen in (before.store.identity, before.coordinator.identity):
+        assert stolen is not None
+        assert not is_signed_by(stolen, after.worker.access.authority)
+    assert after.vouches_for_its_coordinators

@@ -22,12 +22,12 @@ from msgspec.structs import replace
 import winnow
 from bench.farm.rig import Rig, local_farm, wait_until
 from bench.farm.standin import Planted, standin_trace
+from tests.farm.operate.test_commands import a_companys_authority
 from tests.minimize.planted import Bug
 from winnow.farm.blobs.client import connect_blobs
 from winnow.farm.client import Client, RefusedError
 from winnow.farm.config import Identity
 from winnow.farm.operate import readiness
-from winnow.farm.operate.certificates import Authority
 from winnow.farm.store.interface import UnavailableError
 from winnow.trace.errors import BadInputError
 
@@ -147,7 +147,7 @@ def test_each_core_gets_a_worker_and_those_that_are_gone_are_missed(
 def test_new_secrets_and_the_operators_certificates_lock_out_the_old_and_lose_nothing(
     tmp_path: Path,
 ) -> None:
-    company = Authority.new()
+    company = a_companys_authority()
     (authority := tmp_path / "company.pem").write_text(company.certificate)
 
     def pem(name: str, identity: Identity) -> Path:

@@ -237,7 +237,7 @@ def configure(
         farm.renew_secrets()
     old_authority = farm.store.access.authority
     if store_certificate and authority:
-        if farm.authority_key and not certificate and farm.vouches_for_its_coordinators:
+        if farm.has_its_own_authority and not certificate and farm.vouches_for_its_coordinators:
             raise BadInputError(
                 "the farm's own authority would go, and nothing could then verify or renew the"
                 " coordinators' certificate, which it has signed: give --certificate too"

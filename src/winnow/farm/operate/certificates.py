@@ -14,6 +14,7 @@ from winnow.trace.errors import BadInputError
 
 LASTS = datetime.timedelta(days=10 * 365)
 
+_ORGANIZATION, _UNIT = "Winnow", "farm"
 _PEM = r"-----BEGIN ({0})-----.*?-----END \1-----\n?"
 
 
@@ -30,7 +31,7 @@ class Authority(NamedTuple):
     def new(cls) -> "Authority":
         import trustme
 
-        made = trustme.CA(organization_name="Winnow", organization_unit_name="farm")
+        made = trustme.CA(organization_name=_ORGANIZATION, organization_unit_name=_UNIT)
         return cls(made.cert_pem.bytes().decode(), made.private_key_pem.bytes().decode())
 
     def issue(self, hosts: Collection[str]) -> Identity:
@@ -67,6 +68,15 @@ def read_identity(path: Path) -> Identity:
             "(`cat key.pem fullchain.pem` makes such a file)"
         ) from error
     return identity
+
+
+def is_made_by_winnow(authority: str) -> bool:
+    """Whether `Authority.new` has made this CA, going by the name in its certificate."""
+    with contextlib.suppress(ssl.SSLError):
+        certificates = ssl.create_default_context(cadata=authority).get_ca_certs()
+        name = ((("organizationName", _ORGANIZATION),), (("organizationalUnitName", _UNIT),))
+        return [each["subject"] for each in certificates] == [name]
+    return False
 
 
 def is_signed_by(identity: Identity, authority: str | None) -> bool:

@@ -42,6 +42,14 @@ class Farm(Struct):
         return [self.coordinator.url_of(each.name) for each in self.coordinator.coordinators]
 
     @property
+    def has_its_own_authority(self) -> bool:
+        """The authority's key may be missing from the folder all the same, or kept elsewhere."""
+        authority = self.store.access.authority
+        if authority is None:
+            return False
+        return bool(self.authority_key) or certificates.is_made_by_winnow(authority)
+
+    @property
     def vouches_for_its_coordinators(self) -> bool:
         """Whether the stores' CA has also signed the coordinators' certificate."""
         identity, authority = self.coordinator.identity, self.store.access.authority
@@ -111,7 +119,7 @@ class Farm(Struct):
             self.machine_keys[host] = keys.key_for(store.access, keys.machine_named_in(key))
         if self.worker.access.password:
             self.worker.access = self.new_worker_access()
-        if self.authority_key:
+        if self.has_its_own_authority:
             self.issue_certificates(Authority.new())
 
     def issue_certificates(self, authority: Authority) -> None:
