@@ -21,7 +21,7 @@ from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.reach import WatchedBlobs
-from winnow.farm.worker.sandbox import Sandbox, sandbox_for
+from winnow.farm.worker.sandbox import Sandbox, end_stranded_sandboxes, sandbox_for
 from winnow.trace.errors import BadInputError
 from winnow.trace.removal import remove_folder
 
@@ -36,6 +36,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise BadInputError(f"{folder}: another worker uses it (give each its own)") from None
+        end_stranded_sandboxes(folder)
         remove_folder(folder / "scratch")
         sandbox = await _wait_for_sandbox(config, config_path, folder)
         if sandbox.warning:

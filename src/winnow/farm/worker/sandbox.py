@@ -5,10 +5,12 @@ import os
 import pwd
 import resource
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from pathlib import Path
@@ -154,6 +156,29 @@ for path in sys.argv[1:]:
     if os.access(path, os.R_OK) and os.path.getsize(path):
         sys.exit(f"{path} can be read from inside")
 """
+
+
+def end_stranded_sandboxes(folder: Path) -> None:
+    """Kills the half-started sandboxes that an earlier worker with this folder has left.
+
+    Bubblewrap makes a sandbox's first process, and then tells it to go on. If bubblewrap dies with
+    its worker in between, that process waits for ever, since it has not yet tied itself to either.
+    """
+    scratch = os.fsencode(folder.resolve() / "scratch") + b"/"
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if _is_stranded(process) and b"\0" + scratch in (process / "cmdline").read_bytes():
+                os.kill(int(process.name), signal.SIGKILL)
+
+
+def _is_stranded(process: Path) -> bool:
+    """Whether this is the first process of a sandbox, and the bubblewrap that made it has gone."""
+    if (process / "comm").read_bytes() != b"bwrap\n":
+        return False
+    lines = (line.split() for line in (process / "status").read_text().splitlines())
+    status = {name: values for name, *values in lines}
+    is_first = status.get("NSpid:", [])[1:][-1:] == ["1"]
+    return is_first and Path("/proc", *status["PPid:"], "comm").read_bytes() != b"bwrap\n"
 
 
 def sandbox_for(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbox:
