@@ -75,6 +75,7 @@ def traces_of_bug(
                 warn("Its original was deleted before it became a bug, so it is not replayed.")
                 continue
             advice = "submit it again, or give `winnow fixed` an --original"
+            advice += ", which may be its result if no copy is left" if name == "original" else ""
             gone.append(f"its {name} cannot be replayed: {error} ({advice})")
             continue
         obstacle = _obstacle(trace, to_check) if to_check else ""
