@@ -13,7 +13,7 @@ from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_crowding import starve, submit
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.messages import Failed, Outcome, Task
+from winnow.farm.messages import Failed, Outcome, Replay, Task
 from winnow.farm.store.bus import SILENCE_S
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
@@ -195,3 +195,33 @@ def test_a_job_with_costly_replays_starts_one_every_30_s_for_as_long_as_a_loss_l
 
 def test_and_for_as_long_as_sick_workers_keep_calling(monkeypatch: pytest.MonkeyPatch) -> None:
     assert longest_wait_of_a_slow_job_s(15.0, monkeypatch, keep_calling=True) <= 30
+
+
+@pytest.mark.xfail(reason="a search waits for each replay of a batch, however slow", strict=True)
+def test_a_worker_on_which_the_controller_never_starts_holds_no_search_for_30_s(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """A replay in real time waits out the target's `startup`, which is 30 s by default."""
+    world, honest = World(seed=0), StandinPerformer.perform
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        is_in_real_time = isinstance(task.work, Replay) and task.work.real_time
+        if current_machine() is not world.workers[0].machine or not is_in_real_time:
+            return await honest(self, task, permit)
+        await permit()
+        await asyncio.sleep(35)
+        return Failed("the controller does not keep the switches connected", "worker")
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "abcde")
+        await world.start(coordinators=1, workers=0)
+        trace = standin_trace(Planted(Bug(6, (frozenset([2, 4]),)), 0.5), "look", "run")
+        job = await world.submit(trace, "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=3000)
+
+    world.run(story())
+    starts_s = [each.at_s for each in world.sightings if each.event == "start"]
+    assert max(later - each for each, later in pairwise(starts_s)) <= 30
