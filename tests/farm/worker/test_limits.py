@@ -151,6 +151,24 @@ def test_a_disk_that_a_controller_filled_has_room_again_for_the_next_job(
     assert _blames_the_job(following, "it ran")
 
 
+@pytest.mark.parametrize("free_mb", [50, 500], ids=["by itself", "mostly by others"])
+def test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, free_mb: int
+) -> None:
+    """It writes 40 MB, which is far below its limit, and the disk is then full."""
+
+    def disk_usage(_: object) -> SimpleNamespace:
+        return SimpleNamespace(free=0 if list(tmp_path.glob("scratch/*/full")) else free_mb * 10**6)
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    command = f"head -c 40000000 /dev/urandom > /tmp/log; touch /tmp/full; {STAY_AWAKE}"
+    (outcome,) = _fuzz_each([command], Sandbox("bubblewrap", (), tmp_path))
+    if free_mb == 50:
+        assert isinstance(outcome, Failed) and outcome.may_be_a_bug
+    else:
+        assert isinstance(outcome, OSError)
+
+
 @pytest.mark.parametrize("kind", TIGHT)
 def test_a_controller_can_write_nowhere_that_is_not_measured(kind: str, tmp_path: Path) -> None:
     sandbox = Sandbox(kind, (Path("/usr/share/doc"),), tmp_path)

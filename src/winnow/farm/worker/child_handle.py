@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import secrets
+import shutil
 import signal
 import sys
 from collections.abc import Sequence
@@ -15,8 +16,8 @@ import msgspec
 from winnow.farm.tasks import start_watched
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
-from winnow.farm.worker.limits import exceeded_limit
-from winnow.farm.worker.sandbox import TIGHT, Sandbox
+from winnow.farm.worker.limits import exceeded_limit, holds_more_than
+from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.reaper import descendants
 from winnow.trace.removal import remove_folder
@@ -74,6 +75,7 @@ class ChildHandle:
         self._listener = start_watched(self._keep_tail())
         self._stopped_for: Exception | None = None
         self._sandbox = sandbox
+        self._free_bytes = 0  # on the disk of its scratch folder, as its latest request began
         self._watcher: asyncio.Task[None] | None = None
         self._first_process: int | None = None  # a pidfd; see _find_first_process
 
@@ -117,6 +119,8 @@ class ChildHandle:
         # full disk before the child that filled it.
         self._watcher = self._watcher or start_watched(self._stop_if_harmful(self._sandbox))
         memory = MemoryWatch()
+        with suppress(OSError):
+            self._free_bytes = shutil.disk_usage(self._scratch).free
         exchange = asyncio.create_task(self._exchange(request))
         try:
             await asyncio.wait([exchange], timeout=limit_s)
@@ -178,9 +182,17 @@ class ChildHandle:
                 exceeded_limit, sandbox.limits, self.pid, self._scratch, is_thorough
             ):
                 self._stopped_for = ChildFailedError(limit, may_be_a_bug=True)
+            elif self._stopped_for and await self._has_filled_the_disk():
+                reason = f"the controller filled its worker's disk ({self._free_bytes:,} bytes)"
+                self._stopped_for = ChildFailedError(reason, may_be_a_bug=True)
             if self._stopped_for:
                 break
         await self._kill_and_clear_up()
+
+    async def _has_filled_the_disk(self) -> bool:
+        """Whether the child itself holds most of the room that has gone."""
+        most_bytes = max(self._free_bytes // 2, LEAST_FREE_BYTES)
+        return await asyncio.to_thread(holds_more_than, most_bytes, self.pid, self._scratch)
 
     async def _find_first_process(self) -> None:
         """Takes hold of the first process of the sandbox's namespace, before any job's code runs.

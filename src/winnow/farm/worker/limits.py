@@ -10,7 +10,7 @@ import stat
 import subprocess
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import chain
+from itertools import accumulate, chain
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
@@ -37,6 +37,14 @@ def exceeded_limit(limits: JobLimits, pid: int, scratch: Path, is_thorough: bool
                 "(if it needs more, raise that under `limits` in worker.json)"
             )
     return None
+
+
+def holds_more_than(size_bytes: int, pid: int | None, scratch: Path) -> bool:
+    """Whether a process takes more of the disk than this, with its descendants and its folder."""
+    nameless = () if pid is None else _nameless_files(pid)
+    used = chain(_files(scratch, JobLimits(disk_bytes=size_bytes)), nameless)
+    amounts = (amount for resource, amount in used if resource == "disk_bytes")
+    return any(total > size_bytes for total in accumulate(amounts))
 
 
 def _processes(pid: int) -> Iterator[tuple[str, int]]:

@@ -1,0 +1,13 @@
+# A run whose controller filled its worker's disk was made again until it passed
+
+**How it showed.** On workers with 1 GB free, which is less than the limit `disk_bytes`, a controller wrote its log without end in one run. Its campaign ended with "no violation", and its nights exited with 0.
+
+**Found by.** An independent check of a fix.
+
+**Cause.** A full disk was always the worker's own trouble, so the task was simply given out again. [The fix for memory](bug-a-greedy-run-was-made-again-until-it-passed.md) had left the disk out.
+
+**Fix.** When the disk is full, the worker measures the job's files. If they take over half of what was free as the run began, and over 16 MiB, the run counts as one that took too much. A disk that was mostly filled by others still blames no job.
+
+**Test.** `tests/farm/worker/test_limits.py::test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug`.
+
+**Cost.** A sound controller that needs more room than any worker has now gets no verdict, where it used to wait for room.
