@@ -33,3 +33,17 @@ def test_two_short_names_that_give_one_stem_get_no_keys() -> None:
     farm.add_machines(["w.7", f"{POOL}-a", f"{POOL}-b", "w.7"])
     with pytest.raises(BadInputError, match="revoked together"):
         farm.add_machines(["w-7"])
+
+
+@pytest.mark.parametrize("ending", ["", "-000012"], ids=["just fits", "looks like an identity"])
+def test_a_name_that_may_be_another_machines_is_never_said_to_be_revoked(ending: str) -> None:
+    async def story() -> None:
+        roster, machine = Roster(MemoryStorage().ledger), f"{stem_of(POOL)}-aaaaaa"
+        await roster._write(_Change(seen=(Presence("worker", "host", "1.0", machine),)))
+        with pytest.raises(BadInputError, match="give its identity"):
+            await roster.revoke(stem_of(POOL) + ending)
+        assert machine not in roster.revoked
+        # It may be the identity of a key that was stolen before it was ever used.
+        assert (stem_of(POOL) + ending in roster.revoked) == bool(ending)
+
+    asyncio.run(story())

@@ -141,20 +141,26 @@ class Roster:
         await self._reads.join()
         known = {each.machine for each in self.workers()}
         machines = {each for each in known if each.rpartition("-")[0] == stem_of(name)}
-        if machines and len(name) > LONGEST_STEM:
+        if machines and len(name) >= LONGEST_STEM:
             # Identities have only the start of so long a name, and other hosts may share that.
-            is_identity = IDENTITY.fullmatch(name) and name.rpartition("-")[0] == stem_of(name)
-            if not (is_identity or name in known):
-                raise BadInputError(
-                    f"other hosts' names may begin as {name} does, so give its identity, which is"
-                    f" its key up to the dot (such as {min(machines)})"
-                )
+            if name not in known:
+                advice = f"give its identity, its key up to the dot (such as {min(machines)})"
+                if IDENTITY.fullmatch(name) and name.rpartition("-")[0] == stem_of(name):
+                    await self._revoke_identities({name})
+                    raise BadInputError(
+                        f"the identity {name} is now revoked, but no worker on the list has it."
+                        f" If that is a host's name, its key still works, so {advice}"
+                    )
+                raise BadInputError(f"other hosts' names may begin as {name} does, so {advice}")
             machines = set()
         # A key may be stolen before it has ever been used, so an identity need not be known.
         if IDENTITY.fullmatch(name) and (name in known or not machines):
             machines.add(name)
         if not machines:
             raise NotFoundError(f"there is no machine {name} (`winnow workers` lists them)")
+        await self._revoke_identities(machines)
+
+    async def _revoke_identities(self, machines: set[str]) -> None:
         while new := sorted(machines - self.revoked):
             with contextlib.suppress(ConflictError):
                 entry = new[0].encode()
