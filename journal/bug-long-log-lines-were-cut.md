@@ -11,6 +11,9 @@
 What lies past 64 KiB is still not searched, since some limit is needed against a controller that never ends its line. A run whose replicas disagreed only there was at first called clean, with a warning.
 Now, if such a line has all the plain text of a pattern that an invariant rests on, or is over 1 MiB long, the run has no verdict. The earlier values of that process are forgotten, so that it is not held to them.
 
+An independent check of that found two flaws. A greedy group backed up from the cut, so a piece of a value passed for the whole, and a sound controller was certified. A match in a cut line now counts only if the uncut line gives the same groups at that place.
+And the plain text was not looked for within groups, branches or `(?i)`, so any long line cost such a pattern its verdict. It now is. A pattern with no plain text at all still has no verdict after such a line.
+
 **Test.** `tests/testbed/processes/test_long_lines.py`. Its test that the replicas are found to disagree past the limit has given way to `test_a_run_is_not_called_clean_if_a_state_lies_past_64_kib`.
 
 **Cost.** Up to 7 MiB more of memory for each process. A state whose value an older recording cut short no longer matches it in a replay, so record such a trace again.

@@ -12,7 +12,7 @@ from msgspec.structs import astuple, replace
 
 from tests.testbed.toys import LINK_DOWN, run, toy
 from winnow.testbed.processes.crash import crash_violation
-from winnow.testbed.processes.log_files import LinePattern
+from winnow.testbed.processes.log_files import LinePattern, LineReader
 from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.events import Summary
 from winnow.trace.sameness import same_violation
@@ -79,6 +79,27 @@ def test_nor_is_a_replica_held_to_what_it_said_before_that(tmp_path: Path) -> No
 def test_but_a_long_line_about_something_else_costs_no_verdict(tmp_path: Path) -> None:
     summary = compared(tmp_path, r"table (?P<routes>.*)", *[f"table 0\ndump {ROUTES * 10}"] * 2)
     assert not (summary.violation or summary.unjudged)
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [r"(?i)TABLE (?P<v>\d)", r"(?P<v>table \d)", r"(?P<v>table|chair) (?P<n>\d)", r"(?:table )+"],
+)
+def test_wherever_the_pattern_has_its_plain_text(pattern: str) -> None:
+    lines: list[str] = []
+    LineReader(lines.append).feed(f"dump {ROUTES * 10}\n{ROUTES * 10}table 1\n".encode())
+    assert list(map(LinePattern(pattern).may_be_in_the_end_of, lines)) == [False, True]
+
+
+def test_a_piece_of_a_value_is_no_state_even_if_it_fits_the_pattern(tmp_path: Path) -> None:
+    lines = (f"{name} table [{'[1, 2], ' * 10_000}]" for name in ("a", "a longer name"))
+    summary = compared(tmp_path, r"table (?P<routes>\[.*\])", *lines)
+    assert summary.violation is None and "over 64 KiB" in summary.unjudged
+
+
+def test_but_a_whole_value_at_the_start_of_such_a_line_is(tmp_path: Path) -> None:
+    lines = (f"table {it} {ROUTES * 10}" for it in "ab")
+    assert compared(tmp_path, r"table (?P<routes>\w+)", *lines).violation
 
 
 def test_long_lines_that_are_no_state_cost_a_loose_pattern_little() -> None:

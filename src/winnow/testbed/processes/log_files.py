@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 from itertools import groupby
 from pathlib import Path
 from re import _compiler, _parser  # type: ignore[attr-defined]
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from winnow.trace.crashes import SHORTENED_LINE
 
@@ -68,31 +68,50 @@ def _compile_for_long_lines(pattern: str) -> re.Pattern[str]:
     return compiled
 
 
+def _has_plain_text(line: str, parts: Any, flags: int) -> bool:
+    """Whether a line has the plain text that every match of a parsed pattern must have."""
+    for kind, run in groupby(parts, key=lambda part: part[0]):
+        details = [detail for _, detail in run]
+        if kind is _parser.LITERAL:
+            text = re.escape("".join(map(chr, details)))
+            has_it = bool(re.search(text, line, flags & re.IGNORECASE))
+        elif kind is _parser.SUBPATTERN:
+            has_it = all(_has_plain_text(line, it, flags | added) for _, added, _, it in details)
+        elif kind is _parser.BRANCH:
+            has_it = all(any(_has_plain_text(line, it, flags) for it in of) for _, of in details)
+        elif kind in (_parser.MAX_REPEAT, _parser.MIN_REPEAT):
+            has_it = all(_has_plain_text(line, it, flags) for least, _, it in details if least)
+        else:
+            has_it = True
+        if not has_it:
+            return False
+    return True
+
+
 class LinePattern:
     """A target's regular expression for the lines of a log."""
 
     def __init__(self, pattern: str) -> None:
         self._pattern = _compile_for_long_lines(pattern)
-        # A pattern may still take seconds to fail on a long line. So the plain text that every
-        # match must have is looked for first.
-        parts = () if self._pattern.flags & re.IGNORECASE else _parser.parse(pattern)
-        runs = groupby(parts, key=lambda part: part[0] is _parser.LITERAL)
-        self._texts = ["".join(chr(code) for _, code in run) for is_text, run in runs if is_text]
+        self._parts = _parser.parse(pattern)
+
+    def _may_be_in(self, line: str) -> bool:
+        return _has_plain_text(line, self._parts, self._pattern.flags)
 
     def search(self, line: str) -> re.Match[str] | None:
-        """Finds the pattern in a line, unless one of its groups runs into the line's lost end."""
-        if len(line) > SHORTENED_LINE and not all(text in line for text in self._texts):
+        """Finds the pattern in a line, unless the line's lost end may have changed its groups."""
+        # A pattern may take seconds to fail on a long line, so its plain text is looked for first.
+        if len(line) > SHORTENED_LINE and not self._may_be_in(line):
             return None
         found = self._pattern.search(line)
-        if found and is_cut(line) and len(line) in map(found.end, self._pattern.groupindex):
-            return None
+        if found and isinstance(line, CutLine) and self._pattern.groupindex:
+            uncut = self._pattern.match(line.whole, found.start()) if line.whole else None
+            return found if uncut and uncut.groupdict() == found.groupdict() else None
         return found
 
     def may_be_in_the_end_of(self, line: str) -> bool:
         """Whether a line in which the pattern was not found may have had it, before it was cut."""
-        if not isinstance(line, CutLine):
-            return False
-        return line.whole is None or all(text in line.whole for text in self._texts)
+        return isinstance(line, CutLine) and (line.whole is None or self._may_be_in(line.whole))
 
 
 class _Tripwire:
