@@ -6,11 +6,11 @@
 
 **Cause.** The proxy listens for a process all through its life, and made a caller wait until the process listened. That was meant only for a process that is starting.
 
-**Fix.** If a port is closed when the start-up ends, all the ports of that name are marked for the rest of the run. For a marked port the caller's reaper asks the kernel whether anyone listens, and refuses the call if not, as plain TCP would.
-A call that was taken before that can only be reset. That is done once its callee is ready and has been idle for twice `grace`, and the start-up waits for it.
+**Fix.** Every port is marked when the start-up ends. For a marked port the caller's reaper asks the kernel whether anyone listens, and refuses the call if not, as plain TCP would. A restarted process loses its marks until it has started again, unless a port of that name has been seen to stay closed.
+A call that was taken while its callee was starting can only be reset. During the start-up that is done after twice `grace` of idle time, and the start-up waits for it. Later it is done after `startup`, and until then a violation gives no verdict.
 
-The first form of this fix reset a waiting call after an eighth of `grace`, and forgot the mark at each restart. An independent check found that a sound caller, which tried again only when it was refused, then got a certified crash if its peer was slow to listen.
+Two independent checks broke the first forms of this fix. Those reset a waiting call too soon, so that a sound caller of a slow listener got a certified crash, and one of them missed a port that closed in mid-run.
 
-**Test.** `test_a_port_that_a_started_process_keeps_closed_refuses_calls_until_it_opens` and the three tests after it, in `tests/testbed/channels/test_plain_tcp.py`.
+**Test.** `test_a_port_that_a_started_process_keeps_closed_refuses_calls_until_it_opens` and the six tests after it, in `tests/testbed/channels/test_plain_tcp.py`.
 
-**Cost.** A run starts twice `grace` later if a process calls a closed port during the start-up. Such a caller sees one reset where plain TCP would refuse it. Where connections cannot be diverted, every call to a marked port that is closed is reset, and none is refused.
+**Cost.** A run starts twice `grace` later if a process calls a closed port during the start-up. Such a caller sees one reset where plain TCP would refuse it. A restarted process with no `ready` condition refuses calls until it listens, where they used to wait. Where connections cannot be diverted, no call is refused, so a controller that depends on refusals gets no verdict.

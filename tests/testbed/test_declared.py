@@ -22,7 +22,7 @@ from winnow.testbed.settling import grace
 from winnow.trace.errors import BadInputError
 from winnow.trace.output import output_of
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
-from winnow.trace.targets.processes import ProcessSpec
+from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
 from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.violation import Violation
@@ -347,10 +347,13 @@ def test_in_a_split_between_pairs_the_majoritys_side_is_judged(
     assert (violation is not None) == is_blamed
 
 
-def test_but_not_while_both_sides_reach_a_store_on_another_machine(tmp_path: Path) -> None:
-    store = ProcessSpec("store", ("sleep", "3600"), on="store")
+@pytest.mark.parametrize("ports", [{"store": ChannelSpec()}, {}], ids=["a store", "a bystander"])
+def test_but_not_while_both_sides_reach_a_store_on_another_machine(
+    tmp_path: Path, ports: dict[str, ChannelSpec]
+) -> None:
+    store = ProcessSpec("store", ("sleep", "3600"), on="store", ports=ports)
     target = replace(at_fault(1), processes=(store,), machines={"store": 1})
-    assert verdict(tmp_path, target, *cuts(*TWO_FROM_THREE), MARK) is None
+    assert (verdict(tmp_path, target, *cuts(*TWO_FROM_THREE), MARK) is None) == bool(ports)
 
 
 def test_the_states_of_that_side_are_compared(tmp_path: Path) -> None:

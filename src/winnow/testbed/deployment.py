@@ -274,7 +274,7 @@ class Deployment:
         if not (machine in reachable and self.machines[machine].is_ready):
             return False
         running = {each.id.machine for each in self.supervisor.members if each.is_running}
-        side = conditions.side_of(machine, running)
+        side = conditions.side_of(machine, set(filter(self.proxy.has_taken_part, running)))
         has_majority = 2 * len(side & reachable) > len(everyone)
         return has_majority and conditions.cut_from(machine) <= everyone - side
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.trace.events import StateChange
 from winnow.trace.targets.processes import ChannelSpec, Framing, ProcessSpec, Readiness
-from winnow.trace.targets.target import StatePattern, TargetFile
+from winnow.trace.targets.target import StatePattern, Target, TargetFile
 
 # Replica 0 runs `call`, and replica 1 `answer`. They begin once the file `go` exists.
 PROGRAM = """
@@ -46,18 +46,21 @@ GO = {"do": "run", "replica": 0, "command": ["touch", "go"]}
 WAIT = SETTLE | {"wait": 5}
 
 
-def seen(folder: Path, code: str, *lines: object, framing: Framing = "lines") -> list[str]:
-    """What the two processes say that they saw."""
+def talking(code: str, framing: Framing = "lines", **env: str) -> Target:
     command = ("{python}", "-S", "{here}/talk.py", "{replica}", "{talk_addresses}")
     ports = {"talk": ChannelSpec(framing)}
-    target = toy(2)
-    target = replace(
+    target = toy(2, 2.0, 30.0, **env)
+    return replace(
         target,
         processes=(ProcessSpec("talk", command, ports=ports, ready=Readiness(log="up")),),
         states=(StatePattern("saw", "saw (?P<what>.*)"),),
         files=(*target.files, TargetFile("talk.py", (PROGRAM % textwrap.dedent(code)).encode())),
     )
-    trace = run(folder, target, *(lines or (GO, WAIT)))
+
+
+def seen(folder: Path, code: str, *lines: object, framing: Framing = "lines") -> list[str]:
+    """What the two processes say that they saw."""
+    trace = run(folder, talking(code, framing), *(lines or (GO, WAIT)))
     assert not (trace.summary.violation or trace.summary.warnings)
     return [each.groups[0][1] for each in all_of(trace, StateChange)]
 
@@ -167,6 +170,62 @@ def test_after_the_start_a_call_to_a_closed_port_is_refused_and_never_reset(tmp_
     """
     restart = [{"do": f"controller-{verb}", "replica": 1} for verb in ("crash", "start")]
     assert seen(tmp_path, code, *restart, SETTLE, GO, WAIT) == ["ConnectionRefusedError"]
+
+
+# With this, no port of that name is closed when the start-up ends.
+BOTH_LISTEN = """
+    if sys.argv[1] == "0":
+        own = socket.create_server(("127.0.0.1", int(sys.argv[2].split(",")[0].split(":")[1])))
+"""
+
+
+def test_so_is_one_to_a_port_that_was_open_at_the_start(tmp_path: Path) -> None:
+    code = """
+    def answer():
+        with listen():
+            wait_for("go")
+        open("closed", "w")
+
+    def call():
+        wait_for("closed")
+        dial().recv(9)
+    """
+    assert seen(tmp_path, BOTH_LISTEN + code) == ["ConnectionRefusedError"]
+
+
+# Replica 0 calls while replica 1 is starting again, and that is ready once it has been called.
+RESTARTING = f"""{BOTH_LISTEN}
+    if sys.argv[1] == "1" and os.path.exists("started"):
+        open("go", "w")
+        wait_for("called")
+
+    def answer():
+        if os.path.exists("started"):
+            time.sleep(%s)
+        open("started", "w")
+        listen().accept()[0].sendall(b"hello\\n")
+
+    def call():
+        connection = dial()
+        open("called", "w")
+        saw(connection.recv(9))
+"""
+RESTART = [
+    {"do": f"controller-{verb}", "replica": 1, "process": "talk"} for verb in ("crash", "start")
+]
+
+
+def test_a_call_waits_for_a_restarted_process_for_as_long_as_that_may_take_to_start(
+    tmp_path: Path,
+) -> None:
+    assert seen(tmp_path, RESTARTING % 8, *RESTART, WAIT, WAIT) == ["b'hello\\n'"]
+
+
+def test_and_no_violation_is_blamed_on_the_controller_meanwhile(tmp_path: Path) -> None:
+    """The process may have come back as a standby, and plain TCP would have refused that call."""
+    target = talking(RESTARTING % 1e6, MODE="resign")
+    summary = run(tmp_path, target, *RESTART, SETTLE, LINK_DOWN).summary
+    assert not summary.violation and "a port that is closed" in summary.unjudged
 
 
 def test_one_that_was_taken_during_the_start_is_ended_before_the_first_input(

@@ -3,9 +3,10 @@ disturb their messages. It listens on behalf of each port that the target declar
 
 While a process is down, calls to it are refused, as its own port would refuse them. While it is
 starting, a caller waits, and is put through once the process listens. But a process may keep a port
-closed, as a standby does. Once one has been seen to, all ports of that name are *marked* for the
-rest of the run: a caller's reaper looks whether anyone listens, and refuses the call if not. A call
-that waits already can only be reset, which no closed port does, so that is put off for long.
+closed, as a standby does. So once it has started, its ports are *marked*: a caller's reaper looks
+whether anyone listens, and refuses the call if not. If a port has been seen to stay closed, all of
+that name keep their marks through restarts too. A call that waits already can only be reset, which
+no closed port does, so that is put off for long.
 """
 
 import socket
@@ -73,13 +74,18 @@ class Proxy:
         # Each caller's latest connection to each port.
         self._latest: dict[tuple[ProcessId, Endpoint], Relay] = {}
         self._numbers = count()
-        self._marked: set[str] = set()  # the names of ports that may be closed on purpose
+        self._is_starting_up = True
+        self._restarting: set[Endpoint] = set()  # which have lost their marks for the time being
+        self._may_stay_closed: set[str] = set()  # the names of such ports
         # Reading a key takes a millisecond, which not every connection should pay.
         self._wire_opener = cache(self._make_wire_opener)
 
     def process_started(self, process: ProcessId) -> None:
         for endpoint in self.addresses.endpoints:
             if endpoint.owner == process:
+                if not (self._is_starting_up or endpoint.channel in self._may_stay_closed):
+                    self.addresses.closed_mark(endpoint).unlink(missing_ok=True)
+                    self._restarting.add(endpoint)
                 address = (LOOPBACK, endpoint.front_port)
                 listener = socket.create_server(address, backlog=_MAX_RELAYS)
                 listener.setblocking(False)
@@ -114,35 +120,53 @@ class Proxy:
         return sorted({relay.complaint for relay in self._relays} - {""})
 
     def tend(self) -> None:
-        for relay in self._relays:
-            if relay.is_refused and relay.is_open and self.has_started(relay.called.owner):
-                self._give_up_in_time(relay)
+        for endpoint in [each for each in self._restarting if self.has_started(each.owner)]:
+            self._mark(endpoint)
+        for relay in self._waiting_calls():
+            self._give_up_in_time(relay)
         if not all([relay.tend() for relay in self._relays]):  # noqa: C419 (each must be tended)
             self._relays = [relay for relay in self._relays if relay.is_open]
+
+    def _waiting_calls(self) -> list[Relay]:
+        refused = (relay for relay in self._relays if relay.is_refused and relay.is_open)
+        return [relay for relay in refused if self.has_started(relay.called.owner)]
+
+    @property
+    def has_waiting_calls(self) -> bool:
+        """Whether a call waits at a process that has started, where it should have been refused."""
+        return bool(self._waiting_calls())
 
     def _give_up_in_time(self, relay: Relay) -> None:
         idle_s = self.exchange.quiet.idle_clock_s
         if relay.refused_at_idle_s is None:
             relay.refused_at_idle_s = idle_s
-        if relay.is_to_a_marked_port or idle_s - relay.refused_at_idle_s >= self.patience_s:
-            self._mark(relay.called.channel)
+        if idle_s - relay.refused_at_idle_s >= self.patience_s:
+            self._note_closed(relay.called.channel)
             relay.reset()
 
-    @property
-    def has_waiting_calls(self) -> bool:
-        return any(relay.is_refused and relay.is_open for relay in self._relays)
-
-    def mark_closed_ports(self) -> None:
+    def note_started(self, patience_s: float) -> None:
+        """Marks every port, now that the start-up has ended."""
+        self._is_starting_up, self.patience_s = False, patience_s
         for each in self.addresses.endpoints:
+            self._mark(each)
             if is_closed(each.real_port) and not is_closed(each.front_port):
-                self._mark(each.channel)
+                self._note_closed(each.channel)
 
-    def _mark(self, channel: str) -> None:
-        self._marked.add(channel)
+    def _note_closed(self, channel: str) -> None:
+        self._may_stay_closed.add(channel)
         for endpoint in self.addresses.endpoints:
             if endpoint.channel == channel:
-                with suppress(OSError):  # the disk is full, which the run's summary will say
-                    self.addresses.closed_mark(endpoint).touch()
+                self._mark(endpoint)
+
+    def _mark(self, endpoint: Endpoint) -> None:
+        self._restarting.discard(endpoint)
+        with suppress(OSError):  # the disk is full, which the run's summary will say
+            self.addresses.closed_mark(endpoint).touch()
+
+    def has_taken_part(self, machine: int) -> bool:
+        """Whether this machine has a port, or has called one."""
+        owners = (each.owner for each in self.addresses.endpoints)
+        return any(it.machine == machine for it in (*owners, *(one for one, _ in self._latest)))
 
     def _accept(self, endpoint: Endpoint) -> None:
         try:
@@ -159,7 +183,6 @@ class Proxy:
         as_callee = self._wire_opener(endpoint, endpoint.owner, True)
         openers = (as_callee, self._wire_opener(endpoint, caller, False))
         relay = Relay(next(self._numbers), caller, endpoint, connection, openers, self.exchange)
-        relay.is_to_a_marked_port = endpoint.channel in self._marked
         self._relays.append(relay)
         self._latest[caller, endpoint] = relay
         relay.tend()

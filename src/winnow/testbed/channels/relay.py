@@ -122,7 +122,6 @@ class Relay:
     wire_openers: tuple[OpenWire, OpenWire]  # for the caller's side, and for the other
     exchange: Exchange
     is_open: bool = True
-    is_to_a_marked_port: bool = False  # from its beginning; see proxy.py
 
     def __post_init__(self) -> None:
         self.ends, spec = (self.caller, self.called.owner), self.called.spec

@@ -31,6 +31,10 @@ LONGEST_IN_GRACES = 4
 _KEEPS_UP_IDLE_SHARE = 0.2
 _PROBED_AT_ONCE_IN_MID_RUN = 16  # switches. Hundreds would hold a replica's heartbeats up
 STARVED = "the controller was starved of CPU"
+_CALL_WAITS = (
+    "an invariant was violated while a call waited at a port that is closed, which Winnow had "
+    "taken since its process was starting (have `ready` wait for that port)"
+)
 
 
 @dataclass(frozen=True)
@@ -80,7 +84,7 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
         settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
     if not settled.violation:
         _require_alive(testbed)
-    testbed.proxy.mark_closed_ports()
+    testbed.proxy.note_started(patience_s=limit_s)
     return settled
 
 
@@ -177,6 +181,8 @@ def settle(
             fair_s = testbed.target.check.grace_s / 2
             is_late = elapsed_s >= max(grace_s, violated_since_s + fair_s)
             if is_late and age.has_had_its_chance(clock):
+                if testbed.proxy.has_waiting_calls:
+                    return Settled(None, unjudged=_CALL_WAITS)
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
 
