@@ -7,6 +7,8 @@
  * whose servers forget everything when they stop. There is no clock, so a revert says which sign it
  * leaves (-DUNNOTICED if it is too short to leave one). test_witnesses.py tests that part.
  *
+ * Each store is one machine. test_addresses.py tests what keeps a replaced machine out.
+ *
  * These must be defined, and bound a check. Crashes are not limited.
  *
  *   WRITES      at most 2

@@ -1,36 +1,163 @@
 """A store has been replaced on another host, and its old machine comes back."""
 
 import asyncio
+import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
-from pathlib import Path
+from collections.abc import Iterator
 
 import msgspec
 import pytest
 
-from bench.storage.rig import STORES, running_stores
+from bench.storage.rig import STORES, Rig
+from tests.farm.launcher.saving import ENTRIES, entries_of, save_things
+from winnow.farm.operate.configure import COORDINATOR_FILE, LOOPBACK, STORE_FILE, WORKER_FILE
+from winnow.farm.store.calls import Caller, Report
 
 pytestmark = pytest.mark.anyio
 
+# A store that neither asks about its address nor gives it, as the releases before this one.
+EARLIER_RELEASE = """
+import runpy
+from unittest.mock import AsyncMock
+from winnow.farm.launcher import addresses, epochs, replica, store
 
-@pytest.mark.xfail(reason="the others take any store that has the secret", strict=False)
-async def test_a_replaced_stores_old_machine_does_not_disturb_its_replacement(
-    tmp_path: Path,
-) -> None:
-    """The old machine's own configuration still lists it, at the address 127.0.0.2."""
-    async with running_stores(tmp_path / "farm") as rig:
-        await rig.whole(*STORES)
-        settings = msgspec.to_builtins(rig.farm.config().store)
-        settings["access"]["stores"][1]["host"] = "127.0.0.2"
-        (config := tmp_path / "store.json").write_bytes(msgspec.json.encode(settings))
-        command = [sys.executable, "-m", "winnow.farm.launcher", "--name", STORES[1]]
-        command += ["--config", str(config), "--dir", str(tmp_path / "old")]
-        with subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True) as old:
+fence, hello = epochs.Fence, replica._Hello
+addresses.StoreAddresses.judge = AsyncMock(return_value="")
+addresses.StoreAddresses.describe = lambda self, report: report
+epochs.Fence = lambda *fields, heeds_addresses: fence(*fields)
+replica.Replica._say_hello = lambda self, *fields: self._tell(
+    "hello", hello(self._name, self._copy.sequence, *fields)
+)
+runpy.run_module("winnow.farm.launcher", run_name="__main__")
+"""
+
+
+def give_a_new_host(rig: Rig, name: str, host: str = "127.0.0.2") -> None:
+    for file in (STORE_FILE, COORDINATOR_FILE, WORKER_FILE):
+        settings = msgspec.json.decode((rig.farm.config_folder / file).read_bytes())
+        settings["access"]["stores"][STORES.index(name)]["host"] = host
+        (rig.farm.config_folder / file).write_bytes(msgspec.json.encode(settings))
+
+
+async def restart_in_turn(rig: Rig, *names: str) -> None:
+    for name in names:
+        await rig.stop(name)
+        rig.start(name)
+        await rig.serving(name)
+
+
+class OldMachine:
+    """A store on a machine that keeps the configuration which the farm has now."""
+
+    def __init__(self, rig: Rig, name: str) -> None:
+        self._name, self.folder = name, rig.farm.folder / "old"
+        self._access = rig.farm.config().store.access
+        self.log = self.folder / "log"
+        self.folder.mkdir()
+        shutil.copy(rig.farm.config_folder / STORE_FILE, self.folder)
+
+    @contextlib.contextmanager
+    def running(self, is_earlier: bool = False) -> Iterator[None]:
+        program = ["-c", EARLIER_RELEASE] if is_earlier else ["-m", "winnow.farm.launcher"]
+        command = [sys.executable, *program, "--name", self._name]
+        command += ["--config", str(self.folder / STORE_FILE), "--dir", str(self.folder / "disk")]
+        with (
+            self.log.open("w") as log,
+            subprocess.Popen(command, stderr=log, start_new_session=True) as process,
+        ):
             try:
-                for _ in range(100):
-                    await asyncio.sleep(0.3)
-                    assert sum(each.is_whole for each in (await rig.reports()).values()) == 5
+                yield
             finally:
-                os.killpg(old.pid, signal.SIGKILL)
+                os.killpg(process.pid, signal.SIGKILL)
+
+    async def settled(self, words: str = "has its place") -> Report:
+        """Its report, once it either serves or says these words."""
+        address = self._access.stores[STORES.index(self._name)]
+        async with asyncio.timeout(120), contextlib.aclosing(Caller(self._access)) as caller:
+            while True:
+                report = await caller.report(address)
+                if report and (report.is_serving or words in report.detail):
+                    return report
+                await asyncio.sleep(0.1)
+
+
+async def replace_store1(rig: Rig) -> OldMachine:
+    await rig.kill("store1")
+    old = OldMachine(rig, "store1")
+    shutil.move(rig.farm.folder_of("store1"), old.folder / "disk")
+    give_a_new_host(rig, "store1")
+    rig.start("store1")
+    await rig.serving("store1")
+    await restart_in_turn(rig, *STORES[1:])
+    await rig.whole(*STORES)
+    return old
+
+
+async def assert_undisturbed(rig: Rig, old: OldMachine) -> None:
+    await asyncio.sleep(3)
+    assert "Route connection created" not in old.log.read_text()
+    await rig.whole(*STORES)
+
+
+async def test_a_replaced_stores_old_machine_does_not_disturb_its_replacement(rig: Rig) -> None:
+    """No store remembers the address 127.0.0.2, at which the old machine lists itself."""
+    await rig.whole(*STORES)
+    give_a_new_host(rig, "store2")
+    old = OldMachine(rig, "store2")
+    give_a_new_host(rig, "store2", LOOPBACK)
+    with old.running():
+        assert (await old.settled()).state == "waiting"
+        await assert_undisturbed(rig, old)
+
+
+async def test_an_old_machine_does_not_stand_in_while_its_replacement_is_down(rig: Rig) -> None:
+    """Its disk would be one of the three that have a write, and nobody would ever ask it again."""
+    old = await replace_store1(rig)
+    await rig.kill("store1")
+    with old.running():
+        assert (await old.settled()).state == "waiting"
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
+async def test_an_old_machine_does_not_start_an_epoch_without_the_last_writes(
+    rig: Rig, is_earlier: bool
+) -> None:
+    """Only two disks are lost. The third that has the writes is that of the replacement."""
+    old = await replace_store1(rig)
+    await rig.kill("store4", "store5")
+    await save_things(rig)
+    await rig.kill("store1", "store2", "store3")
+    rig.wipe("store2", "store3")
+    rig.start(*STORES[1:])
+    await rig.wait_for(lambda report: "waiting for store1" in report.detail, *STORES[1:])
+    with old.running(is_earlier):
+        await old.settled("a new epoch" if is_earlier else "has its place")
+        await asyncio.sleep(3)
+        rig.start("store1")
+        assert await entries_of(rig) == ENTRIES
+
+
+@pytest.mark.xfail(reason="NATS takes any server that has the secret", strict=False)
+async def test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replacement(
+    rig: Rig,
+) -> None:
+    old = await replace_store1(rig)
+    with old.running(is_earlier=True):
+        await old.settled("in touch with fewer")
+        await assert_undisturbed(rig, old)
+
+
+async def test_two_replacements_vote_before_any_other_store_lists_them(rig: Rig) -> None:
+    """The other three could not be restarted in turn without them."""
+    await rig.kill("store2", "store3")
+    rig.wipe("store2", "store3")
+    give_a_new_host(rig, "store2", "127.0.0.2")
+    give_a_new_host(rig, "store3", "127.0.0.3")
+    rig.start("store2", "store3")
+    await rig.serving("store2", "store3")
+    await restart_in_turn(rig, "store1", "store4", "store5")
+    await rig.whole(*STORES)

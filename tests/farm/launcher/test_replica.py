@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from tests.farm.launcher.test_addresses import address_of, addresses_of, reports_after
 from tests.farm.launcher.test_copy import opened
 from winnow.farm.launcher.replica import MisledError, Replica
 from winnow.farm.launcher.witnesses import Greeting, Stamp
@@ -23,7 +24,7 @@ async def test_a_write_is_applied_only_once_two_others_are_sure_of_themselves(
 ) -> None:
     copy, client = await opened(tmp_path), AsyncMock()
     client.request.side_effect = TimeoutError
-    replica = Replica("store1", copy, client, Mock())
+    replica = Replica(addresses_of(tmp_path, "store1"), copy, client, Mock())
 
     async def deliver(subject: str, record: object) -> None:
         (call,) = [each for each in client.subscribe.call_args_list if each.args == (subject,)]
@@ -56,3 +57,20 @@ async def test_a_write_is_applied_only_once_two_others_are_sure_of_themselves(
     assert has_gone_back == bool(
         isinstance(ending, ExceptionGroup) and ending.subgroup(MisledError)
     )
+
+
+@pytest.mark.parametrize(
+    ("host", "overruled", "is_heard"),
+    [("b", [], True), ("a", [], False), ("a", ["store1"], True), (None, [], False)],
+)
+async def test_a_store_does_not_answer_the_greetings_of_a_replaced_machine(
+    tmp_path: Path, host: str | None, overruled: list[str], is_heard: bool
+) -> None:
+    """store2 has moved from host a to host b. An earlier release gives no address."""
+    await reports_after(tmp_path, "ab")
+    copy, client = await opened(tmp_path), AsyncMock()
+    replica = Replica(addresses_of(tmp_path, "store1", "b"), copy, client, Mock())
+    greeting = Greeting(Stamp(0, time.monotonic()), True, {}, {})
+    hello = ("store2", 0, greeting, None, host and address_of("store2", host), overruled)
+    await replica._on_hello(Mock(data=msgspec.msgpack.encode(hello), headers=None))
+    assert ("store2" in replica._witnesses.greet(time.monotonic()).echoes) == is_heard

@@ -8,6 +8,7 @@ run.py              what watches a store while it runs
 replica.py          how a call is committed
 routes.py           how a store finds out that NATS has lost a route
 witnesses.py        how a store finds out that it has gone back in time
+addresses.py        how a store finds out that another machine has taken its place
 copy.py             the ledger on disk
 server.py           NATS's settings and process
 blob_supervisor.py  the blob server's process

@@ -67,6 +67,8 @@ class Fence(Struct, frozen=True):
     is_decreed: bool
     # If this is given, only a store that is still running in that epoch may answer.
     running_in: Epoch | None = None
+    # A store that was replaced would not have sent this. Earlier releases do not say.
+    heeds_addresses: bool = False
 
 
 class Fenced(Struct, frozen=True):
@@ -224,7 +226,7 @@ async def start_epoch(
         )
     names, token = tuple(store.name for store in stores), secrets.token_hex(4)
 
-    fence = Fence(token, is_decreed, running_in)
+    fence = Fence(token, is_decreed, running_in, heeds_addresses=True)
     fencing = (caller.ask(store, "fence", fence, Fenced, STEP_S) for store in stores)
     fenced = dict(zip(names, await _from_each(caller, stores, fencing), strict=True))
     voters = [store.name for store in caller.access.voters]

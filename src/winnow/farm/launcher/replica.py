@@ -33,6 +33,7 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import QUORUM, StoreAddress
 from winnow.farm.launcher import server
+from winnow.farm.launcher.addresses import StoreAddresses
 from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.launcher.witnesses import Founding, Greeting, WentBackError, Witnesses
@@ -92,6 +93,9 @@ class _Hello(Struct, frozen=True, array_like=True):
     greeting: Greeting | None
     # The stores whose hellos reach it with no other store's help. Earlier releases do not say.
     neighbours: frozenset[str] | None = None
+    # These two are as in `StoreAddresses`. Earlier releases do not say.
+    address: StoreAddress | None = None
+    overruled: frozenset[str] = frozenset()
 
 
 @dataclass
@@ -117,13 +121,14 @@ class Replica:
 
     def __init__(
         self,
-        name: str,
+        addresses: StoreAddresses,
         copy: Copy,
         client: Client,
         caller: Caller,
         founding: Founding | None = None,
     ) -> None:
-        self._name = name
+        self._addresses = addresses
+        self._name = name = addresses.own.name
         self._copy = copy
         self._client = client
         self._caller = caller
@@ -204,8 +209,7 @@ class Replica:
             except WentBackError as error:
                 await self._leave(error)
                 raise
-            hello = _Hello(self._name, self._copy.sequence, greeting, self._current_neighbours())
-            await self._tell("hello", hello)
+            await self._say_hello(greeting, self._current_neighbours())
             await asyncio.sleep(HELLO_EVERY_S)
         raise self._reason_to_leave
 
@@ -359,6 +363,8 @@ class Replica:
 
     async def _on_hello(self, message: Msg) -> None:
         hello = msgspec.msgpack.decode(message.data, type=_Hello)
+        if self._is_from_a_replaced_machine(hello):
+            return
         if hello.store == self._name:
             self.echoes += 1
             return
@@ -377,7 +383,23 @@ class Replica:
         self._reason_to_leave = reason
         self.heard.clear()
         if isinstance(reason, WentBackError):
-            await self._tell("hello", _Hello(self._name, self._copy.sequence, None))
+            await self._say_hello(None, None)
+
+    async def _say_hello(
+        self, greeting: Greeting | None, neighbours: frozenset[str] | None
+    ) -> None:
+        own, overruled = self._addresses.own, self._addresses.overruled
+        hello = _Hello(self._name, self._copy.sequence, greeting, neighbours, own, overruled)
+        await self._tell("hello", hello)
+
+    def _is_from_a_replaced_machine(self, hello: _Hello) -> bool:
+        """When a cut heals, NATS may connect before its store has learnt that it was replaced.
+
+        Since nobody answers its greetings, it applies nothing meanwhile, and sends no receipt.
+        """
+        if hello.address is None:
+            return not self._addresses.may_be_of_an_earlier_release(hello.store)
+        return hello.address in self._addresses.retired and self._name not in hello.overruled
 
     def _current_neighbours(self) -> frozenset[str]:
         since_s = time.monotonic() - NEIGHBOUR_S
@@ -400,6 +422,8 @@ class Replica:
             self._take_committed(message)
             return
         hello = msgspec.msgpack.decode(message.data, type=_Hello)
+        if self._is_from_a_replaced_machine(hello):
+            return
         if hello.store not in {self._name, *self._current_neighbours()}:
             await self._take_hello(hello)
 

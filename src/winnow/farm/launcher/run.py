@@ -15,8 +15,9 @@ from msgspec import structs
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 
-from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
+from winnow.farm.config import QUORUM, StoreConfig
 from winnow.farm.launcher import server
+from winnow.farm.launcher.addresses import StoreAddresses
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, check
 from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
 from winnow.farm.launcher.routes import ACCOUNTS, FIRST_PATIENCE_S, PROBE, Patience, Probe, Routes
@@ -37,6 +38,7 @@ BEHIND_S = 30.0
 # The copy is read back from the disk over and over, in at most this share of the time.
 SCRUB_SHARE = 0.02
 SCRUB_EVERY_S = 2.0
+ADDRESSES_EVERY_S = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +57,7 @@ class ServerRun:
     def __init__(
         self,
         config: StoreConfig,
-        address: StoreAddress,
+        addresses: StoreAddresses,
         copy: Copy,
         caller: Caller,
         founders: tuple[str, ...],
@@ -67,7 +69,8 @@ class ServerRun:
         """
         assert copy.head is not None
         self._config = config
-        self._address = address
+        self._addresses = addresses
+        self._address = address = addresses.own
         self._copy = copy
         self._caller = caller
         self._founders = founders
@@ -128,6 +131,7 @@ class ServerRun:
                 tasks.create_task(never_ending(self._serve(connections, tasks)))
                 tasks.create_task(never_ending(self._keep_scrubbing()))
                 tasks.create_task(never_ending(self._leave_an_old_epoch()))
+                tasks.create_task(never_ending(self._leave_if_replaced()))
                 tasks.create_task(never_ending(self._leave_a_hung_server()))
                 tasks.create_task(never_ending(self._leave_for_want_of_a_route()))
                 raise LeaveError(f"its NATS server exited with status {await process.wait()}")
@@ -152,7 +156,7 @@ class ServerRun:
             connections.push_async_callback(hang_up, clients[-1])
             tasks.create_task(never_ending(self._keep_probing(account, clients[-1])))
         ledger, system, bus = clients
-        replica = Replica(self._address.name, self._copy, ledger, self._caller, self._founding)
+        replica = Replica(self._addresses, self._copy, ledger, self._caller, self._founding)
         self.replica = replica
         await replica.start(tasks)
         tasks.create_task(self._found_the_stream(replica, ledger))
@@ -257,6 +261,14 @@ class ServerRun:
             if self._routes.is_the_one_to_restart(confirmed, time.monotonic()):
                 self._patience.seconds *= 2
                 raise LeaveError(f"its NATS server has lost a route to {missing[0][0]}")
+
+    async def _leave_if_replaced(self) -> None:
+        """Stops this store's NATS server once the others list another machine in its place."""
+        while True:
+            await self._addresses.save()
+            if objection := await self._addresses.judge(await self._caller.reports(self._others)):
+                raise LeaveError(objection)
+            await asyncio.sleep(ADDRESSES_EVERY_S)
 
     async def _leave_an_old_epoch(self) -> None:
         """Stops this store's NATS server if the others have started a new cluster while it was

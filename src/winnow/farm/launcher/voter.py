@@ -26,6 +26,7 @@ from msgspec import Struct, structs
 
 from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
 from winnow.farm.launcher import epochs
+from winnow.farm.launcher.addresses import StoreAddresses
 from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.epochs import Fence, Fenced, Start
 from winnow.farm.launcher.replica import MisledError
@@ -99,7 +100,10 @@ class Voter:
         self._fence: Fence | None = None
         self._fenced_until_s = 0.0
         self._step = asyncio.Lock()
-        self._new_run = partial(ServerRun, config, address, self.copy, caller, patience=Patience())
+        self._addresses = StoreAddresses(address, caller, folder / "addresses.json")
+        self._new_run = partial(
+            ServerRun, config, self._addresses, self.copy, caller, patience=Patience()
+        )
 
     async def run(self) -> None:
         self._life = start_watched(self._live())
@@ -115,6 +119,7 @@ class Voter:
         """
         is_fenced = self._step.locked() or time.monotonic() < self._fenced_until_s
         report = structs.replace(report, head=self.copy.head, is_fenced=is_fenced)
+        report = self._addresses.describe(report)
         if not report.detail and (names := self.copy.set_aside_names()):
             detail = f"SET ASIDE: ledger/{names[-1]} has writes that the other stores lack"
             report = structs.replace(report, detail=detail)
@@ -138,10 +143,15 @@ class Voter:
 
     async def fence(self, fence: Fence) -> Fenced:
         name = self._address.name
+        if objection := self._addresses.objection:
+            raise UnavailableError(f"{name} takes no part, since {objection}")
         if fence.running_in is not None:
             if self._run is None or not self._run.is_unbroken_in(fence.running_in):
                 raise UnavailableError(f"{name} is no longer running in that epoch")
         elif not fence.is_decreed:
+            first = self._voters[0].name  # no other store starts an epoch of all five
+            if not (fence.heeds_addresses or self._addresses.may_be_of_an_earlier_release(first)):
+                raise UnavailableError(f"{name} lists another machine as {first}")
             report = self.describe(Report(name, "waiting"))
             if report.is_confirmed or report.is_fenced:
                 raise UnavailableError(f"{name} has no need of a new epoch")
@@ -242,7 +252,9 @@ class Voter:
                 continue
             reports = await self._caller.reports(self._voters)
             confirmed = [each for each in self._voters if _is_confirmed(reports, each)]
-            if not confirmed:
+            if objection := await self._addresses.judge(reports):
+                self._wait_for(objection)
+            elif not confirmed:
                 self._wait_for(self._why_it_waits(reports))
             else:
                 self._fence = None
@@ -318,7 +330,8 @@ class Voter:
                 stalled_since_s = time.monotonic()
             is_due = time.monotonic() - stalled_since_s >= patience_s
             if is_due and stalled[:1] == [self._address.name]:
-                await self._convene(stalled, reports[self._address.name].head)
+                if not await self._addresses.judge(reports):
+                    await self._convene(stalled, reports[self._address.name].head)
                 stalled = []
 
     def _who_is_stalled(self, reports: Mapping[str, Report]) -> tuple[list[str], float]:
