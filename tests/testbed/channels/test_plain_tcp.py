@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.trace.events import StateChange
+from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.processes import ChannelSpec, Framing, ProcessSpec, Readiness
 from winnow.trace.targets.target import StatePattern, Target, TargetFile
 
@@ -221,9 +222,15 @@ def test_a_call_waits_for_a_restarted_process_for_as_long_as_that_may_take_to_st
     assert seen(tmp_path, RESTARTING % 8, *RESTART, WAIT, WAIT) == ["b'hello\\n'"]
 
 
-def test_and_no_violation_is_blamed_on_the_controller_meanwhile(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_by_a_command", [False, True])
+def test_and_no_violation_is_blamed_on_the_controller_meanwhile(
+    tmp_path: Path, is_by_a_command: bool
+) -> None:
     """The process may have come back as a standby, and plain TCP would have refused that call."""
-    target = talking(RESTARTING % 1e6, MODE="resign")
+    target = talking(RESTARTING % 1e6, MODE="" if is_by_a_command else "resign")
+    if is_by_a_command:
+        unanswered = DeclaredInvariant("answered", command=("test", "!", "-e", "called"))
+        target = replace(target, check=replace(target.check, declared=(unanswered,)))
     summary = run(tmp_path, target, *RESTART, SETTLE, LINK_DOWN).summary
     assert not summary.violation and "a port that is closed" in summary.unjudged
 

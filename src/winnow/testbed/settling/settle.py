@@ -235,6 +235,8 @@ def _judge_by_commands(testbed: Testbed, clock: GraceClock, grace_s: float) -> S
         return Settled(None, unjudged=violation)
     if violation and clock.is_exhausted() and not testbed.crash:
         return Settled(None, was_starved=True, unjudged="the invariants' commands took too long")
+    if violation and testbed.proxy.has_waiting_calls and not testbed.crash:
+        return Settled(None, unjudged=_CALL_WAITS)
     return Settled(violation, unjudged=_why_dead(testbed))
 
 
