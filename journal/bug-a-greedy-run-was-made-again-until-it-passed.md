@@ -7,9 +7,12 @@
 **Cause.** A run that ended in an error was a failed task, and a failed task is given out again. That held for a run that passed a worker's limit, that the kernel killed, that flooded, and whose controller did not start.
 Besides, the worker marked its child as the kernel's first victim only after the sandbox had started, so the mark reached the sandbox's small outer process, and not the controller.
 
-**Fix.** The worker says whether a failed task may be the controller's bug. The coordinator [holds such an answer](bug-one-sick-machine-failed-campaigns.md), and drops it only if the same machine fails every retry and another does not. A shift of many runs is still let off a bad start, since it counts those of its later runs. The child now sets the mark itself.
+**Fix.** The worker says whether a failed task may be the controller's bug. The coordinator [holds such an answer](bug-one-sick-machine-failed-campaigns.md), and drops it only if the same machine fails every retry and another does not. A night counts a held run even if the retry finds a known bug, or the night ends first; a second check found that missing. The child now sets the mark itself.
 
-**Test.** `test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign` in `tests/farm/simulation/test_sick_campaigns.py`. `test_to_take_too_much_or_not_to_start_may_be_a_bug_that_comes_only_now_and_then` and the two tests after it in `tests/farm/worker/test_limits.py`.
-The two tests in `test_pythonpath.py` used to wait for a second try of a controller that never starts. A farm of one machine now makes none, so they wait for the job to fail, and assert what they did before.
+**Still open.** A run whose first start fails is still made again, so a campaign or a night with `--count` can pass a build that fails to start now and then. A timed night counts such starts, but for the first of each shift.
+To hold those runs too was tried. But a run is held by machine, so one broken worker beside a sound one then failed sound campaigns, which breaks promise R14. A hold that retries the very worker has not been built.
+
+**Test.** `test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign` in `tests/farm/simulation/test_sick_campaigns.py`. `test_to_take_too_much_may_be_a_bug_that_comes_only_now_and_then` and the tests after it in `tests/farm/worker/test_limits.py`.
+`test_a_held_run_counts_however_its_retry_ends` in `tests/farm/simulation/test_night_accounts.py`. `test_and_so_may_a_start_that_fails` is expected to fail.
 
 **Cost.** If another program uses up a worker's memory for a moment, a sound controller's run there has no verdict, and its campaign or night says so. The kernel does not tell who had used the memory. A worker's `Failed` answer has the new field `may_be_a_bug`.

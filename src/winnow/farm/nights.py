@@ -26,6 +26,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.api.shapes import NightReport, NightRequest
+from winnow.farm.coordinator.setbacks import IN_A_ROW
 from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import (
     CAMPAIGNS,
@@ -217,9 +218,15 @@ class Nights:
         shifts = list(self._catalog.jobs(part_of=job.job, kind="campaign"))
         is_timed = job.night.most_campaigns is None
         # The runs of a shift that has reported them are judged one by one, from the book.
-        failed = (
-            it for it in shifts if it.state == "failed" and not (is_timed and it.unjudged_runs)
-        )
+        failed = [
+            it.reason
+            for it in shifts
+            if it.state == "failed" and not (is_timed and it.unjudged_runs)
+        ]
+        # A run that was held back counts in the end, unless its machine was shown to be sick.
+        held = (run for it in shifts if it.state != "failed" for run in it.held_runs)
+        if not job.is_open:
+            failed += (f"no verdict: {run.why}" for run in held if run.retries < IN_A_ROW)
         tally = tally_runs(self._catalog, shifts)
         cut_off = ("cancelled",) if job.is_open else ("cancelled", "running")
         lost = (it.lost_reports + bool(it.started_unix_s and it.state in cut_off) for it in shifts)
@@ -231,7 +238,7 @@ class Nights:
             coverage,
             [(bug, times[bug.bug]) for bug in bugs],
             unsettled=len(self._open_in(job.job, "minimize")),
-            setbacks=Counter(shift.reason for shift in failed).most_common(5),
+            setbacks=Counter(failed).most_common(5),
             failing_runs=tally.failing,
             clean_runs=tally.clean,
             unjudged_runs=tally.unjudged,

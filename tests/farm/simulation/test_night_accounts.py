@@ -16,8 +16,8 @@ from tests.farm.store.memory import MemoryStorage
 from winnow.farm.api.shapes import NightReport, NightRequest
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend import KeyInUseError
-from winnow.farm.jobs import CampaignPlan
-from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.jobs import CampaignPlan, Receipt
+from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.night_complaints import complaints_about, remarks_on
 from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.worker.node import Permit
@@ -315,6 +315,33 @@ def test_a_run_that_keeps_no_switch_from_the_start_is_excused_only_on_a_sick_mac
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
+
+
+@pytest.mark.parametrize("retry", ["fails", "outlasts the night"])
+def test_a_held_run_counts_however_its_retry_ends(
+    world: World, monkeypatch: pytest.MonkeyPatch, retry: str
+) -> None:
+    honest, tasks = StandinPerformer.perform, list[Task]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Fuzz):
+            tasks.append(task)
+            if len(tasks) == 1:
+                return Failed("it took too much memory", "task", may_be_a_bug=True)
+            if task.job == tasks[0].job and retry == "fails":
+                return Fuzzed(5, "crash", Receipt(blob_id(b"its trace"), None))
+            if task.job == tasks[0].job:
+                await asyncio.sleep(10_000)
+        return await honest(self, task, permit)
+
+    async def story() -> NightReport:
+        await world.start(coordinators=1, workers=4)
+        await asyncio.sleep(5)
+        return await _ended(world, await _start(world, replace(REQUEST, seconds=100)))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    complaints = complaints_about(world.run(story()))
+    assert any("too much memory" in each for each in complaints), complaints
 
 
 def test_such_a_run_counts_if_its_machine_is_lost_before_it_can_be_retried(

@@ -85,15 +85,18 @@ def test_a_controller_that_takes_too_much_is_blamed_and_the_next_job_runs(
     assert not list((tmp_path / "scratch").iterdir())
 
 
-def test_to_take_too_much_or_not_to_start_may_be_a_bug_that_comes_only_now_and_then(
+def test_to_take_too_much_may_be_a_bug_that_comes_only_now_and_then(
     tmp_path: Path,
 ) -> None:
     sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(**LIMITS))
     (greedy,) = _fuzz_each([f"{APPETITES['memory_bytes']}; {STAY_AWAKE}"], sandbox)
     assert isinstance(greedy, Failed) and greedy.may_be_a_bug
-    (unstarted,) = _fuzz_each([_GIVE_UP], sandbox)
-    assert isinstance(unstarted, Failed)
-    assert unstarted.may_be_a_bug or "Warning: " in unstarted.reason  # of this machine's load
+
+
+@pytest.mark.xfail(strict=True, reason="one broken worker would then fail sound campaigns")
+def test_and_so_may_a_start_that_fails(tmp_path: Path) -> None:
+    (unstarted,) = _fuzz_each([_GIVE_UP], Sandbox("bubblewrap", (), tmp_path))
+    assert isinstance(unstarted, Failed) and unstarted.may_be_a_bug
 
 
 @pytest.mark.parametrize("kills", [0, 1])

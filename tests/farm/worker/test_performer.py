@@ -31,7 +31,7 @@ from winnow.farm.messages import (
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker import child
 from winnow.farm.worker.child_handle import ChildHandle
-from winnow.farm.worker.child_requests import ChildAnswer, NextRun
+from winnow.farm.worker.child_requests import ChildAnswer, NextRun, RunFuzzer
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -41,6 +41,7 @@ from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
 from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Subsequence
+from winnow.testbed.errors import StartError
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.trace.events import Input, Summary
 from winnow.trace.file import encode_trace, parse_trace
@@ -379,3 +380,35 @@ def test_a_run_is_not_held_against_the_controller_if_somebody_has_killed_the_chi
     monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
     asyncio.run(_fuzz("true", tmp_path, book="", seconds=60))
     assert (counts.unjudged, counts.unfinished) == (1, unfinished)
+
+
+def test_a_restart_that_fails_in_the_middle_of_a_run_is_not_tried_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def wiped(*given: Any) -> Summary:
+        given[6](0)
+        raise StartError("`prepare` has failed")
+
+    monkeypatch.setattr(child, "fuzz", wiped)
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    plan = CampaignPlan(Target("test", ("true",)), load_topology("ring:4"))
+    answer = child.Child(tmp_path)._answer(RunFuzzer(plan, 1, 100))
+    assert (answer.complaint, answer.unjudged) == (None, "`prepare` has failed")
+
+
+@pytest.mark.parametrize(
+    "answer", [ChildAnswer(unjudged="it hung"), ChildAnswer(complaint="it does not start")]
+)
+def test_a_run_that_a_damaged_bundle_has_spoilt_is_the_workers_failure(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, answer: ChildAnswer
+) -> None:
+    async def ask(*_given: object) -> ChildAnswer:
+        return answer
+
+    async def find_damage(_self: Installer) -> None:
+        raise OSError("its disk had damaged the bundle")
+
+    monkeypatch.setattr(ChildHandle, "ask", ask)
+    monkeypatch.setattr(Installer, "require_undamaged", find_damage)
+    with pytest.raises(OSError, match="damaged"):
+        asyncio.run(_fuzz("true", tmp_path))

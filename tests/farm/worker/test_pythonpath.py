@@ -41,9 +41,8 @@ def with_an_empty_entry(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def _log_of_a_look_at(folder: str, rig: Rig, log: Path) -> str:
     target = Target("curious", ("{python}", "-c", LOOKS_AROUND, folder))
-    request = CampaignRequest(target, load_topology("ring:4"), 1, 10)
-    (job,) = rig.client.start_campaign(request)
-    wait_until(lambda: rig.client.status(job).state == "failed", 60)
+    rig.client.start_campaign(CampaignRequest(target, load_topology("ring:4"), 1, 10))
+    wait_until(lambda: ".2 failed" in log.read_text(), 60)
     return log.read_text()
 
 

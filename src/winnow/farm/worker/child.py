@@ -20,6 +20,7 @@ from typing import BinaryIO
 import msgspec
 from msgspec.structs import replace
 
+from winnow.farm.jobs import CampaignPlan
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.auditing import (
     check_clean_run,
@@ -98,7 +99,7 @@ class Child:
         except _Aborted:
             return ChildAnswer()
         except BadInputError as error:
-            return ChildAnswer(complaint=str(error), may_be_a_bug=_may_be_a_bug(error, request))
+            return ChildAnswer(complaint=str(error), may_be_a_bug=_may_be_a_bug(error))
 
     def _do(self, request: ChildRequest) -> ChildAnswer:
         match request:
@@ -131,23 +132,39 @@ class Child:
                 if audit.shape or audit.explanation:
                     return replace(_with_explanation(expected), file=None)
             case child_requests.RunFuzzer(plan, seed, events):
-                _expect_a_burst(0)
-                target, topology = plan.target, plan.topology
-                options = Options(watches_out_grace=True)
-                summary = fuzz(target, topology, seed, events, self._file, options, _expect_a_burst)
-                faulthandler.cancel_dump_traceback_later()
-                answer = ChildAnswer(events=summary.events, unjudged=summary.unjudged)
-                if summary.violation:
-                    return replace(answer, file=self._file.read_bytes())
-                if summary.unjudged:
-                    return replace(answer, is_machines_doing=summary.was_held_up)
-                return replace(answer, clean_trace=self._file.read_bytes())
+                return self._fuzz(plan, seed, events)
             case child_requests.WorkShift():
                 self._shift = self._work_shift(request)
                 return next(self._shift)
             case child_requests.NextRun():
                 return next(self._shift)
         return ChildAnswer()
+
+    def _fuzz(self, plan: CampaignPlan, seed: int, events: int) -> ChildAnswer:
+        _expect_a_burst(0)
+        target, topology = plan.target, plan.topology
+        options = Options(watches_out_grace=True)
+        has_begun = False
+
+        def goes_on(events_so_far: int) -> bool:
+            nonlocal has_begun
+            has_begun = True
+            return _expect_a_burst(events_so_far)
+
+        try:
+            summary = fuzz(target, topology, seed, events, self._file, options, goes_on)
+        except StartError as error:  # a replica that was wiped in mid-run can fail to start too
+            if not (has_begun and error.is_controllers_doing):
+                raise
+            return ChildAnswer(unjudged=str(error))
+        finally:
+            faulthandler.cancel_dump_traceback_later()
+        answer = ChildAnswer(events=summary.events, unjudged=summary.unjudged)
+        if summary.violation:
+            return replace(answer, file=self._file.read_bytes())
+        if summary.unjudged:
+            return replace(answer, is_machines_doing=summary.was_held_up)
+        return replace(answer, clean_trace=self._file.read_bytes())
 
     def _load(self, data: bytes, packed_study: bytes | None, target: Target | None) -> None:
         study = unpack_study(packed_study) if packed_study else None
@@ -198,12 +215,10 @@ class Child:
         )
 
 
-def _may_be_a_bug(error: BadInputError, request: ChildRequest) -> bool:
-    """A shift of many runs is let off a bad start, since it counts those of its later runs."""
-    if not (isinstance(error, ControllerError) and error.is_controllers_doing):
-        return False
-    is_shift = isinstance(request, child_requests.WorkShift) and not request.is_one_run
-    return not (is_shift and isinstance(error, StartError))
+def _may_be_a_bug(error: BadInputError) -> bool:
+    """A failed start is left out, since that is also what a broken worker gives."""
+    is_controllers_doing = isinstance(error, ControllerError) and error.is_controllers_doing
+    return is_controllers_doing and not isinstance(error, StartError)
 
 
 def _expect_a_burst(events: int) -> bool:

@@ -132,7 +132,7 @@ class SandboxedPerformer:
                 case Audit():
                     return await self._audit(task, task.work)
                 case Fuzz():
-                    return await self._fuzz(task, task.work)
+                    return await self._fuzz_with_a_sound_bundle(task, task.work)
         except (BadInputError, ChildFailedError) as error:
             self._sandbox.require_room()
             reason = str(error)
@@ -236,6 +236,17 @@ class SandboxedPerformer:
     async def _build_for(self, trace: bytes, build: str) -> Target:
         recorded = (await asyncio.to_thread(parse_cover, trace)).header.target
         return comparable_build(recorded, decode_build(await self._cache.get(build)))
+
+    async def _fuzz_with_a_sound_bundle(self, task: Task, work: Fuzz) -> Outcome:
+        """Raises OSError if a run may have lost its verdict because this disk had damaged it."""
+        try:
+            outcome = await self._fuzz(task, work)
+        except ChildFailedError:
+            await self._installer.require_undamaged()
+            raise
+        if isinstance(outcome, Fuzzed) and (outcome.unjudged or outcome.unjudged_runs):
+            await self._installer.require_undamaged()
+        return outcome
 
     async def _fuzz(self, task: Task, work: Fuzz) -> Outcome:
         campaign = work.campaign

@@ -16,7 +16,7 @@ again until it passes would hide a build that fails now and then. So its answer 
 replay_run.py, and the same machine is retried. The answer is dropped only if each retry ends in the
 same way, and a run on another machine then does not. Two machines may be excused so. Held answers
 are in the job's record, so that the next coordinator knows of them. So it is with a run whose
-controller does not start, floods, or takes more than its machine has or allows.
+controller floods, or takes more than its machine has or allows.
 
 A pause or an overload of its machine can make a sound controller fail. If a trace says so, it is
 kept and searched as ever, but its campaign waits for a replay that fails. If the search blames the
@@ -338,6 +338,7 @@ class CampaignRun(JobRun):
             clean_runs=outcome.clean_runs,
             unjudged_runs=outcome.unjudged_runs,
             lost_reports=self._lost_reports,
+            held_runs=tuple(self._held.values()),
             fuzzed_on=self._maker.machine if self._maker and not self._held else None,
         )
         # An earlier worker may have handed a failure in, and died before it could answer.
