@@ -18,7 +18,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Settle, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import Selector
-from winnow.trace.targets.target import TargetFile
+from winnow.trace.targets.target import Target, TargetFile
 from winnow.trace.targets.target_file import load_target
 
 KESTREL = load_target(Path(__file__).parents[2] / "targets" / "kestrel" / "target.toml")
@@ -37,6 +37,25 @@ def failover(*orderings: object) -> list[object]:
         {"do": "heal", "replica": "old"},
         {"do": "settle", "wait": 0.2},
     ]
+
+
+def racing_for_a_lock(start: bytes) -> Target:
+    """Each replica runs `start`, which must open `listener`. The first to be done then serves."""
+    code = b"""
+import fcntl, os, socket, sys, time
+replica, port = map(int, sys.argv[1:])
+%b
+fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX)
+print(f"replica {replica} is serving")
+listener.accept()[0].sendall(bytes((4, 0, 0, 8, 0, 0, 0, 0)))
+time.sleep(3600)
+"""
+    return replace(
+        KESTREL,
+        command=("{python}", "-S", "{here}/racer.py", "{replica}", "{openflow_port}"),
+        files=(TargetFile("racer.py", code % start),),
+        check=replace(KESTREL.check, invariants=("crash",)),
+    )
 
 
 def elected(trace: Trace) -> list[int]:
@@ -58,51 +77,27 @@ def test_it_names_the_first_winner_though_the_replicas_take_long_to_start(
     tmp_path: Path, winner: int
 ) -> None:
     """They are busy for 1.5 s, and start together. Left alone, replica 1 would win."""
-    code = b"""
-import fcntl, os, socket, sys, time
-replica, port = map(int, sys.argv[1:])
+    target = racing_for_a_lock(b"""
 open("began", "a").close()
 while time.time() < os.stat("began").st_mtime + 1.5:
     pass
 listener = socket.create_server(("127.0.0.1", port))
 time.sleep(0.4 if replica == 1 else 0.8)
-fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX)
-print(f"replica {replica} is serving")
-listener.accept()[0].sendall(bytes((4, 0, 0, 8, 0, 0, 0, 0)))
-time.sleep(3600)
-"""
-    target = replace(
-        KESTREL,
-        command=("{python}", "-S", "{here}/slow.py", "{replica}", "{openflow_port}"),
-        files=(TargetFile("slow.py", code),),
-        check=replace(KESTREL.check, invariants=("crash",)),
-    )
+""")
     trace = run(tmp_path, target, SETTLE | {"order": [winning(winner, since=1)]})
     assert elected(trace) == [winner]
 
 
 def test_or_though_the_winner_needs_a_rivals_vote_before_it_speaks(tmp_path: Path) -> None:
     """A replica can vote after 20 ms. If the ordering lapses, replica 1 wins."""
-    code = b"""
-import fcntl, os, socket, sys, time
-replica, port = map(int, sys.argv[1:])
+    target = racing_for_a_lock(b"""
 listener = socket.create_server(("127.0.0.1", port))
 time.sleep(0.02)
 open(f"vote{replica}", "w").close()
 while not (os.path.exists("vote0") or os.path.exists("vote1")):
     time.sleep(0.02)
 time.sleep(0.5 if replica == 1 else 0.8)
-fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX)
-print(f"replica {replica} is serving")
-listener.accept()[0].sendall(bytes((4, 0, 0, 8, 0, 0, 0, 0)))
-time.sleep(3600)
-"""
-    target = replace(
-        KESTREL,
-        command=("{python}", "-S", "{here}/voter.py", "{replica}", "{openflow_port}"),
-        files=(TargetFile("voter.py", code),),
-        check=replace(KESTREL.check, invariants=("crash",)),
-    )
+""")
     trace = run(tmp_path, target, SETTLE | {"order": [winning(2, since=1)]})
     assert elected(trace) == [2]
 

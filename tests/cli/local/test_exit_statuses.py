@@ -19,11 +19,27 @@ from winnow.trace.topologies.generators import generate
 
 WRONG_ARGUMENTS = [sys.executable, "-m", "winnow", "record"]
 SOUND = "def react(switch):\n    pass"
+INTERRUPTED_AFTER_A_FORK = """
+from multiprocessing.process import BaseProcess
+from winnow.cli.main import main
+def start_and_be_interrupted(process, start=BaseProcess.start):
+    start(process)
+    raise KeyboardInterrupt
+BaseProcess.start = start_and_be_interrupted
+"""
 
 
 def record_command(folder: Path, target: Path) -> list[str]:
     words = ["record", target, "-t", "ring:8", "-s", cuts(folder, 4)]
     return [sys.executable, "-m", "winnow", *map(str, words)]
+
+
+def status_of_a_search(folder: Path, program: str, timeout_s: float | None = None) -> int:
+    """Minimizes a toy's failure with `program`, which stands for the command `winnow`."""
+    target = make_target(folder / "toy", "def react(switch):\n    assert switch != 7")
+    words = ["minimize", str(failure(folder, target)), "-o", str(folder / "minimal.trace")]
+    command = [sys.executable, "-c", program, *words]
+    return subprocess.run(command, check=False, timeout=timeout_s).returncode
 
 
 def test_a_clean_run_whose_log_is_on_a_full_disk_is_no_violation(tmp_path: Path) -> None:
@@ -172,44 +188,22 @@ def test_a_search_ends_on_a_signal_that_comes_while_it_forks(name: str, tmp_path
         os.register_at_fork(after_in_parent=lambda: unsent and signal.raise_signal(unsent.pop()))
         main()
     """
-    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
-    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
-    assert subprocess.run([sys.executable, "-c", program, *words], check=False).returncode == 130
+    assert status_of_a_search(tmp_path, program) == 130
 
 
 def test_or_just_after_it_has_forked(tmp_path: Path) -> None:
-    program = """if True:
-        from multiprocessing.process import BaseProcess
-        from winnow.cli.main import main
-        def start_and_be_interrupted(process, start=BaseProcess.start):
-            start(process)
-            raise KeyboardInterrupt
-        BaseProcess.start = start_and_be_interrupted
-        main()
-    """
-    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
-    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
-    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=60)
-    assert done.returncode == 130
+    assert status_of_a_search(tmp_path, INTERRUPTED_AFTER_A_FORK + "main()", timeout_s=60) == 130
 
 
 def test_even_if_a_second_signal_comes_while_it_waits_for_that_process(tmp_path: Path) -> None:
-    program = """if True:
-        from multiprocessing.process import BaseProcess
-        from winnow.cli.main import main
-        def start_and_be_interrupted(process, start=BaseProcess.start):
-            start(process)
-            raise KeyboardInterrupt
+    program = f"""{INTERRUPTED_AFTER_A_FORK}if True:
         def be_interrupted_once(process, timeout=None, join=BaseProcess.join):
             BaseProcess.join = join
             raise KeyboardInterrupt
-        BaseProcess.start, BaseProcess.join = start_and_be_interrupted, be_interrupted_once
+        BaseProcess.join = be_interrupted_once
         main()
     """
-    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
-    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
-    done = subprocess.run([sys.executable, "-c", program, *words], check=False, timeout=10)
-    assert done.returncode == 130
+    assert status_of_a_search(tmp_path, program, timeout_s=10) == 130
 
 
 def test_or_while_the_first_is_being_raised_again(tmp_path: Path) -> None:
@@ -222,6 +216,4 @@ def test_or_while_the_first_is_being_raised_again(tmp_path: Path) -> None:
         main._repeat_a_lost_interrupt = lambda lost: signal.raise_signal(signal.SIGTERM)
         main.main()
     """
-    target = make_target(tmp_path / "toy", "def react(switch):\n    assert switch != 7")
-    words = ["minimize", str(failure(tmp_path, target)), "-o", str(tmp_path / "minimal.trace")]
-    assert subprocess.run([sys.executable, "-c", program, *words], check=False).returncode == 130
+    assert status_of_a_search(tmp_path, program) == 130
