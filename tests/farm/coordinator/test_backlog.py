@@ -4,7 +4,12 @@ from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import backlog_of, diagnosis, job_in, result
 from winnow.diagnosis.record import Circumstance
-from winnow.farm.coordinator.backlog import REPLAYS_OF_MOST, TRIES_IN_FRONT, WAIT_FOR_SAMPLE_S
+from winnow.farm.coordinator.backlog import (
+    REPLAYS_IN_A_TURN,
+    REPLAYS_OF_MOST,
+    TRIES_IN_FRONT,
+    WAIT_FOR_SAMPLE_S,
+)
 from winnow.farm.jobs import Job
 from winnow.trace.targets.build import Build
 
@@ -70,16 +75,35 @@ def test_a_failure_that_could_confirm_an_odd_result_is_sampled_before_any_other(
 
 
 def test_a_search_of_a_known_bug_is_given_up_once_it_costs_far_more_than_the_others() -> None:
-    backlog = backlog_of(result("flood", worker_s=100))
+    backlog = backlog_of(*(result("flood", job, worker_s=100) for job in "ab"))
     known, new = found("known", "takeover", worker_s=400), found("new", worker_s=4000)
     assert backlog.is_not_worth_more(known)
     for job in (replace(known, worker_s=200), replace(known, may_be_duplicate=False), new):
         assert not backlog.is_not_worth_more(job)
 
 
+def test_but_it_first_gets_a_whole_turn_if_its_bug_lacks_a_second_result() -> None:
+    backlog = backlog_of(result("flood", worker_s=100))
+    second = found("second", "takeover", worker_s=400, replays=REPLAYS_IN_A_TURN)
+    assert not backlog.is_not_worth_more(second)
+    assert backlog.is_not_worth_more(replace(second, replays=REPLAYS_IN_A_TURN + 1))
+
+
 def test_no_failure_of_a_known_bug_waits_for_long() -> None:
-    jobs = result("flood"), found("known", "takeover")
-    assert _sorted(*jobs, now_s=WAIT_FOR_SAMPLE_S + 1) == ([], ["known"])
+    jobs = result("flood", "a"), result("flood", "b"), found("known", "takeover", "write-lost")
+    others = [found(f"{at}", "takeover", state="duplicate") for at in range(3)]
+    assert _sorted(*jobs, *others) == (["known"], [])
+    assert _sorted(*jobs, *others, now_s=WAIT_FOR_SAMPLE_S + 1) == ([], ["known"])
+
+
+def test_but_one_waits_on_for_its_search_while_its_bug_lacks_a_second_result() -> None:
+    jobs = result("flood"), found("older", "takeover"), found("newer", "takeover")
+    assert _sorted(*jobs, now_s=10**6) == (["newer"], ["older"])
+
+
+def test_unless_the_sample_is_full() -> None:
+    in_vain = [found(f"{at}", state="duplicate", tenure=1, lane="sample") for at in range(3)]
+    assert _sorted(result("flood"), *in_vain, found("late", "takeover")) == ([], ["late"])
 
 
 def test_the_sample_goes_on_growing_but_ever_more_slowly() -> None:

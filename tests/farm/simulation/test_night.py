@@ -46,9 +46,9 @@ async def _report(world: World, night: str) -> NightReport:
     return await world.ask(ask)
 
 
-async def _find(world: World, kind: Kind) -> tuple[str, frozenset[int]]:
+async def _find(world: World, kind: Kind, replay_s: float = 1.0) -> tuple[str, frozenset[int]]:
     """As if the latest campaign had. Gives the job, and its true cause."""
-    planted = planted_as(kind, world.chance, replay_s=1.0, load_s=0.5)
+    planted = planted_as(kind, world.chance, replay_s=replay_s, load_s=0.5)
     trace = standin_trace(planted, "flood", f"{world.chance.getrandbits(64):x}")
 
     async def hand_in(coordinator: Coordinator) -> str:
@@ -181,6 +181,26 @@ def test_a_flood_ends_as_duplicates_and_each_rare_bug_in_it_gets_its_own_result(
         # One bug needs nothing that the flood lacks, so the unexamined may be of either.
         unsorted = [times for bug, times in report.bugs if bug.state == "unsorted"]
         assert (len(report.bugs), unsorted) == (5, [len(duplicates)])
+
+    world.run(story())
+
+
+@pytest.mark.parametrize(
+    "replays_s", [(8.0, 8.0, 8.0), (0.5, 8.0, 8.0)], ids=["the first", "the second"]
+)
+def test_look_alikes_are_counted_under_their_bug_though_a_search_is_slow(
+    world: World, replays_s: tuple[float, ...]
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night, jobs = await _start_night(world, 3600), []
+        await asyncio.sleep(5)
+        for replay_s in replays_s:
+            jobs.append((await _find(world, Kind(), replay_s))[0])
+            await asyncio.sleep(1)
+        await world.until(lambda: not any(world.job(job).is_open for job in jobs), 3000)
+        report = await _report(world, night)
+        assert [(bug.state, times) for bug, times in report.bugs] == [("new", 3)]
 
     world.run(story())
 

@@ -30,7 +30,8 @@ TRIES_IN_FRONT = 3
 REPLAYS_OF_MOST = 150
 # After this many, a search that may need thousands is interrupted to let the others by.
 REPLAYS_IN_A_TURN = 400
-# A failure waits this long for a place in the sample, so that no job stays open for long.
+# A failure waits this long for a place in the sample, so that no job stays open for long. It waits
+# longer only if it and its like would be counted under no bug without its result.
 WAIT_FOR_SAMPLE_S = 60.0
 # A search of a known bug is given up at this many times the usual cost of its results.
 _PATIENCE = 3
@@ -195,8 +196,9 @@ class Backlog:
                     continue
                 jobs = [job for job in alike.values() if job.needs_no_search]
                 is_fresh = jobs and now_unix_s - jobs[-1].submitted_unix_s < WAIT_FOR_SAMPLE_S
+                may_wait = is_fresh or (jobs and self._lacks_a_second_result(key, traits))
                 confirms = self._explanations.could_confirm(key, traits)
-                if is_fresh and pile.is_due_for_a_sample(confirms) and not jobs[-1].set_aside:
+                if may_wait and pile.is_due_for_a_sample(confirms) and not jobs[-1].set_aside:
                     fresh[confirms, pile.unlikeness(traits)] = jobs.pop()
                 left_out += jobs
             ranked += [fresh[max(fresh)]] if fresh else []
@@ -208,12 +210,20 @@ class Backlog:
         """Whether to give up minimizing a failure that the fuzzer found, because it costs too much.
 
         A failure of a known bug is given up once it has taken far more worker time than similar
-        failures did. Any other spot check is given up after REPLAYS_IN_A_TURN replays.
+        failures did. If it would then be counted under no bug, it first gets REPLAYS_IN_A_TURN
+        replays. Any other spot check is given up after that many.
         """
-        costs_s = self._piles[look_alikes_of(job)].results_s.values()
+        key, has_had_its_turn = look_alikes_of(job), job.replays > REPLAYS_IN_A_TURN
         if not job.needs_no_search or not self.explanation_of(job):
-            return job.needs_no_search and job.lane == "sample" and job.replays > REPLAYS_IN_A_TURN
-        return job.worker_s > _PATIENCE * fmean(costs_s)
+            return job.needs_no_search and job.lane == "sample" and has_had_its_turn
+        if self._lacks_a_second_result(key, job.traits) and not has_had_its_turn:
+            return False
+        return job.worker_s > _PATIENCE * fmean(self._piles[key].results_s.values())
+
+    def _lacks_a_second_result(self, key: LookAlikes, traits: Traits) -> bool:
+        """Whether a result explains such failures, but too few do to count them under its bug."""
+        jobs = self._explanations.of(key, traits)
+        return bool(jobs) and not self._explanations.are_enough(jobs)
 
     def explanation_of(self, job: Job) -> str | None:
         """The id of the first job whose minimized trace seems to show the same bug as this failure.

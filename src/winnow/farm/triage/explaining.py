@@ -48,6 +48,7 @@ class Explanations:
     def __init__(self) -> None:
         # The jobs that have a result, by the traits that this result confirmed.
         self._jobs: dict[LookAlikes, dict[Traits, dict[str, None]]] = defaultdict(dict)
+        self._with_a_stack: set[str] = set()  # those of crashes whose first guesses say where
 
     def take_job(self, job: Job) -> bool:
         """Remembers the job's minimized trace, if it can account for similar failures. True if it
@@ -64,6 +65,8 @@ class Explanations:
             return False
         needed = job.traits & (job.diagnosis or job.first_guess).traits
         self._jobs[look_alikes_of(job)].setdefault(needed, {})[job.job] = None
+        if job.first_guess.stack:
+            self._with_a_stack.add(job.job)
         return True
 
     def of(self, look_alikes: LookAlikes, traits: Traits) -> list[str]:
@@ -75,6 +78,14 @@ class Explanations:
         """
         known = self._jobs.get(look_alikes, {})
         return [job for needed, jobs in known.items() if needed <= traits for job in jobs]
+
+    def are_enough(self, jobs: list[str]) -> bool:
+        """Whether a failure that these jobs' results explain may be counted under their bug.
+
+        A diagnosis made before minimizing may fit several bugs, so it takes two results, or one
+        that has the same stack.
+        """
+        return len(jobs) > 1 or not self._with_a_stack.isdisjoint(jobs)
 
     def could_confirm(self, look_alikes: LookAlikes, traits: Traits) -> bool:
         """Whether minimizing this failure could show that an unusual earlier result is a separate

@@ -45,7 +45,6 @@ class _Member(NamedTuple):
 
     look_alikes: LookAlikes
     traits: Traits  # of its first guess
-    has_stack: bool  # it is a crash, and its first guess says where
     failure: Failure
     symptom: str
     mistake: str
@@ -228,12 +227,10 @@ class Sorter:
         """The bug under which to list a failure that was never minimized, or None if that is
         unsure.
 
-        The minimized failures that account for it must all be of one bug. A diagnosis made before
-        minimizing may fit several bugs, so it takes two of them, or one that has the same stack.
+        The minimized failures that account for it must be enough, and all of one bug.
         """
         jobs = self._explanations.of(look_alikes, traits)
-        is_enough = len(jobs) > 1 or any(self._members[it].has_stack for it in jobs)
-        return self._common_pile(jobs) if is_enough else None
+        return self._common_pile(jobs) if self._explanations.are_enough(jobs) else None
 
     def _common_pile(self, jobs: Iterable[str]) -> str | None:
         """The id of the bug that all these jobs' failures belong to, or None if there is no one
@@ -372,10 +369,9 @@ def _member_of(job: Job) -> _Member:
         is_by_skipping=job.is_by_skipping,
         freeze=job.freeze,
     )
-    has_stack = bool(job.first_guess and job.first_guess.stack)
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""
-    return _Member(look_alikes_of(job), job.traits, has_stack, failure, *map(intern, words + names))
+    return _Member(look_alikes_of(job), job.traits, failure, *map(intern, words + names))
 
 
 def _are_by_skipping(members: list[_Member]) -> bool:
