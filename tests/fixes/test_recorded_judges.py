@@ -3,6 +3,7 @@
 import gzip
 import json
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -22,6 +23,7 @@ def dump():
     open(os.environ["STATE"] + "/done", "w")
 asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, dump)
 """
+_MENDED = DUMPS.replace("BUG", "GONE")
 ASK = 'rm -f routes.dump "$STATE/done"; kill -USR1 $0; until [ -e "$STATE/done" ]; do :; done; '
 
 
@@ -221,13 +223,8 @@ def test_what_a_command_only_reads_is_not_taken_for_its_program(
         (".", "./check"),
         (".", 'if "$(dirname "$0")/check"; then true; else false; fi'),
         ("{state_dir}", '"$1"/check'),
-        pytest.param(
-            ".",
-            "PATH=. check",
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md"
-            ),
-        ),
+        (".", "PATH=. check"),
+        ("{state_dir}", 'PATH="$1" check'),
     ],
 )
 def test_nor_does_one_that_only_a_script_names(tmp_path: Path, place: str, call: str) -> None:
@@ -363,7 +360,6 @@ def test_a_fix_may_rename_a_setting_of_a_function_that_keeps_a_log(tmp_path: Pat
     assert_mended(record(keeping("old", HARM), DOWN), keeping("new", "pass"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-prepare-passed-on-a-laxer-file.md")
 def test_a_laxer_limit_fixes_nothing_though_the_run_rewrites_its_file(tmp_path: Path) -> None:
     def limited(name: str, limit: int) -> Path:
         script = "[ $(ls | grep -c harm) -le $(cat most) ]"
@@ -375,8 +371,34 @@ def test_a_laxer_limit_fixes_nothing_though_the_run_rewrites_its_file(tmp_path: 
     assert api.replay(record(limited("old", 0), DOWN), target=limited("lax", 9)).reproduced
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-print-spoilt-the-json.md")
 def test_and_so_does_what_a_program_prints_that_it_starts(tmp_path: Path) -> None:
     folder = build(tmp_path, "crash()", invariant="check.py:sound")
     (folder / "check.py").write_text("import os\ndef sound(_): os.system('echo called')")
     assert json.loads(winnow("replay", record(folder, DOWN), "--json").stdout)
+
+
+def test_nor_does_a_laxer_file_that_an_added_invariant_reads_too(tmp_path: Path) -> None:
+    script = "! grep -s -f word.sh routes.dump"
+    old, lax = (dumping(tmp_path / name, script, has_bug=True) for name in ("old", "lax"))
+    (old / "word.sh").write_text("stale")
+    (lax / "word.sh").write_text("nothing")
+    with (lax / "target.toml").open("a") as file:
+        file.write('[[invariant]]\nname = "more"\ncommand = ["cat", "word.sh"]\n')
+    assert api.replay(record(old, DOWN), target=lax).reproduced
+
+
+def test_a_function_may_wait_for_its_dump_with_no_limit(tmp_path: Path) -> None:
+    def waiting(name: str, load: str) -> Path:
+        load += "with open('pid', 'w') as pid: print(os.getpid(), file=pid)"
+        settings = {"env": 'STATE = "{state_dir}"\nBUG = ""', "invariant": "check.py:sound"}
+        folder = build(tmp_path / name, "pass", "pass", load, top='files = ["word"]', **settings)
+        rule = _ASKS.replace("not done.exists", "not dump.exists")
+        verdict = "word() in dump.read_text() and 'stale'"
+        (folder / "check.py").write_text(rule.replace("VERDICT", verdict))
+        (folder / "word").write_text("stale")
+        return folder
+
+    trace = record(waiting("old", DUMPS), DOWN)
+    for new, status in (waiting("same", f"{DUMPS}#\n"), 1), (waiting("new", _MENDED), 0):
+        command = [sys.executable, "-m", "winnow", "replay", str(trace), "--target", str(new)]
+        assert subprocess.run(command, timeout=120, check=False).returncode == status

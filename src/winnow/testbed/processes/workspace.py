@@ -8,9 +8,9 @@ import os
 import sys
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, redirect_stdout, suppress
-from functools import partial
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, redirect_stdout, suppress
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +28,7 @@ from winnow.trace.topologies.topology_file import format_topology
 _PREFIX = "winnow-run-"
 _SURELY_LOCKED_AFTER_S = 60
 _LEAST_FREE_BYTES = 1 << 20
+_STDOUT, _STDERR = 1, 2
 
 
 class Workspace:
@@ -74,8 +75,21 @@ class Workspace:
     def recorded_folders(self) -> list[RecordedFolder]:
         return [folder for _, folder in self._recorded]
 
+    @property
+    def doubt(self) -> str:
+        """Why it proves nothing that an earlier build's invariants hold, if it does not."""
+        return next((folder.doubt for folder in self.recorded_folders if folder.doubt), "")
+
     def folder_of(self, earlier_build: Target) -> RecordedFolder:
         return next(folder for build, folder in self._recorded if build is earlier_build)
+
+    @contextmanager
+    def unwatched(self) -> Iterator[None]:
+        """For an invariant that the build has added. What it reads is not the controller's."""
+        with ExitStack() as stack:
+            for folder in self.recorded_folders:
+                stack.enter_context(folder.unwatched())
+            yield
 
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")
@@ -92,8 +106,11 @@ class Workspace:
         functions = {}
         for name in (name for name in names if name not in INVARIANTS):
             is_own = self._target.author_of(name) is self._target
-            functions[name] = (self._load_function if is_own else self._load_recorded)(name)
+            functions[name] = (self._load_own if is_own else self._load_recorded)(name)
         return functions
+
+    def _load_own(self, name: str) -> Callable[[Any], str | None]:
+        return self.unwatched()(self._load_function(name))
 
     def _load_recorded(self, name: str) -> Callable[[Any], str | None]:
         """A file that a recorded module opens must be the one to which the controller writes."""
@@ -118,17 +135,31 @@ class Workspace:
                 function = self._load_function(name)
                 for file in written:
                     del held[file]
-            return call(network)
+            with folder.kept_in_step():
+                return call(network)
+
+        # A function may keep what it has read, so the one that gets the counterparts is another.
+        twin = cache(partial(self._load_function, name, OwnImports(folder.path)))
+
+        def call_twin(network: Any) -> str | Exception | None:
+            try:
+                with folder.kept_in_step():
+                    return twin()(network)
+            except Exception as error:
+                return error
 
         def judge(network: Any) -> str | None:
             found = folder.ask(partial(call_recorded, network), lambda: partial(call_live, network))
+            found = found or folder.ask_with_counterparts(name, partial(call_twin, network))
             if isinstance(found, Exception):
                 raise found
             return found
 
         return judge
 
-    def _load_function(self, name: str) -> Callable[[Any], str | None]:
+    def _load_function(
+        self, name: str, own_imports: OwnImports | None = None
+    ) -> Callable[[Any], str | None]:
         file, _, function_name = name.rpartition(":")
         author = self._target.author_of(name)
         here = Path(self.places_of(author)["here"])
@@ -137,10 +168,9 @@ class Workspace:
         spec = importlib.util.spec_from_file_location("winnow_invariant", path)
         if spec is None or spec.loader is None:
             raise BadInputError(f"invariant {name}: {file} is not a Python file")
-        imports = self._imports.setdefault(here, OwnImports(here))
+        imports = own_imports or self._imports.setdefault(here, OwnImports(here))
         try:
-            # Standard output is Winnow's own, and may have to hold nothing but JSON.
-            with imports.in_force(), redirect_stdout(sys.stderr):
+            with imports.in_force(), _printing_to_stderr():
                 module = importlib.util.module_from_spec(spec)
                 sys.modules[spec.name] = module  # where `dataclass`, for one, looks for it
                 spec.loader.exec_module(module)
@@ -149,10 +179,25 @@ class Workspace:
             raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
 
         def judge(network: Any) -> str | None:
-            with imports.in_force(), redirect_stdout(sys.stderr):
+            with imports.in_force(), _printing_to_stderr():
                 return function(network)
 
         return judge
+
+
+@contextmanager
+def _printing_to_stderr() -> Iterator[None]:
+    """Standard output is Winnow's own, and may have to hold nothing but JSON. A program that is
+    started within the block inherits the descriptor, so that is pointed elsewhere too.
+    """
+    with ExitStack() as undoing:
+        with suppress(OSError):  # one of the two is closed
+            kept = os.dup(_STDOUT)
+            undoing.callback(os.close, kept)
+            undoing.callback(os.dup2, kept, _STDOUT)
+            os.dup2(_STDERR, _STDOUT)
+        with redirect_stdout(sys.stderr):
+            yield
 
 
 def empty_folder(folder: Path) -> None:

@@ -1,0 +1,127 @@
+"""A limit stays the recording's, although `prepare` makes its file or the run rewrites that."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.fixes.scripted import DOWN, build, record
+from tests.fixes.test_blinded import HARM, judged_by
+from tests.fixes.test_recorded_judges import WIPE, assert_mended, dumping
+from winnow import api
+from winnow.testbed.processes.counterparts import with_edits
+
+_WITHIN = "[ $(ls | grep -c harm) -le $MOST ]"
+
+
+def limited(folder: Path, most: int, react: str, prepare: str, reads: str, load: str) -> Path:
+    top = f'files = ["*.conf"]\nprepare = {json.dumps(["sh", "-c", prepare])}'
+    folder = judged_by(folder, f"{reads} && {_WITHIN}", react, top=top, load=load)
+    (folder / "ctl.conf").write_text(f"WHERE=@ MOST={most} # {folder.name}\n")
+    (folder / "limits.conf").write_text(f"MOST={most}\n")
+    return folder
+
+
+_RANDOM_KEY = "od -N8 /dev/urandom > key; cp key {state_dir}/theirs"
+_HAS_KEY = "{ [ ! -e asked ] || cat {state_dir}/th* | cmp - key; }; touch asked"
+
+
+@pytest.mark.parametrize(
+    ("prepare", "reads", "load"),
+    [
+        ("true", ". ./ctl.conf", "os.system('sed -i s/@/1/ ctl.conf')"),
+        ("true", ". ./ctl.conf", "os.system('echo PORT=1 >> ctl.conf')"),
+        ("sed -i s/@/1/ *.conf", ". ./ctl.conf && [ $WHERE = 1 ]", "pass"),
+        ("sed -i 's|@|{here}|' ctl.conf", ". ./ctl.conf && . $WHERE/limits.conf", "pass"),
+        ("echo WHERE={here} > made", ". ./made && . $WHERE/limits.conf", "pass"),
+        (". ./limits.conf; echo MOST=$((2 * MOST)) > made", ". ./made", "pass"),
+        ("cat lim* > {state_dir}/made", ". {state_dir}/made", "pass"),
+        (f"cat lim* > made; {_RANDOM_KEY}", f". ./made; {_HAS_KEY}", "pass"),
+    ],
+)
+def test_a_laxer_limit_fixes_nothing_however_it_gets_to_the_command(
+    tmp_path: Path, prepare: str, reads: str, load: str
+) -> None:
+    old, lax, new = (
+        limited(tmp_path / name, most, react, prepare, reads, load)
+        for name, most, react in (("old", 0, HARM), ("lax", 9, HARM), ("new", 1, "pass"))
+    )
+    trace = record(old, *WIPE, DOWN)
+    assert api.replay(trace, target=lax).reproduced
+    assert api.replay(trace, target=new).counts.clean
+
+
+def test_nor_if_it_is_in_the_command_of_prepare_itself(tmp_path: Path) -> None:
+    def making(name: str, most: int) -> Path:
+        top = f'prepare = ["sh", "-c", "echo MOST={most} > made"]'
+        return judged_by(tmp_path / name, f". ./made; {_WITHIN}", HARM, top=top)
+
+    assert api.replay(record(making("old", 0), DOWN), target=making("lax", 9)).reproduced
+
+
+def test_nor_if_a_function_keeps_what_it_has_read(tmp_path: Path) -> None:
+    def keeping(name: str, most: int, react: str) -> Path:
+        settings = {"top": 'files = ["most"]', "invariant": "check.py:sound"}
+        folder = build(tmp_path / name, react, load="os.system('sed -i s/@// most')", **settings)
+        (folder / "most").write_text(f"@ {most}")
+        (folder / "check.py").write_text(
+            "import functools, pathlib\nhere = pathlib.Path(__file__).parent\n"
+            "most = functools.cache((here / 'most').read_text)\n"
+            "def sound(_): return 'harm' if int(most()) < (here / 'harm').exists() else None"
+        )
+        return folder
+
+    trace = record(keeping("old", 0, HARM), DOWN)
+    assert api.replay(trace, target=keeping("lax", 9, HARM)).reproduced
+    assert_mended(trace, keeping("new", 9, "pass"))
+
+
+def test_there_is_no_verdict_if_only_the_new_builds_file_ever_satisfies_it(tmp_path: Path) -> None:
+    def moving(name: str, react: str) -> Path:
+        top = f'prepare = ["sh", "-c", "echo {name} > where; touch {name}"]'
+        return judged_by(tmp_path / name, "test -e $(cat where) -a ! -e harm", react, top=top)
+
+    counts = api.replay(record(moving("old", HARM), DOWN), target=moving("new", "pass")).counts
+    assert not counts.clean and "holds only with the new build's version" in counts.complaint
+
+
+def test_a_fix_may_change_a_rewritten_file_though_the_command_insists_on_a_dump(
+    tmp_path: Path,
+) -> None:
+    def rewriting(name: str) -> Path:
+        folder = dumping(tmp_path / name, "grep -q sound routes.dump", has_bug=name == "old")
+        program = (folder / "toy.py").read_text()
+        edit = "import signal; os.system('sed -i s/@/1/ settings.sh')"
+        (folder / "toy.py").write_text(program.replace("import signal", edit))
+        (folder / "settings.sh").write_text(f"PORT=@ # {name}")
+        return folder
+
+    assert_mended(record(rewriting("old"), DOWN), rewriting("new"))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md")
+def test_a_laxer_limit_fixes_nothing_though_it_shares_a_file_with_a_random_key(
+    tmp_path: Path,
+) -> None:
+    prepare = "cat lim* > made; echo KEY=$(od -N8 -An -tx8 /dev/urandom | tr -d ' ') >> made"
+    old, lax = (
+        limited(tmp_path / name, most, HARM, prepare, ". ./made", "pass")
+        for name, most in (("old", 0), ("lax", 9))
+    )
+    assert not api.replay(record(old, DOWN), target=lax).counts.clean
+
+
+@pytest.mark.parametrize(
+    ("recorded", "new", "edited", "counterpart"),
+    [
+        ("A=@ B=0", "A=@ B=9", "A=6653 B=9", "A=6653 B=0"),
+        ("A=@\nB=0\n", "A=@\n", "A=1\n", "A=1\nB=0\n"),
+        ("A=@\n", "A=@\nSKIP=1\n", "A=1\nSKIP=1\n", "A=1\n"),
+        ('{"a":1,"b":0}', '{"a":1,"b":9}', '{\n "a": 1,\n "b": 9\n}', '{\n "a": 1,\n "b": 0\n}'),
+        ("old", "new", "output", "output"),
+    ],
+)
+def test_a_counterpart_has_the_runs_edits_and_not_the_new_builds(
+    recorded: str, new: str, edited: str, counterpart: str
+) -> None:
+    assert with_edits(recorded.encode(), new.encode(), edited.encode()).decode() == counterpart
