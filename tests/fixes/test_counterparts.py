@@ -11,6 +11,7 @@ from tests.fixes.test_recorded_judges import WIPE, assert_mended, dumping
 from winnow import api
 from winnow.testbed.processes.counterparts import with_edits
 
+_SETTLE = {"do": "settle"}
 _WITHIN = "[ $(ls | grep -c harm) -le $MOST ]"
 
 
@@ -31,6 +32,7 @@ _HAS_KEY = "{ [ ! -e asked ] || cat {state_dir}/th* | cmp - key; }; touch asked"
     [
         ("true", ". ./ctl.conf", "os.system('sed -i s/@/1/ ctl.conf')"),
         ("true", ". ./ctl.conf", "os.system('echo PORT=1 >> ctl.conf')"),
+        ("sed -i s/@/1/ *.conf", "echo > r.$$; mv r.$$ report; . ./ctl.conf", "pass"),
         ("sed -i s/@/1/ *.conf", ". ./ctl.conf && [ $WHERE = 1 ]", "pass"),
         ("sed -i 's|@|{here}|' ctl.conf", ". ./ctl.conf && . $WHERE/limits.conf", "pass"),
         ("echo WHERE={here} > made", ". ./made && . $WHERE/limits.conf", "pass"),
@@ -85,18 +87,22 @@ def test_there_is_no_verdict_if_only_the_new_builds_file_ever_satisfies_it(tmp_p
     assert not counts.clean and "holds only with the new build's version" in counts.complaint
 
 
+@pytest.mark.parametrize(
+    "guard", ["", 'echo >> "$STATE/n"; [ $(wc -l < "$STATE/n") -gt 3 ] || exit 0; ']
+)
 def test_a_fix_may_change_a_rewritten_file_though_the_command_insists_on_a_dump(
-    tmp_path: Path,
+    tmp_path: Path, guard: str
 ) -> None:
     def rewriting(name: str) -> Path:
-        folder = dumping(tmp_path / name, "grep -q sound routes.dump", has_bug=name == "old")
+        verdict = f"{guard}grep -q sound routes.dump"
+        folder = dumping(tmp_path / name, verdict, has_bug=name == "old")
         program = (folder / "toy.py").read_text()
         edit = "import signal; os.system('sed -i s/@/1/ settings.sh')"
         (folder / "toy.py").write_text(program.replace("import signal", edit))
         (folder / "settings.sh").write_text(f"PORT=@ # {name}")
         return folder
 
-    assert_mended(record(rewriting("old"), DOWN), rewriting("new"))
+    assert_mended(record(rewriting("old"), *3 * [_SETTLE], DOWN), rewriting("new"))
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md")

@@ -402,3 +402,16 @@ def test_a_function_may_wait_for_its_dump_with_no_limit(tmp_path: Path) -> None:
     for new, status in (waiting("same", f"{DUMPS}#\n"), 1), (waiting("new", _MENDED), 0):
         command = [sys.executable, "-m", "winnow", "replay", str(trace), "--target", str(new)]
         assert subprocess.run(command, timeout=120, check=False).returncode == status
+
+
+def test_a_slow_function_finds_no_file_again_that_it_has_removed(tmp_path: Path) -> None:
+    def locking(name: str, react: str) -> Path:
+        folder = build(tmp_path / name, react, invariant="check.py:sound", grace=2)
+        (folder / "check.py").write_text(
+            "import pathlib, time\nhere = pathlib.Path(__file__).parent\ndef sound(_):\n"
+            "    with (here / 'lock').open('x') as lock: time.sleep(0.15); lock.write('mine')\n"
+            "    (here / 'lock').unlink(); return 'harm' if (here / 'harm').exists() else None"
+        )
+        return folder
+
+    assert_mended(record(locking("old", HARM), DOWN), locking("new", "pass"))

@@ -46,6 +46,7 @@ class Counterparts:
         # Files in the state folders are not the invariant's alone, so they are replaced with care.
         self.of_state = StandIns({}, folder.with_name("kept-state"))
         self._current: dict[str, tuple[bytes, int]] = {}
+        self._is_control = False
 
     def add(self, file: Path, versions: Versions) -> None:
         if file.is_relative_to(self._live):
@@ -56,10 +57,13 @@ class Counterparts:
             copy.chmod(versions.mode)
             self.of_state.originals[file] = copy
 
-    def work_out(self) -> bool:
-        """Goes by the files as they are now, and returns whether any has a counterpart."""
-        self._current = {}
-        for path, versions in self.of_here.items():
+    def work_out(self, as_a_control: bool = False) -> bool:
+        """Goes by the files as they are now, and returns whether any has a counterpart. A control
+        is like the counterparts but for the recorded build's content, which it lacks.
+        """
+        self._current, self._is_control = {}, as_a_control
+        for path, both in self.of_here.items():
+            versions = both._replace(recorded=both.new) if as_a_control else both
             with suppress(OSError):
                 if (content := self._counterpart(path, versions)) is not None:
                     self._current[path] = content, versions.mode
@@ -79,7 +83,8 @@ class Counterparts:
     @contextmanager
     def placed(self) -> Iterator[None]:
         with ExitStack() as undoing:
-            undoing.enter_context(self.of_state.placed(self.of_state.originals))
+            in_state = () if self._is_control else self.of_state.originals
+            undoing.enter_context(self.of_state.placed(in_state))
             for number, (path, (content, mode)) in enumerate(self._current.items()):
                 file = self._folder / path
                 kept = file.rename(self._scratch / f"kept-{number}")

@@ -81,6 +81,7 @@ class RecordedFolder:
             self.counterparts.add(live / file.path, versions)
         self._unpacked = dict(self._live_before)
         self._have_held: set[str] = set()  # the invariants that have held with the counterparts
+        self._need_live_folder: set[str] = set()  # those that fail in this one with any files
         self.doubt = ""  # why the recorded invariants' silence proves nothing, if it does not
         for path in differing:
             forget_reads(live / path)
@@ -210,19 +211,26 @@ class RecordedFolder:
         """Tries an invariant that has just held once more, with the recorded build's versions of
         any files that it got from the new build.
         """
-        if not self.counterparts.work_out():
+        if name in self._need_live_folder or not self.counterparts.work_out():
             return None
         with self.shared(), self.counterparts.placed():
             failure = run()
         if not failure:
             self._have_held.add(name)
+            return None
+        if self._fell_out_of_step:  # it may only have missed a dump, and then it does so again
+            self.counterparts.work_out(as_a_control=True)
+            with self.shared(), self.counterparts.placed():
+                fails_anyway = run()
+            if fails_anyway:
+                self._need_live_folder |= {name} - self._have_held
+                return None
         if name in self._have_held:
             return failure
-        if not self._live_was_renewed:  # or else it may only have missed a dump
-            self.doubt = (
-                f'the invariant "{name}" holds only with the new build\'s version of a file that '
-                "`prepare` makes or the run rewrites"
-            )
+        self.doubt = (
+            f'the invariant "{name}" holds only with the new build\'s version of a file that '
+            "`prepare` makes or the run rewrites"
+        )
         return None
 
     @contextmanager
@@ -241,25 +249,36 @@ class RecordedFolder:
         Nothing could stop one that waited for a dump for ever.
         """
         is_over = threading.Event()
-
-        def keep_in_step(live_before: _Stamps, own_before: _Stamps) -> None:
-            while not is_over.wait(_SHARED_EVERY_S):
-                live_now, own_now = _stamps_in(self._live), _inodes_in(self.path)
-                written = {path for path, _ in live_now.items() ^ live_before.items()}
-                made = {path: own_now[path] for path in own_now.keys() - own_before.keys()}
-                self._carry(self.path, self._live, {}, made, written)
-                self._carry(self._live, self.path, live_before, live_now)
-                live_before, own_before = live_now, own_now | _inodes(live_now)
-
-        thread = threading.Thread(
-            target=keep_in_step, args=(self._live_before, self._own_before), daemon=True
-        )
+        thread = threading.Thread(target=self._keep_in_step, args=(is_over,), daemon=True)
         thread.start()
         try:
             yield
         finally:
             is_over.set()
             thread.join()
+
+    def _keep_in_step(self, is_over: threading.Event) -> None:
+        """Brings in the run's files, and passes on those that the function makes. Its other changes
+        wait for the end of the block.
+        """
+        live_before, passed_on = self._live_before, _Stamps()
+        has_more = not is_over.wait(_SHARED_EVERY_S)
+        while has_more:
+            has_more = not is_over.is_set()
+            live_now = _stamps_in(self._live)
+            functions = {path for path, _ in _inodes(live_now).items() & passed_on.items()}
+            self._carry(self._live, self.path, live_before, live_now, functions)
+            own_now = _inodes_in(self.path)
+            new = own_now.keys() - self._own_before.keys() - live_now.keys()
+            made = {path: own_now[path] for path in new}
+            self._carry(self.path, self._live, {}, made)
+            passed_on |= made
+            live_before = live_now | made
+            is_over.wait(_SHARED_EVERY_S)
+        # Those are the function's own doing, and go from the live folder if it has removed them.
+        still_there = dict(_inodes(live_before).items() & passed_on.items())
+        self._own_before |= still_there
+        self._live_before |= {path: live_before[path] for path in still_there}
 
     @contextmanager
     def leading_to_live(self) -> Iterator[None]:
