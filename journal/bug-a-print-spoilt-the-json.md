@@ -6,6 +6,6 @@
 
 **Cause.** Such an invariant runs in Winnow's own process, and had its standard output.
 
-**Fix.** While it is imported or called, `sys.stdout` is standard error. A program that it starts still inherits Winnow's standard output, unless it captures that.
+**Fix.** While it is imported or called, `sys.stdout` is standard error. So is descriptor 1, which a program that it starts inherits.
 
-**Test.** `test_what_a_function_prints_stays_out_of_the_json`. `test_and_so_does_what_a_program_prints_that_it_starts` is expected to fail.
+**Test.** `test_what_a_function_prints_stays_out_of_the_json` and `test_and_so_does_what_a_program_prints_that_it_starts`.

@@ -14,8 +14,8 @@ Afterwards the recorded folder gets copies, so that the open file is the run's o
 A function that asked the controller for a dump did not see that either. So if a file comes or goes during a call, the function is called again, [as a command is](bug-a-recorded-invariant-missed-a-fresh-dump.md). Its folder's path then leads to the controller's.
 Each changed file that it names is the recorded one from the start, since it may keep what it reads. An exception in that call is ignored if the first call passed and missed nothing.
 
-**Still open.** A function that waits for its dump with no limit hangs in the first call.
+A function that waited for its dump with no limit hung in the first call, since nothing can stop a function. So while a call lasts, a thread brings in the run's files every 0.1 s, and passes on those that the function makes.
 
-**Test.** `tests/fixes/test_recorded_judges.py::test_a_recorded_function_sees_what_the_controller_writes_beside_it`, and the one after it.
+**Test.** `tests/fixes/test_recorded_judges.py::test_a_recorded_function_sees_what_the_controller_writes_beside_it`, the one after it, `test_a_function_may_wait_for_its_dump_with_no_limit` and `test_a_slow_function_finds_no_file_again_that_it_has_removed`.
 
-**Cost.** In a replay on another build, each such call lists both folders before and after, and the files are copied once more for each function.
+**Cost.** In a replay on another build, each such call lists both folders before and after, and the files are copied once more for each function. A function that waits for a dump gets it up to 0.1 s late.

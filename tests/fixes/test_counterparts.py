@@ -106,12 +106,21 @@ def test_a_fix_may_change_a_rewritten_file_though_the_command_insists_on_a_dump(
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md")
-def test_a_laxer_limit_fixes_nothing_though_it_shares_a_file_with_a_random_key(
-    tmp_path: Path,
+@pytest.mark.parametrize(
+    ("prepare", "reads", "load"),
+    [
+        ("true", ". ./made", "os.system('cat lim* > made')"),
+        ("cat lim* > made", ". ./ma*", "pass"),
+        ("(cat lim*; od -N8 /dev/urandom | sed s/^/#/) > made", ". ./made", "pass"),
+        ("cat lim* > {state_dir}/made", ". {state_dir}/made", "os.system('cat ../state-0/made')"),
+        ("mkdir ../once && cat lim* > made", ". ./made", "pass"),
+    ],
+)
+def test_a_laxer_limit_fixes_nothing_though_its_file_has_no_counterpart(
+    tmp_path: Path, prepare: str, reads: str, load: str
 ) -> None:
-    prepare = "cat lim* > made; echo KEY=$(od -N8 -An -tx8 /dev/urandom | tr -d ' ') >> made"
     old, lax = (
-        limited(tmp_path / name, most, HARM, prepare, ". ./made", "pass")
+        limited(tmp_path / name, most, HARM, prepare, reads, load)
         for name, most in (("old", 0), ("lax", 9))
     )
     assert not api.replay(record(old, DOWN), target=lax).counts.clean
