@@ -38,6 +38,7 @@ from winnow.trace.targets.target import Target
 
 _PAUSES_FOR_A_CLEAN_RUN_S = [2.0**doublings for doublings in range(17)]  # a day and a half in all
 _MOST_TURNED_AWAY = 8  # traces that a job's record names
+_LOST_BUNDLE = b'{"type":"Lost"}'
 
 CREATE_AT_ONCE = 32
 EXAMINE_AT_ONCE = 2
@@ -268,17 +269,43 @@ class Frontend:
         build = await asyncio.to_thread(build_of, target)
         return StoredBuild(target.name[:MAX_NAME_LENGTH], build, blob)
 
-    async def save_bundle(self, archive: Path, by: str) -> None:
-        """Saves the archive of a large build. Many traces may name it, so it is never deleted."""
-        bundle = await self._put(archive)
-        # The ledger records that it is saved. To find the blob would prove nothing, since an upload
-        # that failed may have left a single copy.
+    async def save_bundle(self, bundle: str, archive: Path, by: str) -> None:
+        """Saves the archive of a large build. Many traces may name it, so it is never deleted.
+
+        The ledger records that it is saved. To find the blob would not prove that, since an upload
+        that failed may have left a single copy. For the same reason, the mark of a bundle that has
+        been lost is withdrawn before it is uploaded again.
+        """
+        is_marked, version = await self._mark_of_bundle(bundle)
+        with suppress(store.UnavailableError), _nothing_changed():
+            if is_marked and not await self._is_on_a_store(bundle):
+                await self._mark_bundle(bundle, _LOST_BUNDLE, version)
+        await self._put(archive)
+        _, version = await self._mark_of_bundle(bundle)
         mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True))
-        with suppress(store.ConflictError):
-            await append_settled(self._storage.ledger, f"bundle.{bundle}", mark, store.EMPTY)
+        await self._mark_bundle(bundle, mark, version)
 
     async def has_bundle(self, bundle: str) -> bool:
-        return bool((await self._storage.ledger.read(f"bundle.{bundle}")).appends)
+        """Whether it has been saved, and has not been lost since."""
+        is_marked, _ = await self._mark_of_bundle(bundle)
+        return is_marked and await self._is_on_a_store(bundle)
+
+    async def _mark_of_bundle(self, bundle: str) -> tuple[bool, int]:
+        """Whether the ledger calls it saved, and the version of its log."""
+        page = await self._storage.ledger.read(f"bundle.{bundle}")
+        return bool(page.entries) and page.entries[-1] != _LOST_BUNDLE, page.version
+
+    async def _mark_bundle(self, bundle: str, mark: bytes, after: int) -> None:
+        with suppress(store.ConflictError):  # another upload of it has got there first
+            await append_settled(self._storage.ledger, f"bundle.{bundle}", mark, after)
+
+    async def _is_on_a_store(self, blob: str) -> bool:
+        """Raises UnavailableError if only a store that is out of reach could have it."""
+        try:
+            await self._storage.blobs.size_bytes(blob)
+        except (store.NoSuchBlobError, store.DamagedError):
+            return False
+        return True
 
     async def require_bundle(self, target: Target) -> None:
         """Refuses a controller whose files are in a separate archive that the farm does not have.

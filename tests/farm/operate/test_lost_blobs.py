@@ -9,9 +9,13 @@ import pytest
 from bench.storage.rig import STORES, Rig, patiently, running_stores
 from tests.farm.operate.test_backup_faults import a_trace, copies_of, submit, winnow
 from tests.farm.records.test_earlier_farms import farm_of
+from winnow.farm.frontend import Frontend
 from winnow.farm.operate import lost_blobs
+from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
-from winnow.farm.store.interface import EMPTY
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.store.interface import EMPTY, UnavailableError
+from winnow.trace.hashing import blob_id
 
 pytestmark = pytest.mark.anyio
 
@@ -82,3 +86,61 @@ async def test_all_that_is_lost_can_be_given_up_but_is_missed_again_once_it_was_
     await submit(rig, a_trace(0), "again")
     await remove_while_stopped(rig, traces[0])
     assert await find_lost_blobs(access) == traces[:1]
+
+
+async def send_bundle(rig: Rig, archive: Path) -> None:
+    async with rig.client() as storage:
+        frontend = Frontend(storage, Catalog(storage.ledger))
+        await patiently(partial(frontend.save_bundle, blob_id(archive), archive, "alice"))
+
+
+async def has_bundle(rig: Rig, bundle: str) -> bool:
+    async with rig.client() as storage:
+        frontend = Frontend(storage, Catalog(storage.ledger))
+        return await patiently(partial(frontend.has_bundle, bundle))
+
+
+async def test_a_lost_bundle_must_be_sent_again_and_is_then_looked_for_again(
+    rig: Rig, tmp_path: Path
+) -> None:
+    (archive := tmp_path / "archive").write_bytes(b"a large build")
+    access, bundle = rig.farm.config().store.access, blob_id(archive)
+    for _ in range(2):
+        await send_bundle(rig, archive)
+        assert await has_bundle(rig, bundle)
+        await remove_while_stopped(rig, bundle)
+        assert not await has_bundle(rig, bundle)
+        assert await find_lost_blobs(access, give_up=True) == [bundle]
+
+
+async def test_what_a_failed_upload_has_left_of_a_lost_bundle_does_not_pass_for_saved(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (archive := tmp_path / "archive").write_bytes(b"a large build")
+    farm, bundle = await farm_of("422eb5c"), blob_id(archive)
+    await farm.frontend.save_bundle(bundle, archive, "alice")
+    del farm.storage.contents.blobs[bundle]
+    put = farm.storage.blobs.put
+
+    async def put_one_copy(source: Path) -> str:
+        await put(source)
+        raise UnavailableError("no storage quorum")
+
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(farm.storage.blobs, "put", put_one_copy)
+        await farm.frontend.save_bundle(bundle, archive, "alice")
+    assert not await farm.frontend.has_bundle(bundle)
+    await farm.frontend.save_bundle(bundle, archive, "alice")
+    assert await farm.frontend.has_bundle(bundle)
+
+
+async def test_a_backup_and_its_restore_report_a_new_loss_but_not_one_that_was_given_up(
+    rig: Rig, tmp_path: Path
+) -> None:
+    access = rig.farm.config().store.access
+    old, new = [(await submit(rig, a_trace(at), f"key{at}")).trace for at in range(2)]
+    await remove_while_stopped(rig, old)
+    assert await find_lost_blobs(access, give_up=True) == [old]
+    await remove_while_stopped(rig, new)
+    assert (await back_up(access, tmp_path / "backup")).missing == [new]
+    assert (await restore(access, tmp_path / "backup", may_replace=True)).missing == [new]

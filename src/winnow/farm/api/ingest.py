@@ -108,7 +108,7 @@ async def save_bundle(
                 spool.flush()
                 if await asyncio.to_thread(blob_id, Path(spool.name)) != bundle:
                     raise BadInputError(f"what arrived is not the bundle {bundle}")
-                await farm.frontend.save_bundle(Path(spool.name), token.name)
+                await farm.frontend.save_bundle(bundle, Path(spool.name), token.name)
         except OSError as error:
             raise ApiError("refused", f"the coordinator has no room for it: {error}") from error
     return BundleState(is_saved=True)

@@ -170,8 +170,8 @@ class _Backup:
             self._draft.head.version,
             len(self._held),
             self._copied_bytes,
-            damaged=sorted(self._damaged),
-            missing=sorted(self._named.all() - self._held - self._damaged),
+            damaged=_still_wanted(self._damaged, self._named),
+            missing=_still_wanted(self._named.all() - self._held - self._damaged, self._named),
         )
 
     async def fetch_ledger(self) -> None:
@@ -221,6 +221,11 @@ class _Backup:
             path.parent.mkdir(exist_ok=True)
             self._copied_bytes += draft.replace(path).stat().st_size
         self._held.add(blob_id)
+
+
+def _still_wanted(blob_ids: Iterable[str], named: NamedBlobs) -> list[str]:
+    """Leaves out what an operator has given up, so that an old loss cannot hide a new one."""
+    return sorted(blob_id for blob_id in blob_ids if not named.is_given_up(blob_id))
 
 
 def _path_in(folder: Path, blob_id: str) -> Path:
@@ -343,7 +348,7 @@ async def _put_back(
     await for_each(map(paths.__getitem__, others), put)
     await for_each(named.all() - restored - unsound, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
-    transfer.missing.sort()
+    transfer.missing = _still_wanted(transfer.missing, named)
     kept = (key for blob_id in named.all() - restored for key in earlier.get(blob_id, ()))
     return restores.bases_among(key.generation for key in kept)
 

@@ -20,7 +20,7 @@ import msgspec
 
 from winnow.farm.config import Access
 from winnow.farm.operate.backup import for_each, patiently
-from winnow.farm.operate.named_blobs import NAMING_LOGS, NamedBlobs, blobs_in_archive
+from winnow.farm.operate.named_blobs import GIVEN_UP_LOG, NAMING_LOGS, NamedBlobs, blobs_in_archive
 from winnow.farm.store.client import ReplicatedStorage, connect
 from winnow.farm.store.interface import EMPTY, DamagedError, NoSuchBlobError
 from winnow.trace.hashing import digest
@@ -28,9 +28,6 @@ from winnow.trace.hashing import digest
 APPENDS_AT_ONCE = 2000
 # Each takes a dozen calls to prove, so the search ends once it has found this many.
 MOST_NAMED = 100
-# Each entry of this log has a blob that an operator has given up, and the version of the ledger
-# that had last named it. One that is named again later has been saved again, and counts as ever.
-GIVEN_UP_LOG = "given-up"
 
 
 async def find_lost_blobs(access: Access, give_up: bool = False) -> list[str]:
@@ -53,7 +50,6 @@ class _Search:
         self._cache = cache
         self._named = NamedBlobs()
         self._read_up_to = dict.fromkeys((*NAMING_LOGS, GIVEN_UP_LOG), EMPTY)
-        self._given_up: dict[str, int] = {}
 
     async def find(self, most: int | None) -> list[str]:
         await self._read_ledger()
@@ -79,8 +75,6 @@ class _Search:
                 after = self._read_up_to[logs]
                 read = partial(self._storage.ledger.read, logs, after, APPENDS_AT_ONCE)
                 page = await patiently(read)
-                if logs == GIVEN_UP_LOG:
-                    self._given_up.update(map(msgspec.json.decode, page.entries))
                 for append in page.appends:
                     self._named.take(append)
                 self._read_up_to[logs] = page.version
@@ -103,8 +97,8 @@ class _Search:
         for prefix, blobs in sorted(by_prefix.items()):
             listing = await patiently(partial(self._storage.blobs.listing, prefix))
             for blob in sorted(blobs - {name.partition(".")[0] for name in listing.copies}):
-                if self._given_up.get(blob, -1) < (version := self._named.named_at(blob)):
-                    unlisted[blob] = version
+                if not self._named.is_given_up(blob):
+                    unlisted[blob] = self._named.named_at(blob)
         return unlisted
 
     async def _lost_among(self, versions: dict[str, int]) -> list[str]:

@@ -20,6 +20,9 @@ from winnow.farm.store.interface import EMPTY, Append
 from winnow.trace.hashing import is_blob_id
 
 NAMING_LOGS = ("trace.*", "bundle.*", "job.*", "search.*", "triage")
+# Each entry of this log has a blob that an operator has given up, and the version of the ledger
+# that had last named it. One that is named again later has been saved again, and counts as ever.
+GIVEN_UP_LOG = "given-up"
 
 
 class _TraceMark(Struct):
@@ -85,6 +88,7 @@ class NamedBlobs:
         self._of_open_jobs: dict[str, str | None] = {}  # the trace of each
         self._saved: dict[str, int] = {}  # with the version of each trace's mark
         self._deleted: set[str] = set()
+        self._given_up: dict[str, int] = {}
         self._nights: dict[str, _NightBlobs] = {}
         self._lessons: dict[str, dict[str, int]] = {}  # of open nights, with their versions
         self._read_up_to = EMPTY
@@ -112,6 +116,9 @@ class NamedBlobs:
 
     def named_at(self, blob: str) -> int:
         return max(self._for_good.get(blob, EMPTY), self.marked_at(blob))
+
+    def is_given_up(self, blob: str) -> bool:
+        return self._given_up.get(blob, -1) >= self.named_at(blob)
 
     def read_ledger(self, path: Path) -> None:
         """Takes in the rows that have been added since the last call. It blocks."""
@@ -154,6 +161,9 @@ class NamedBlobs:
         elif kind == "triage":
             stored = msgspec.json.decode(entry, type=_TriageEntry).decision.stored
             self._keep([stored.blob if stored else None], self._version)
+        elif log == GIVEN_UP_LOG:
+            blob, version = msgspec.json.decode(entry, type=tuple[str, int])
+            self._given_up[blob] = version
 
     def _take_mark(self, trace: str, mark: _TraceMark) -> None:
         if mark.type == "Saved":
