@@ -104,6 +104,21 @@ def test_a_worker_mends_a_bundle_that_its_disk_has_damaged(
     assert program.read_text() == "add"
 
 
+def test_a_worker_mends_a_program_that_has_lost_its_executable_bit(
+    bundled: tuple[Target, Path, MemoryStorage], tmp_path: Path
+) -> None:
+    _, _, storage = bundled
+    (tmp_path / "dist" / "bin" / "script").touch(mode=0o755)
+    bundle = bundles.pack_bundle(tmp_path / "dist")
+    asyncio.run(storage.blobs.put(bundles.archive_of(bundle)))
+    target, worker = Target("example", ("true",), bundle=bundle), new_installer(storage, tmp_path)
+    asyncio.run(worker.provide(target))
+    (script := bundles.unpacked_folder(bundle) / "bin" / "script").chmod(0o644)
+    with pytest.raises(OSError, match="damaged"):
+        asyncio.run(worker.require_undamaged())
+    assert script.stat().st_mode & 0o777 == 0o755
+
+
 def test_no_worker_of_that_machine_hands_in_a_failure_of_the_damaged_copy(
     bundled: tuple[Target, Path, MemoryStorage], tmp_path: Path
 ) -> None:

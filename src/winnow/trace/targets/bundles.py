@@ -21,6 +21,7 @@ import os
 import re
 import secrets
 import shutil
+import stat
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
@@ -260,7 +261,8 @@ def _hash_of(path: Path) -> str:
         if path.is_symlink():
             return f"link to {path.readlink()}"
         with path.open("rb") as stream:
-            return hashlib.file_digest(stream, "sha256").hexdigest()
+            hashed = hashlib.file_digest(stream, "sha256").hexdigest()
+        return f"executable {hashed}" if path.stat().st_mode & stat.S_IXUSR else hashed
     except OSError:
         return "unreadable"
 
