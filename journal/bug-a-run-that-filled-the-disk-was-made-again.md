@@ -8,6 +8,8 @@
 
 **Fix.** When the disk is full, the worker measures the job's files. If they take over half of what was free as the run began, and over 16 MiB, the run counts as one that took too much. A disk that was mostly filled by others still blames no job.
 
-**Test.** `tests/farm/worker/test_limits.py::test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug`.
+That first fix had two flaws. It blamed a sound controller that needed the last 64 MB of a disk which another program was filling. Nothing can tell that from a controller that writes without end, so a worker now fuzzes only with ample room, and blames no child that holds under half of that. And it missed a controller that died of the full disk, whose files were gone before they were measured. So they are now measured as soon as half of the room has gone, and again as the child answers.
 
-**Cost.** A sound controller that needs more room than any worker has now gets no verdict, where it used to wait for room.
+**Test.** `tests/farm/worker/test_limits.py::test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug`, `test_a_controller_that_needs_the_little_room_that_others_have_left_is_not_blamed` and `test_a_child_that_fills_the_disk_may_have_a_bug_however_soon_it_ends`.
+
+**Cost.** A sound controller that needs more room than any worker has now gets no verdict, where it used to wait for room. A worker does not fuzz with less free than an eighth of `disk_bytes`, or a quarter of its disk if that is less.

@@ -1,6 +1,7 @@
 """A controller that takes too much of the machine fails its own job, and the worker goes on."""
 
 import asyncio
+import itertools
 import math
 import os
 import shutil
@@ -18,8 +19,9 @@ from tests.farm.store.memory import MemoryStorage
 from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.worker import child_handle
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
-from winnow.farm.worker.child_requests import NextRun
+from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, NextRun
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -165,11 +167,61 @@ def test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug(
 
     monkeypatch.setattr(shutil, "disk_usage", disk_usage)
     command = f"head -c 40000000 /dev/urandom > /tmp/log; touch /tmp/full; {STAY_AWAKE}"
-    (outcome,) = _fuzz_each([command], Sandbox("bubblewrap", (), tmp_path))
+    sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
+    (outcome,) = _fuzz_each([command], sandbox)
     if free_mb == 50:
         assert isinstance(outcome, Failed) and outcome.may_be_a_bug
     else:
         assert isinstance(outcome, OSError)
+
+
+def test_a_controller_that_needs_the_little_room_that_others_have_left_is_not_blamed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def disk_usage(_: object) -> SimpleNamespace:
+        return SimpleNamespace(free=0 if list(tmp_path.glob("scratch/*/full")) else 30 * 10**6)
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    command = f"head -c 20000000 /dev/urandom > /tmp/log; touch /tmp/full; {STAY_AWAKE}"
+    (outcome,) = _fuzz_each([command], Sandbox("bubblewrap", (), tmp_path))
+    assert isinstance(outcome, OSError)
+
+
+@pytest.mark.parametrize("ending", ["answers", "has cleared up"])
+def test_a_child_that_fills_the_disk_may_have_a_bug_however_soon_it_ends(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str
+) -> None:
+    """It ends before the next look at the disk, or its file has gone when that finds it full."""
+    full, reply = tmp_path / "full", tmp_path / "reply"
+    answer = msgspec.msgpack.encode(ChildAnswer())
+    reply.write_bytes(LENGTH.pack(len(answer)) + answer)
+    looks_at_the_log = itertools.count(1)
+
+    def disk_usage(_: object) -> SimpleNamespace:
+        for log in tmp_path.glob("scratch/*/log"):
+            if ending == "answers" or next(looks_at_the_log) <= 4:
+                return SimpleNamespace(free=0 if ending == "answers" else 20 * 10**6)
+            log.unlink()
+            full.touch()
+        return SimpleNamespace(free=0 if full.exists() else 60 * 10**6)
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    script = f"head -c 1 > /dev/null; cd {tmp_path}; head -c 40000000 /dev/urandom > log; "
+    script += "mv log scratch/*/; " + ("cat reply; " if ending == "answers" else "") + "sleep 100"
+    if ending == "answers":
+        monkeypatch.setattr(child_handle, "MEASURE_EVERY_S", 1000)
+
+    async def ask() -> None:
+        sandbox = Sandbox("none", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
+        child = await ChildHandle.open(sandbox, ["sh", "-c", script])
+        try:
+            await child.ask(NextRun(), 120)
+        finally:
+            await child.close()
+
+    with pytest.raises(ChildFailedError, match="filled") as failure:
+        asyncio.run(ask())
+    assert failure.value.may_be_a_bug
 
 
 @pytest.mark.parametrize("kind", TIGHT)

@@ -76,6 +76,8 @@ class ChildHandle:
         self._stopped_for: Exception | None = None
         self._sandbox = sandbox
         self._free_bytes = 0  # on the disk of its scratch folder, as its latest request began
+        self._most_bytes = LEAST_FREE_BYTES  # with more than this, it is what fills that disk
+        self._has_taken_most = False
         self._watcher: asyncio.Task[None] | None = None
         self._first_process: int | None = None  # a pidfd; see _find_first_process
 
@@ -121,9 +123,13 @@ class ChildHandle:
         memory = MemoryWatch()
         with suppress(OSError):
             self._free_bytes = shutil.disk_usage(self._scratch).free
+            room_bytes = max(self._free_bytes, self._sandbox.room_for_fuzzing_bytes())
+            self._most_bytes = max(room_bytes // 2, LEAST_FREE_BYTES)
+        self._has_taken_most = False
         exchange = asyncio.create_task(self._exchange(request))
         try:
             await asyncio.wait([exchange], timeout=limit_s)
+            await self._look_at_the_disk()
         except asyncio.CancelledError:
             if isinstance(request, child_requests.RunAttempt) and not exchange.done():
                 await asyncio.sleep(0)  # lets the exchange send the request first
@@ -141,6 +147,9 @@ class ChildHandle:
         was_killed = exchange.done() and not lacked_memory and await self._status() in _KILLED
         exchange.cancel()
         await self.close()
+        if isinstance(self._stopped_for, OSError) and self._has_taken_most:
+            reason = f"the controller filled its worker's disk ({self._free_bytes:,} bytes)"
+            raise ChildFailedError(reason, may_be_a_bug=True)
         if self._stopped_for:
             raise self._stopped_for
         last_words = self._tail.decode(errors="replace").strip()
@@ -171,28 +180,32 @@ class ChildHandle:
             await asyncio.sleep(MEASURE_EVERY_S)
             if self.pid is None:
                 break
-            try:
-                sandbox.require_room()
-            except OSError as error:
-                # A controller that meets a full disk may go wrong, and that must not be reported as
-                # its bug.
-                self._stopped_for = error
+            await self._look_at_the_disk()
             is_thorough = self._stopped_for is not None or look % THOROUGH_EVERY == 0
             if limit := await asyncio.to_thread(
                 exceeded_limit, sandbox.limits, self.pid, self._scratch, is_thorough
             ):
                 self._stopped_for = ChildFailedError(limit, may_be_a_bug=True)
-            elif self._stopped_for and await self._has_filled_the_disk():
-                reason = f"the controller filled its worker's disk ({self._free_bytes:,} bytes)"
-                self._stopped_for = ChildFailedError(reason, may_be_a_bug=True)
             if self._stopped_for:
                 break
         await self._kill_and_clear_up()
 
-    async def _has_filled_the_disk(self) -> bool:
-        """Whether the child itself holds most of the room that has gone."""
-        most_bytes = max(self._free_bytes // 2, LEAST_FREE_BYTES)
-        return await asyncio.to_thread(holds_more_than, most_bytes, self.pid, self._scratch)
+    async def _look_at_the_disk(self) -> None:
+        """Notes whether it is nearly full, and whether the child has taken most of its room.
+
+        That is noted early, since a run's files may be gone just after it has filled the disk.
+        """
+        try:
+            gone_bytes = self._free_bytes - self._sandbox.require_room()
+        except OSError as error:
+            # A controller that meets a full disk may go wrong, and that must not be reported as its
+            # bug.
+            self._stopped_for = self._stopped_for or error
+            gone_bytes = sys.maxsize
+        if gone_bytes > self._most_bytes and not self._has_taken_most:
+            held = (self._most_bytes, self.pid, self._scratch)
+            if await asyncio.to_thread(holds_more_than, *held):
+                self._has_taken_most = True
 
     async def _find_first_process(self) -> None:
         """Takes hold of the first process of the sandbox's namespace, before any job's code runs.

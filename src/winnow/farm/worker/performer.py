@@ -132,6 +132,7 @@ class SandboxedPerformer:
                 case Audit():
                     return await self._audit(task, task.work)
                 case Fuzz():
+                    self._sandbox.require_room(self._sandbox.room_for_fuzzing_bytes())
                     return await self._fuzz_with_a_sound_bundle(task, task.work)
         except (BadInputError, ChildFailedError) as error:
             self._sandbox.require_room()

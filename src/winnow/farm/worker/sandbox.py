@@ -51,10 +51,29 @@ class Sandbox:
         files = "every file of the worker's" if self.kind == "none" else "all that anyone may read"
         return f"NO SANDBOX ({self.kind}): a controller can use the network, and read {files}"
 
-    def require_room(self) -> None:
-        for folder in (self.folder, tempfile.gettempdir()):
-            if shutil.disk_usage(folder).free < LEAST_FREE_BYTES:
+    def require_room(self, wanted_bytes: int = LEAST_FREE_BYTES) -> int:
+        """Gives the room on the disk of the scratch folders, which must be `wanted_bytes`."""
+        free_bytes = {}
+        for folder in (self.folder, Path(tempfile.gettempdir())):
+            free_bytes[folder] = shutil.disk_usage(folder).free
+            is_for_scratch = folder == self._scratch_disk
+            if free_bytes[folder] < (wanted_bytes if is_for_scratch else LEAST_FREE_BYTES):
                 raise OSError(errno.ENOSPC, "its disk is nearly full", str(folder))
+        return free_bytes[self._scratch_disk]
+
+    def room_for_fuzzing_bytes(self) -> int:
+        """A worker with less room than this does not fuzz.
+
+        If its disk became full, it could not tell a controller that writes without end from a sound
+        one that needed the little that others had left.
+        """
+        disk = os.statvfs(self._scratch_disk)
+        share_bytes = min(self.limits.disk_bytes // 8, disk.f_blocks * disk.f_frsize // 4)
+        return max(share_bytes, LEAST_FREE_BYTES)
+
+    @property
+    def _scratch_disk(self) -> Path:
+        return Path(tempfile.gettempdir()) if self.kind.startswith("user:") else self.folder
 
     def make_scratch(self) -> Path:
         if not self.kind.startswith("user:"):
