@@ -104,7 +104,7 @@ SABOTAGES = {
         _CALM * 2 + ("back-up-among-faults",) * 2,
         (
             Edit("farm/blobs/client.py", "doubtful < COPIES", "len(listings) >= COPIES"),
-            Edit("farm/operate/backup.py", "missing=sorted(", "missing=[] and sorted("),
+            Edit("farm/operate/backup.py", "missing=_still", "missing=[] and _still"),
         ),
     ),
     "an-edit-is-dropped": Sabotage(
