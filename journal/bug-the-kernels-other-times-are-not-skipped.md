@@ -7,6 +7,7 @@
 **Cause.** The kernel gives these by the machine's clock, and the controller's is ahead of that.
 
 **Fix.** A process must ask for the times of packets, so the timekeeper stops skipping when one does. If it had skipped any by then, `record` and a replay begin again in real time, and so does `fuzz` if that was during the start.
+An independent check of that found that `SIOCGSTAMP` and `SO_TIMESTAMP_NEW` were missed, and that a controller which exited over such a time as it started was not started again. Both are mended.
 A run whose trace goes into a pipe cannot, nor can a variation that tests a fix. The others are still open. [The times of files](bug-the-times-of-files-were-not-skipped.md) and [the uptime](bug-the-uptime-was-not-skipped.md) are mended too. For the rest, three ideas were thought through, and none was built.
 
 | Idea | Why not |
@@ -18,6 +19,6 @@ A run whose trace goes into a pipe cannot, nor can a variation that tests a fix.
 Such a failure is never certified, since a certificate's replays are in real time, and the search says that it came back only while idle time was skipped. A farm lists it as unsorted, and files no ticket.
 Once the searches of such failures have said so, `night` and `fuzz --keep-going` end as nights that could not be judged, unless some other failure may be a bug. `record`, `fuzz` and `replay` still exit with 1, and so does a night that ends before those searches do.
 
-**Test.** `test_a_controller_that_goes_by_the_time_of_a_packet_is_not_blamed` and the two after it, in `tests/testbed/clock/test_false_alarms.py`. There, `test_a_controller_that_goes_by_adjtimex_is_not_blamed` is expected to fail. For a night, `test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night` and `test_a_failure_that_never_came_in_real_time_excuses_no_other`.
+**Test.** `test_a_controller_that_goes_by_the_time_of_a_packet_is_not_blamed` and the three after it, in `tests/testbed/clock/test_false_alarms.py`. There, `test_a_controller_that_goes_by_adjtimex_is_not_blamed` is expected to fail. For a night, `test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night` and `test_a_failure_that_never_came_in_real_time_excuses_no_other`.
 
 **Cost.** A target runs in real time if any of its programs asks for the times of packets, as `ping` does, and a run of it may be started twice.

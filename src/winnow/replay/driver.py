@@ -16,7 +16,7 @@ from winnow.replay.proposals import history_of
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
-from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError
+from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError, StartError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import TALK_OVER_UDP, Run, new_header, open_run
@@ -124,7 +124,11 @@ class Replayer:
                 run.probes_from = self._trace.summary.probed_before
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = True
-                player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
+                try:
+                    player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
+                except StartError:
+                    if plan.is_neighbour or not run.testbed.clock.has_misled:
+                        raise
                 # A neighbour can wait for minutes, so it cannot be made again in real time.
                 if run.testbed.clock.has_misled and not plan.is_neighbour:
                     raise SkippedTooSoonError

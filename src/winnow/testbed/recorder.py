@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from winnow.testbed.errors import SkippedTooSoonError
+from winnow.testbed.errors import SkippedTooSoonError, StartError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue, Player
@@ -70,7 +70,11 @@ def _record(
     with open_run(header, gate, out, options) as run:
         names.testbed = run.testbed
         gate.start(lines[0] if isinstance(lines, list) and lines else SETTLE)
-        run.start()
+        try:
+            run.start()
+        except StartError:
+            if not (run.testbed.clock.has_misled and may_begin_anew):
+                raise
         if run.testbed.clock.has_misled and may_begin_anew:
             raise SkippedTooSoonError
         if not run.is_over:

@@ -239,6 +239,34 @@ def test_nor_by_the_fuzzer_if_it_has_asked_for_such_times_as_it_started(tmp_path
     assert summary.violation is None and not summary.skipped_s
 
 
+@pytest.mark.parametrize(
+    ("asking", "reading"),
+    [
+        ("ours.setsockopt(socket.SOL_SOCKET, 63, 1)", "ours.recvmsg(1, 99)[1][0][2]"),
+        ("pass", "ours.recv(1) and fcntl.ioctl(ours, 0x8906, bytes(16))"),
+    ],
+    ids=["SO_TIMESTAMP_NEW", "SIOCGSTAMP"],
+)
+def test_nor_if_it_asks_in_another_way_and_would_exit_as_it_starts(
+    tmp_path: Path, asking: str, reading: str
+) -> None:
+    code = f"""
+        import fcntl
+        time.sleep(3)
+        ours = socket.socket(type=socket.SOCK_DGRAM)
+        ours.bind(("127.0.0.1", 0))
+        {asking}
+        ours.sendto(b"x", ours.getsockname())
+        assert time.time() - struct.unpack("2q", {reading})[0] < 2.5, "the packet is stale"
+
+        def react(switch):
+            pass
+    """
+    trace, target = tmp_path / "run.trace", make_target(tmp_path / "toy", code)
+    assert winnow("record", target, "-t", "ring:8", "-s", cuts(tmp_path, 1), "-o", trace)[0] == 0
+    assert Replayer(read_trace(trace)).attempt().has_run
+
+
 @pytest.mark.xfail(reason="the time of adjtimex stays on the machine's clock", strict=True)
 def test_a_controller_that_goes_by_adjtimex_is_not_blamed(tmp_path: Path) -> None:
     code = """

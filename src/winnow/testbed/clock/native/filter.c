@@ -90,11 +90,15 @@ static void write_program(bool may_skip)
     stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
             (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});
     stop_if(SYS_prctl, (struct test){LOW_HALF(0), ALL_BITS, IS, PR_SET_SECCOMP}, any);
-    /* The times of packets are by the machine's clock, and cannot be moved on. */
-    static const int stamps[] = {SO_TIMESTAMP, SO_TIMESTAMPNS, SO_TIMESTAMPING};
+    /* The times of packets are by the machine's clock, and cannot be moved on. The numbers are
+     * those of SO_TIMESTAMP_NEW and its kin, which older headers lack. */
+    static const int stamps[] = {SO_TIMESTAMP, SO_TIMESTAMPNS, SO_TIMESTAMPING, 63, 64, 65};
     for (size_t at = 0; may_skip && at < COUNT_OF(stamps); at++)
         stop_if(SYS_setsockopt, (struct test){LOW_HALF(1), ALL_BITS, IS, SOL_SOCKET},
                 (struct test){LOW_HALF(2), ALL_BITS, IS, stamps[at]});
+    /* SIOCGSTAMP or SIOCGSTAMPNS, old or new. The high half of a request holds only a size. */
+    if (may_skip)
+        stop_if(SYS_ioctl, (struct test){LOW_HALF(1), 0xfffe, IS, 0x8906}, any);
     /* SO_SNDTIMEO differs from SO_RCVTIMEO only in its last bit. */
     stop_if(SYS_setsockopt, (struct test){LOW_HALF(1), ALL_BITS, IS, SOL_SOCKET},
             (struct test){LOW_HALF(2), ~1U, IS, SO_RCVTIMEO});

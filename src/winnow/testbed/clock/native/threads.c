@@ -78,7 +78,8 @@ static void begin_call(struct thread *thread)
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call) ||
         begin_file_call(thread, &call) || begin_open(thread, &call))
         return;
-    if (call.orig_rax == SYS_setsockopt && (int)(*argument(&call, 2) & ~1) != SO_RCVTIMEO) {
+    if (call.orig_rax == SYS_ioctl ||
+        (call.orig_rax == SYS_setsockopt && (int)(*argument(&call, 2) & ~1) != SO_RCVTIMEO)) {
         /* skipping.py knows these words. */
         stop_skipping(thread->process, "asks for the times of packets, which cannot be skipped");
     } else if (call.orig_rax == SYS_setsockopt) {
