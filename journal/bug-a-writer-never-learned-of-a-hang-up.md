@@ -7,7 +7,8 @@
 **Cause.** A peer that hangs up looks at first like one that has only finished writing. The relay passed that on, and waited for the other side to end too. It never looked at the reset that answered its next write.
 
 **Fix.** Once one side of a relayed connection has aborted it, or has answered a write with a reset, and all that this side sent has been delivered, the relay resets the other side. The reset does not cross a partition that stalls the connection.
+An independent check found flaws in that, which are mended: see [a reset lost data, or was itself lost](bug-a-reset-lost-data-or-was-lost.md).
 
-**Test.** `test_a_caller_that_only_writes_gets_an_error_once_the_other_end_has_hung_up` in `tests/testbed/channels/test_channels.py`, and the first three in `tests/testbed/channels/test_plain_tcp.py`.
+**Test.** `test_a_caller_that_only_writes_gets_an_error_once_the_other_end_has_hung_up` in `tests/testbed/channels/test_channels.py`, and the first few in `tests/testbed/channels/test_plain_tcp.py`.
 
 **Cost.** None was found. A controller that does not handle `SIGPIPE` now dies of it, as it would without Winnow.

@@ -98,6 +98,71 @@ def test_a_reset_comes_as_a_reset_after_what_was_sent_before_it(tmp_path: Path) 
     assert seen(tmp_path, code) == ["b'half\\n'", "ConnectionResetError"]
 
 
+@pytest.mark.parametrize(
+    ("is_killed", "aborts", "end"),
+    [(False, 1, "ConnectionResetError"), (True, 1, "ConnectionResetError"), (True, 0, "b''")],
+    ids=["to a reader that has stopped writing", "from a killed sender", "but no close does"],
+)
+def test_and_so_it_does(tmp_path: Path, is_killed: bool, aborts: int, end: str) -> None:
+    code = f"""
+        def answer():
+            with listen().accept()[0] as connection:
+                connection.recv(9)
+                linger = struct.pack("ii", {aborts}, 0)
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+                connection.sendall(b"half\\n")
+                time.sleep(1e6) if {is_killed} else connection.recv(9)
+
+        def call():
+            connection = dial()
+            connection.sendall(b"all?\\n")
+            {is_killed} or connection.shutdown(socket.SHUT_WR)
+            saw(connection.recv(9))
+            saw(connection.recv(9))
+    """
+    restart = [{"do": f"controller-{verb}", "replica": 1} for verb in ("crash", "start")]
+    assert seen(tmp_path, code, GO, WAIT, *restart * is_killed, WAIT) == ["b'half\\n'", end]
+
+
+def test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived(tmp_path: Path) -> None:
+    code = """
+        import contextlib, fcntl, termios
+
+        def answer():
+            with listen().accept()[0] as connection:
+                connection.sendall(bytes(1 << 20))
+                connection.shutdown(socket.SHUT_WR)
+                while any(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4))):
+                    time.sleep(0.01)
+
+        def call():
+            connection, size = dial(), 0
+            while size < 1 << 20:
+                size += len(connection.recv(1 << 16))
+                time.sleep(0.05)
+                with contextlib.suppress(OSError):
+                    connection.send(b"+")
+            saw("it all")
+    """
+    assert seen(tmp_path, code, framing="opaque") == ["it all"]
+
+
+@pytest.mark.xfail(reason="it looks like a slow reader, whom a reset would rob")
+def test_a_writer_that_leaves_much_unread_learns_of_a_hang_up_too(tmp_path: Path) -> None:
+    code = """
+        def answer():
+            with listen().accept()[0] as connection:
+                connection.sendall(bytes(1 << 20))
+
+        def call():
+            connection = dial()
+            while True:
+                time.sleep(0.5)
+                connection.sendall(b"news")
+    """
+    assert seen(tmp_path, code, framing="opaque") in (["BrokenPipeError"], ["ConnectionResetError"])
+
+
 def test_but_a_peer_that_has_only_stopped_writing_still_reads(tmp_path: Path) -> None:
     code = """
         def answer():

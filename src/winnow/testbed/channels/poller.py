@@ -6,6 +6,8 @@ all that. So their connections are marked *urgent*, and are served in the middle
 too.
 """
 
+import errno
+import fcntl
 import operator
 import select
 import socket
@@ -21,6 +23,7 @@ _READ_BYTES = 1 << 16
 _SELECT_LIMIT = 1024
 _MAX_UNSENT_BYTES = 16 << 20
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_SIOCOUTQNSD = 0x894B  # asks how many bytes the kernel has yet to send
 _URGENT_EVERY_S = 0.03
 _STALL_S = 0.25
 
@@ -175,6 +178,7 @@ class Wire:
         self._is_held_back = False
         self._is_urgent = is_urgent
         self._was_reset = False
+        self.was_aborted = False  # a reset came in place of the end of the stream
         self.is_open = True
         poller.watch(connection.fileno(), self._serve)
         if is_urgent:
@@ -193,10 +197,10 @@ class Wire:
             self.sent_bytes += sent_bytes
         except BlockingIOError:
             pass
-        except OSError:
+        except OSError as error:
             # `read` reports the broken connection, after the data that did arrive.
             self._unsent.clear()
-            self._was_reset = True
+            self._note_error(error.errno)
         self._poller.unacknowledged.discard(self)
         # Whoever writes to an urgent wire is held back instead. A switch cannot be.
         if self.is_backed_up and not self._is_urgent:
@@ -239,13 +243,19 @@ class Wire:
             data = self._socket.recv(_READ_BYTES)
         except BlockingIOError:
             return
-        except OSError:
-            data, self._was_reset = b"", True
+        except OSError as error:
+            data = b""
+            self._note_error(error.errno)
         if data:
             self._poller.unacknowledged.add(self)
             self._on_data(data)
         else:
             self._end()
+
+    def _note_error(self, code: int | None) -> None:
+        self._was_reset = True
+        # A reset that follows an orderly end is reported as a broken pipe.
+        self.was_aborted |= self._is_reading and code == errno.ECONNRESET
 
     def _end(self) -> None:
         self._is_reading = False
@@ -262,9 +272,23 @@ class Wire:
 
     def was_reset(self) -> bool:
         """Whether the other end has aborted, or had closed when it was last written to."""
-        if self.is_open and not self._was_reset:
-            self._was_reset = bool(self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+        if self.is_open and (code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+            self._note_error(code)
         return self._was_reset
+
+    def await_end(self, timeout_s: float) -> None:
+        """Waits until the other end has closed or aborted, and notes which it was."""
+        ending = select.poll()
+        ending.register(self._socket, select.POLLRDHUP)
+        ending.poll(max(timeout_s, 0) * 1000)
+        self.was_reset()
+
+    @property
+    def would_lose_by_a_reset(self) -> bool:
+        """Whether the kernel still holds bytes for which the other end has had no room."""
+        with suppress(OSError):
+            return not self.was_reset() and any(fcntl.ioctl(self._socket, _SIOCOUTQNSD, bytes(4)))
+        return False
 
     @property
     def is_unread(self) -> bool:

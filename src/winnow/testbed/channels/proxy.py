@@ -30,6 +30,7 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, keys_of
 
 _MAX_RELAYS = 2000
+_DYING_S = 0.2  # the longest wait for a killed process's sockets to close, which holds all else up
 
 
 def wire_opener(
@@ -97,9 +98,12 @@ class Proxy:
             listener = self._listeners.pop(endpoint)
             self._poller.forget(listener.fileno())
             listener.close()
-        for relay in self._relays:
-            if process in relay.ends:
-                relay.close(resetting=[process])
+        relays = [relay for relay in self._relays if process in relay.ends]
+        until_s = self._poller.real_s + _DYING_S
+        for relay in relays:
+            relay.await_end_of(process, until_s - self._poller.real_s)
+        for relay in relays:
+            relay.close_after(process)
         self._wire_opener.cache_clear()  # the process may have new TLS keys when it starts again
 
     def reset(self, line: Line) -> bool:

@@ -189,10 +189,14 @@ class Relay:
     def _pass_on_the_ends(self) -> None:
         ways = zip(self._flows, self._wires, reversed(self._wires), strict=True)
         ended = [way for way in ways if way[0].has_run_out(way[2])]
-        # If both have ended, a reset could only lose what the last reader has yet to read.
-        if len(ended) == 1 and ended[0][1].was_reset():
-            self.reset()
-            return
+        for _, sender, receiver in ended:
+            # A reset after an orderly end matters only to somebody who may still write.
+            if sender.was_aborted or (len(ended) == 1 and sender.was_reset()):
+                if not receiver.would_lose_by_a_reset:
+                    self.reset()
+                    return
+                if sender.was_aborted:
+                    return
         for flow, _, receiver in ended:
             if not flow.receiver_was_told:
                 receiver.end_writing()
@@ -212,6 +216,22 @@ class Relay:
         if dialed := self._dial.attempt(self.exchange.now_us / 1e6):
             sides = zip(self.wire_openers, (self.accepted, dialed), self._flows, strict=True)
             self._wires = [open_wire(end, flow.read, flow.end) for open_wire, end, flow in sides]
+
+    def await_end_of(self, process: ProcessId, timeout_s: float) -> None:
+        """Waits for the kernel to close the socket of a process that is dying."""
+        for owner, wire in zip(self.ends, self._wires, strict=False):
+            if owner == process and self.is_open:
+                wire.await_end(timeout_s)
+
+    def close_after(self, process: ProcessId) -> None:
+        """Shows the other end a close or a reset, whichever the dead process's socket gave."""
+        sides = zip(self.ends, self._wires, strict=False)
+        if any(owner == process and wire.was_aborted for owner, wire in sides):
+            for wire in self._wires:
+                wire.flush()
+            self.reset()
+        else:
+            self.close(resetting=[process])
 
     def reset(self) -> None:
         self.close(resetting=self.ends)

@@ -1,0 +1,17 @@
+# A relayed reset threw data away, or arrived as a clean end (open)
+
+**How it showed.** Three sound toys had certified crashes. One sent a snapshot, waited until the kernel said that all of it had arrived, and closed; its slow reader wrote a byte now and then, and got a tenth of the snapshot.
+In the others a sender aborted half of a snapshot, and the reader saw a clean end, either because it had stopped writing or because the sender had been killed.
+
+**Found by.** An independent check of a fix.
+
+**Cause.** The relay reset the reader once its own buffer was empty, though the kernel's was not. It passed no reset on once both ways had ended. And it closed a killed process's connections without looking at how they had ended.
+
+**Fix.** A reset waits until the kernel has sent the reader everything. A reset that came in place of the end of a stream is always passed on as one. At a kill, the proxy waits for the process's sockets to close, and passes on whichever end they gave.
+
+**Still open.** A process that only writes, and leaves more unread than its socket holds, does not learn that its peer has hung up. It looks just like the slow reader. A time limit was weighed, but one within `grace` would rob that reader again.
+And if a killed process takes over 0.2 seconds to let go of its sockets, its peers see a clean end, even if it had set `SO_LINGER` to 0. A longer wait would hold up the other replicas' heartbeats.
+
+**Test.** `test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived` and `test_and_so_it_does` in `tests/testbed/channels/test_plain_tcp.py`. There, `test_a_writer_that_leaves_much_unread_learns_of_a_hang_up_too` is expected to fail.
+
+**Cost.** A kill holds Winnow up until the process has died, for 0.2 seconds at most. The peers of a process that dies with unread input now see a reset, as they would without Winnow.
