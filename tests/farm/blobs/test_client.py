@@ -134,6 +134,28 @@ async def test_or_if_transfers_stall_only_after_100_kb(
                 assert await stalling.are_in_reach()
 
 
+async def test_or_if_downloads_stall_only_after_a_whole_chunk(
+    rig: BlobRig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Such a download ends at last, but only after a long wait for each of its chunks."""
+    access = rig.farm.worker.access
+    async with rig.client(worker=True) as blobs:
+        saved, sound = await blobs.put(LARGE), blobs._stores
+        for module in (client, remote):
+            monkeypatch.setattr(module, "SILENCE_S", 1.0)
+        async with contextlib.AsyncExitStack() as stack:
+            paths = (losing_large_packets(store, "down", 1_200_000) for store in access.stores)
+            stores = tuple([await stack.enter_async_context(path) for path in paths])
+            async with connect_blobs(structs.replace(access, stores=stores)) as stalling:
+                with contextlib.suppress(UnavailableError):
+                    await stalling.get(saved)
+                for _ in range(2):
+                    assert not await stalling.are_in_reach()
+                monkeypatch.undo()
+                stalling._stores = sound
+                assert await stalling.are_in_reach()
+
+
 async def test_a_link_that_is_only_slow_is_not_taken_for_one_that_stalls(
     rig: BlobRig, monkeypatch: pytest.MonkeyPatch
 ) -> None:

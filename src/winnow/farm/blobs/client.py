@@ -40,6 +40,9 @@ from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, is_blob_id, mani
 
 # A store that has not answered after this long keeps its call, and the next one is asked too.
 HEDGE_S = 1.0
+# A download goes on from the chunk at which it stalled. So a path that carries this much between
+# two stalls is only as bad as a slow link.
+MOST_REHEARSED_BYTES = 16 * CHUNK_BYTES
 # An upload also gets time for its size. It is slow, and the next store is asked too, once it has
 # taken longer than it would at the first rate. It is given up at the second.
 USUAL_BYTES_PER_S = 30e6
@@ -169,8 +172,7 @@ class StoredBlobs:
             except (CallFailedError, WrongBytesError) as error:
                 failures += 1
                 if isinstance(error, CallFailedError):
-                    # Only one chunk has to get through at a time.
-                    stalled_bytes = min(size_bytes, CHUNK_BYTES)
+                    stalled_bytes = min(size_bytes, MOST_REHEARSED_BYTES)
                     self._stalled_down_bytes = max(self._stalled_down_bytes, stalled_bytes)
                 if failures > len(self._stores):
                     raise UnavailableError(f"blob {blob_id} cannot be read: {error}") from error

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from winnow.farm.blobs.sealed import Key
 from winnow.farm.config import Access, StoreAddress
-from winnow.trace.hashing import digest
+from winnow.trace.hashing import CHUNK_BYTES, digest
 
 CONNECT_S = 3.0
 # A call fails after this long without a byte. A busy disk can take several seconds over one sync.
@@ -183,7 +183,12 @@ class RemoteStore:
         The store answers each piece that it gets with a byte. The call fails only if nothing comes
         for SILENCE_S, so a slow link passes, however long it takes.
         """
+        # A store sends one chunk at most, and the calls that follow each other share a connection.
+        await self._rehearse_once(up_bytes, min(down_bytes, CHUNK_BYTES))
+        for start in range(CHUNK_BYTES, down_bytes, CHUNK_BYTES):
+            await self._rehearse_once(0, min(down_bytes - start, CHUNK_BYTES))
 
+    async def _rehearse_once(self, up_bytes: int, down_bytes: int) -> None:
         async def zeros() -> AsyncIterator[bytes]:
             for start in range(0, up_bytes, ECHO_BYTES):
                 yield bytes(min(ECHO_BYTES, up_bytes - start))
