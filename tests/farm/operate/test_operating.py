@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -108,6 +109,11 @@ def test_each_core_gets_a_worker_and_those_that_are_gone_are_missed(
     def states() -> list[tuple[str, str]]:
         return [(each.name, each.state) for each in rig.client.workers().workers]
 
+    def are_all_heard_since(began_s: float) -> bool:
+        passed_s = time.monotonic() - began_s
+        silences_s = [each.silent_s for each in rig.client.workers().workers]
+        return all(each is not None and each < passed_s for each in silences_s)
+
     with subprocess.Popen([*command, "--dir", tmp_path]) as machine:
 
         def pids() -> list[int]:
@@ -119,6 +125,8 @@ def test_each_core_gets_a_worker_and_those_that_are_gone_are_missed(
             assert sorted(map(tuple, map(os.sched_getaffinity, pids()))) == [(c,) for c in cores]
             os.kill(victim := pids()[0], signal.SIGKILL)
             wait_until(lambda: victim not in pids() and len(pids()) == len(cores), 60)
+            # It is rightly missed until it has started, which may take long on a busy core.
+            wait_until(partial(are_all_heard_since, time.monotonic()), 60)
             assert {each["version"] for each in _winnow(rig, "workers")["workers"]} == {
                 winnow.__version__
             }
