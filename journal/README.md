@@ -135,6 +135,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - ["No input can go" was false for a bug with a window in time](bug-no-input-can-go-from-a-window-in-time.md)
 - ["No input can go" was said of an early result](bug-an-early-result-was-called-minimal.md)
 - [A GitHub issue stayed closed although its bug was back](bug-an-issue-stayed-closed-though-its-bug-was-back.md)
+- [A `print` in an invariant spoilt the output of `--json`](bug-a-print-spoilt-the-json.md)
 - [A `winnow up` that was killed left nodes that `winnow down` could not see](bug-up-left-nodes-that-down-could-not-see.md)
 - [A backup or a restore that lacked blobs exited with 0](bug-incomplete-backups-exited-with-0.md)
 - [A backup that came before any coordinator had started missed a rotation](bug-a-backup-missed-a-fresh-rotation.md)
@@ -155,6 +156,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A chosen winner breaks a lease by the time that it lost while it was paused](bug-a-paused-winner-breaks-a-lease.md)
 - [A clean check closed a bug in a build that had it, or that was older than it](bug-a-check-closed-a-bug-that-it-could-not-have-fixed.md)
 - [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
+- [A clean run hid a failure whose trace the farm had not taken](bug-a-clean-run-hid-a-trace-that-was-turned-away.md)
 - [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
 - [A controller could hide files from the limit on its disk](bug-a-controller-hid-files-from-the-disk-limit.md)
 - [A controller could read other machines' keys, and after `winnow configure` the other secrets too](bug-a-replaced-secret-was-no-longer-hidden.md)
@@ -164,6 +166,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A controller that went by `/proc/uptime` failed while idle time was skipped](bug-the-uptime-was-not-skipped.md)
 - [A controller that went by the times of files failed while idle time was skipped](bug-the-times-of-files-were-not-skipped.md)
 - [A coordinator that had lost only the blobs stopped its nights](bug-a-half-lost-coordinator-stops-its-nights.md)
+- [A coordinator that was told to stop answered its open requests with 500](bug-a-stopping-coordinator-answered-500.md)
 - [A copy that could not be opened counted as sound for ever, and its store said that it was whole](bug-a-copy-that-cannot-be-opened.md)
 - [A crash that needs the probe for a deadlock, and then an input, never came back](bug-a-crash-that-needs-the-probe-and-then-an-input.md)
 - [A crash that the closing probe set off could never be minimized](bug-the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
@@ -176,7 +179,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A finding held its worker while the stores were nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
 - [A finding that the farm refused after it had lost its disks was never sent again](bug-a-refused-finding-was-never-sent-again.md)
 - [A flood that lost TTL hid a loop that set it anew](bug-a-flood-hid-a-loop-that-set-the-ttl.md)
+- [A flow entry that timed out in silence was still held against the controller](bug-an-entry-timed-out-unseen.md)
 - [A forged settle could hide a command](bug-a-settle-could-hide-a-command.md)
+- [A half-started sandbox outlived its worker](bug-a-half-started-sandbox-outlived-its-worker.md)
 - [A held answer was forgotten with its coordinator, or counted only because its machine was busy](bug-a-held-answer-was-forgotten.md)
 - [A job could lock the builds of other jobs, which were then blamed](bug-a-job-locked-the-builds-of-others.md)
 - [A job could stand still for over 30 s after a loss, while the only worker that could serve it rested](bug-a-needed-worker-rests.md)
@@ -189,6 +194,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A line of slashes froze every coordinator](bug-a-line-of-slashes-froze-every-coordinator.md)
 - [A link to standard output had a bundle refused](bug-a-link-to-standard-output-refused-a-bundle.md)
 - [A linked folder was left out of a target in silence](bug-a-linked-folder-was-left-out.md)
+- [A log file from before a run was read as that run's output](bug-an-old-log-was-read-as-the-runs-own.md)
 - [A log that was emptied and filled again lost its first lines](bug-a-log-that-was-filled-anew-lost-its-first-lines.md)
 - [A log that was overwritten in place was not read (partly open)](bug-a-log-that-was-overwritten-in-place-was-not-read.md)
 - [A long deadlock between two settles went unseen](bug-a-deadlock-between-two-settles-went-unseen.md)
@@ -198,6 +204,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A merge with an open entry took a fixed bug out of `regress`](bug-a-merge-took-a-bug-out-of-regress.md)
 - [A merged bug was recorded as fixed, though one of its failures had just failed on that build](bug-a-fix-was-recorded-though-a-failure-remained.md)
 - [A move that an election lost by itself counted as the recorded bug](bug-a-move-lost-in-an-election-of-its-own.md)
+- [A new trace was acknowledged without its bundle, once that had been lost](bug-a-new-trace-was-saved-without-its-lost-bundle.md)
+- [A newline that was written after its JSON message was kept back](bug-a-newline-after-json-was-kept-back.md)
 - [A night blamed a sound controller, for a network or a failure that was not its own](bug-a-night-blames-a-sound-controller.md)
 - [A night ended before its last failing traces had arrived](bug-a-night-ended-before-its-last-traces-arrived.md)
 - [A night ended before its work was in, or stood still for one blob](bug-a-night-ends-too-soon.md)
@@ -213,12 +221,18 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A node lost the bus and lived on, or died of one connection or one message](bug-a-node-lived-on-deaf.md)
 - [A partition lets datagrams through, and the run did not say so](bug-a-partition-lets-datagrams-through.md)
 - [A pause of one worker's machine made a sound build's night exit with 1](bug-a-paused-worker-failed-a-night.md)
+- [A playbook that had been interrupted left every node on the old release](bug-an-interrupted-playbook-restarted-nothing.md)
+- [A port that a running process kept closed took calls, which then hung](bug-a-closed-port-took-calls.md)
 - [A port that another program had taken was blamed on the controller](bug-a-taken-port-was-blamed-on-the-controller.md)
 - [A probe that ran out of CPU was called the controller's doing](bug-a-starved-probe-was-the-controllers-doing.md)
 - [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
 - [A recorded invariant in Python missed the files that the run wrote](bug-a-recorded-function-missed-the-runs-files.md)
 - [A recorded invariant missed a dump that it had asked for](bug-a-recorded-invariant-missed-a-fresh-dump.md)
+- [A relayed reset threw data away, or arrived as a clean end (open)](bug-a-reset-lost-data-or-was-lost.md)
+- [A replaced store's old machine came back, and knocked out its replacement](bug-a-replaced-stores-old-machine-came-back.md)
 - [A replay's process crashed as it collected its parent's garbage](bug-a-replays-process-collected-its-parents-garbage.md)
+- [A replica that only waited for a core failed its campaign as "busy without a pause"](bug-a-crowded-replica-was-taken-to-spin.md)
+- [A replica that only wrote to a peer never learned that the peer had hung up](bug-a-writer-never-learned-of-a-hang-up.md)
 - [A replica that was deadlocked, or never came back from a restart, counted as finished](bug-a-deadlocked-replica-counted-as-finished.md)
 - [A replica with a ticking main loop was taken for deadlocked on a large network](bug-a-ticking-replica-was-taken-for-deadlocked.md)
 - [A restart that took much CPU was taken for spinning](bug-a-costly-restart-was-taken-for-spinning.md)
@@ -238,6 +252,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A revoked token finished an upload, and got a job](bug-a-revoked-token-finished-its-upload.md)
 - [A run in which the controller hung was made again until it passed](bug-a-hang-was-run-again-until-it-passed.md)
 - [A run whose `members` command failed was called clean](bug-a-failed-members-command-passed-for-clean.md)
+- [A run whose controller filled its worker's disk was made again until it passed](bug-a-run-that-filled-the-disk-was-made-again.md)
+- [A run whose controller ran away with the memory was made again until it passed](bug-a-greedy-run-was-made-again-until-it-passed.md)
 - [A sandboxed job outlived its kill](bug-a-job-outlived-its-kill.md)
 - [A search can slip to another bug without saying so](bug-a-search-slips-in-silence.md)
 - [A search could hang at its exit after two interrupts, or lose both](bug-a-second-interrupt-hangs-a-search.md)
@@ -245,6 +261,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A search spent its whole budget and removed nothing, if most of the inputs were needed](bug-a-search-that-needed-most-inputs-removed-none.md)
 - [A search that certified nothing handed over no trace, though it had the log of a hit](bug-a-search-hands-over-no-trace-though-it-had-a-hit.md)
 - [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
+- [A sender that got 16 MiB ahead of its reader was cut off](bug-a-sender-that-got-ahead-was-cut-off.md)
 - [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
 - [A standalone file lacked the bundle of its invariants](bug-a-standalone-file-lacked-the-recorded-bundle.md)
@@ -252,7 +269,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)
 - [A starving job could have the one worker that it may not use stopped again and again](bug-pre-emption-frees-the-wrong-worker.md)
 - [A stolen admin token outlived `--rotate-secrets`](bug-tokens-outlived-a-rotation.md)
-- [A store that missed a restore doubles its blobs](bug-a-store-that-missed-a-restore-doubles-its-blobs.md)
+- [A store that missed a restore doubled its blobs](bug-a-store-that-missed-a-restore-doubles-its-blobs.md)
 - [A store whose VM was reverted could vote without noticing](bug-a-reverted-store-could-vote.md)
 - [A store with a large ledger was killed, or given up, while it worked](bug-a-store-with-a-large-ledger-was-killed-at-work.md)
 - [A story said that an input followed a message which never came](bug-an-input-followed-a-message-that-never-came.md)
@@ -271,6 +288,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A variable led a recorded invariant to the new build's script](bug-a-variable-led-an-invariant-to-the-new-build.md)
 - [A webhook's receiver killed every coordinator](bug-a-webhooks-receiver-killed-every-coordinator.md)
 - [A worker of another release was given tasks](bug-a-worker-of-another-release-was-given-tasks.md)
+- [A worker on which the controller does not start holds a search still for over 30 s](bug-a-sick-worker-holds-a-search.md)
 - [A worker that had lost only the blobs kept taking tasks](bug-a-worker-without-the-blobs-kept-taking-tasks.md)
 - [A worker that hangs held up the same job again and again](bug-a-hanging-worker-held-up-a-job-again-and-again.md)
 - [A worker whose disk hung kept its task, and so its job, for ever](bug-a-hung-worker-keeps-its-task.md)
@@ -280,7 +298,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [After a loss, jobs with large shares kept the others waiting for over 30 s](bug-large-shares-went-first-after-a-loss.md)
 - [After a restart, the retention deleted nothing until it had read its whole past again](bug-the-retention-stopped-after-a-restart.md)
 - [After a restore, a worker replayed the trace of a job that was gone](bug-a-worker-replayed-a-dropped-jobs-trace.md)
+- [After a restore, the retention deleted a trace that had just been submitted again](bug-a-restore-made-a-fresh-trace-old.md)
 - [After a second restore, an old tombstone could still delete a trace](bug-a-second-restore-is-in-reach-of-an-old-tombstone.md)
+- [After a slow search, the failures that looked like it belonged to no bug](bug-a-slow-search-left-its-look-alikes-unsorted.md)
+- [After an upgrade, the very same campaign or night was refused its key](bug-an-upgrade-made-a-key-another-requests.md)
 - [After the folder of installs was removed to free its room, the next job failed](bug-a-sandbox-kept-showing-removed-installs.md)
 - [After the retention was raised, the farm still deleted a trace by the old one](bug-a-longer-retention-still-deleted.md)
 - [An earlier build did not fit in a trace's header](bug-an-earlier-build-did-not-fit-in-the-header.md)
@@ -291,10 +312,12 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An invariant that was added to `rules.py` kept every fix from passing](bug-an-added-invariant-kept-every-fix-from-passing.md)
 - [An invariant that was checked only before the first input was not called idle](bug-an-invariant-that-ran-only-at-the-start-was-not-idle.md)
 - [An invariant whose script lay in the bundle came from the new build](bug-an-invariant-in-a-bundle-came-from-the-new-build.md)
+- [An invariant's command failed, and the run passed because it could not be tried again](bug-a-failed-command-was-forgotten.md)
 - [An invariant's command that loops for ever can pass for starved](bug-a-command-that-loops-can-pass-for-starved.md)
 - [An invariant's command that was only slow was taken to hang](bug-a-slow-command-was-taken-to-hang.md)
 - [An invariant's program was built from the new source](bug-a-checker-was-built-from-the-new-source.md)
 - [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
+- [An overloaded machine kept upsetting a sound controller, which was blamed for it](bug-an-overloaded-machine-kept-upsetting-a-sound-controller.md)
 - [An overloaded worker made a sound controller's campaign report a violation, or fail](bug-an-overloaded-worker-failed-a-campaign.md)
 - [Another crash was certified if a buffer buried the complaint, or a log file lacked its last newline](bug-a-buffer-buried-the-complaint.md)
 - [Another crash was certified if the controller logged JSON, or padded its lines](bug-crashes-in-json-or-padded-logs-were-all-one.md)
@@ -307,8 +330,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Deadlocked replicas were taken for standbys once their switches had connected anew](bug-deadlocked-replicas-were-taken-for-standbys.md)
 - [Different crashes were taken for one, and one crash for two](bug-different-crashes-were-taken-for-one.md)
 - [Each night that had ended took workers from all later ones](bug-ended-nights-take-workers.md)
+- [Every command seemed to succeed if Winnow's caller ignored its children](bug-every-command-seemed-to-succeed.md)
 - [Files that vanished under a store were missed ever later, while it said that it was whole](bug-vanished-blobs-were-missed-late.md)
 - [Half of a fix was taken out, and a night and `regress` did not notice](bug-half-of-a-fix-was-taken-out-unnoticed.md)
+- [In a restored farm, a store of an earlier release hid a missing copy](bug-an-old-store-hid-a-missing-copy.md)
+- [In a split made of partitions between pairs, the target's own invariants looked at nobody](bug-a-split-left-nobody-to-judge.md)
 - [Junk that a workers' machine has written is never removed](bug-junk-is-never-removed.md)
 - [Later results pushed a bug's return out of the check](bug-later-results-pushed-a-return-out-of-the-check.md)
 - [Log lines were cut at 4,096 bytes before anything read them](bug-long-log-lines-were-cut.md)
@@ -316,8 +342,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [One bug with no result stopped `winnow tickets` for all](bug-a-bug-with-no-result-stopped-all-tickets.md)
 - [One connection with no token wedged a coordinator](bug-one-connection-wedged-a-coordinator.md)
 - [One failure of a build with other replicas made `winnow fixed` refuse every build](bug-a-failure-with-other-replicas-refused-every-check.md)
+- [One flipped bit in a worker's unpacked bundle made a sound build fail its night](bug-a-damaged-bundle-failed-a-sound-build.md)
 - [One folder that one store could not list stopped repair on every store](bug-one-folder-stopped-all-repair.md)
 - [One key was accepted for other requests than its first](bug-one-key-served-other-requests.md)
+- [One kill of a worker's child process failed a sound build's night](bug-a-killed-child-failed-a-night.md)
 - [One machine could hand in a failure that ran a program of its own](bug-a-finding-could-bring-its-own-program.md)
 - [One machine could make a bug look fixed by rejecting the logs of hits](bug-one-machine-throws-hits-away.md)
 - [One machine could put a command of its own into a certified result](bug-one-machine-forges-a-result.md)
@@ -336,6 +364,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Replays that could not run were taken for misses, and used a search up](bug-an-outage-ended-a-search.md)
 - [Restarting the workers with SIGTERM failed a night's campaigns](bug-a-polite-restart-failed-a-nights-shifts.md)
 - [Results failed with their bug switched off, and the benchmark could not say why](bug-a-benchmark-switched-off-the-wrong-bug.md)
+- [Some known failures of a renamed controller were skipped in silence](bug-a-renamed-controllers-other-failures-were-skipped.md)
 - [Stores called five sound disks empty or damaged, and asked for an operator](bug-sound-disks-were-called-damaged.md)
 - [Stores counted as whole though every copy of one of their blobs was damaged](bug-whole-with-a-lost-blob.md)
 - [Summing up a bug with millions of failures holds a coordinator's loop](bug-summing-up-a-bug-holds-a-coordinator.md)
@@ -357,6 +386,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The pytest plugin passed a scenario whose command had failed](bug-pytest-passed-a-scenario-whose-command-failed.md)
 - [The pytest plugin passed over results that were links to nowhere](bug-pytest-passed-over-links-to-nowhere.md)
 - [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bug-a-winner-made-up-for-time-from-before-the-lease.md)
+- [The retention could not free any trace from before a restore that was undone](bug-an-undone-restore-left-copies-for-ever.md)
 - [The retention never freed a clean campaign's trace](bug-the-retention-never-freed-a-clean-campaigns-trace.md)
 - [The retention never freed a trace that a restore had brought back](bug-the-retention-never-freed-a-restored-trace.md)
 - [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bug-one-folder-storage-did-not-sync.md)
@@ -367,6 +397,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Three stores waited for all five, if two were lost just as an epoch began](bug-three-stores-waited-after-a-loss-as-an-epoch-began.md)
 - [Three tests counted on winning a race of 5 ms](bug-three-tests-counted-on-winning-a-race.md)
 - [To revoke a machine with many workers could hold up one coordinator after another](bug-a-revocation-held-up-a-long-search.md)
+- [To revoke one machine revoked all whose names began alike](bug-one-revocation-took-every-host-with-a-like-name.md)
 - [Trouble with a file gave the wrong exit status, or threw a run away](bug-wrong-exit-statuses-and-runs-thrown-away.md)
 - [Two builds prepared the same files](bug-two-builds-prepared-the-same-files.md)
 - [Two complaints that differ only in a path were one crash, after a caught exception](bug-another-path-in-a-complaint-is-taken-for-noise.md)
@@ -382,6 +413,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [With a retention, a bug that was split off could never be called fixed](bug-a-retention-kept-a-split-bug-from-being-fixed.md)
 - [`--max-seconds` ended with no result for a bug that came every time](bug-a-short-budget-gave-no-result.md)
 - [`--revoke` reported success and shut nobody out, if a host's name looked like an identity](bug-a-host-named-like-an-identity-was-not-revoked.md)
+- [`--rotate-secrets` kept the TLS keys if `authority.key` was missing](bug-a-rotation-kept-the-tls-keys.md)
 - [`bisect --good` blamed an innocent commit](bug-bisect-blamed-an-innocent-commit.md)
 - [`bisect --good` destroyed uncommitted work when git had started it](bug-bisect-destroyed-uncommitted-work.md)
 - [`bisect --good` judged every commit with the newest one's submodules](bug-bisect-kept-the-newest-submodules.md)
@@ -390,6 +422,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`fixed` stated a confidence that it did not have](bug-fixed-stated-a-false-confidence.md)
 - [`fuzz --keep-going` forgot failures that it had never reported](bug-keep-going-forgot-unreported-failures.md)
 - [`make test` failed without packages that the README did not name](bug-make-test-failed-without-packages.md)
+- [`prepare` passed a laxer file on to a recorded invariant](bug-prepare-passed-on-a-laxer-file.md)
 - [`regress` passed a renamed controller with no bug replayed](bug-regress-passed-a-renamed-controller.md)
 - [`status --wait` gave up just after a restore](bug-status-gave-up-after-a-restore.md)
 - [`verify` accepted a result that disagreed with itself](bug-verify-knew-inputs-only-by-number.md)
