@@ -4,6 +4,7 @@ from pathlib import Path
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec import structs
 
 from bench.storage.rig import STORES
 from winnow.farm.config import Access, StoreAddress
@@ -55,6 +56,37 @@ async def test_one_store_with_the_old_configuration_shuts_nobody_out(tmp_path: P
     new = addresses_of(tmp_path, "store2", "b")
     assert not await new.judge(reports)
     assert new.overruled == {"store1"}
+
+
+async def test_two_old_machines_do_not_vouch_for_each_other(tmp_path: Path) -> None:
+    """store1 and store2 were replaced, and of the rest only store3 answers."""
+    old = tuple(map(address_of, STORES))
+    new = (*(structs.replace(each, host="new") for each in old[:2]), *old[2:])
+    reports = {
+        "store1": Report("store1", "waiting", listed=old),
+        "store3": Report("store3", "serving", listed=new, retired=frozenset(old[:2])),
+    }
+    assert await addresses_of(tmp_path, "store2").judge(reports)
+
+
+@pytest.mark.parametrize(
+    ("others", "is_confirmed", "has_successor", "stays"),
+    [
+        (3, True, False, True),
+        (4, True, False, False),
+        (3, False, False, False),
+        (3, True, True, False),
+    ],
+)
+async def test_a_store_that_is_to_move_works_on_while_the_others_need_it_to_restart(
+    tmp_path: Path, others: int, is_confirmed: bool, has_successor: bool, stays: bool
+) -> None:
+    reports = await reports_after(tmp_path, *["ab"] * others)
+    reports = {name: structs.replace(each, is_confirmed=True) for name, each in reports.items()}
+    hosts = {"b": Report("store2", "waiting")} if has_successor else {}
+    store = addresses_of(tmp_path, "store2", "a", hosts)
+    assert bool(await store.judge(reports, is_confirmed)) != stays
+    assert store.overruled == (set(reports) if stays else set())
 
 
 async def test_a_machine_that_only_got_another_host_name_stays(tmp_path: Path) -> None:

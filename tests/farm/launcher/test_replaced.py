@@ -14,6 +14,7 @@ import pytest
 
 from bench.storage.rig import STORES, Rig
 from tests.farm.launcher.saving import ENTRIES, entries_of, save_things
+from winnow.farm.blobs.remote import CallFailedError, remote_stores
 from winnow.farm.operate.configure import COORDINATOR_FILE, LOOPBACK, STORE_FILE, WORKER_FILE
 from winnow.farm.store.calls import Caller, Report
 
@@ -74,6 +75,14 @@ class OldMachine:
             finally:
                 os.killpg(process.pid, signal.SIGKILL)
 
+    async def takes_blobs(self) -> bool:
+        async with remote_stores(self._access) as stores:
+            try:
+                await stores[STORES.index(self._name)].stock()
+            except CallFailedError:
+                return False
+            return True
+
     async def settled(self, words: str = "has its place") -> Report:
         """Its report, once it either serves or says these words."""
         address = self._access.stores[STORES.index(self._name)]
@@ -122,6 +131,26 @@ async def test_an_old_machine_does_not_stand_in_while_its_replacement_is_down(ri
         assert (await old.settled()).state == "waiting"
 
 
+async def test_an_old_machine_takes_no_blobs_once_it_hears_of_its_replacement(rig: Rig) -> None:
+    """A coordinator with the old configuration would count it as one of three copies.
+
+    While no other store answers it cannot know, and a rightful store must take blobs then.
+    """
+    old = await replace_store1(rig)
+    await rig.kill(*STORES)
+    with old.running():
+        async with asyncio.timeout(120):
+            while not await old.takes_blobs():
+                await asyncio.sleep(0.1)
+        rig.start(*STORES[1:])
+        await old.settled()
+        async with asyncio.timeout(30):
+            while await old.takes_blobs():
+                await asyncio.sleep(0.1)
+        await asyncio.sleep(3)
+        assert not await old.takes_blobs()
+
+
 @pytest.mark.parametrize("is_earlier", [False, True])
 async def test_an_old_machine_does_not_start_an_epoch_without_the_last_writes(
     rig: Rig, is_earlier: bool
@@ -149,6 +178,36 @@ async def test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replace
     with old.running(is_earlier=True):
         await old.settled("in touch with fewer")
         await assert_undisturbed(rig, old)
+
+
+@pytest.mark.xfail(reason="it cannot be told from a rightful store that is alone", strict=False)
+async def test_an_old_machine_that_has_heard_from_nobody_takes_no_blobs(rig: Rig) -> None:
+    old = await replace_store1(rig)
+    await rig.kill(*STORES)
+    with old.running():
+        await old.settled("waiting for")
+        for _ in range(50):
+            assert not await old.takes_blobs()
+            await asyncio.sleep(0.1)
+
+
+@pytest.mark.xfail(reason="no store remembers the old address", strict=False)
+async def test_a_machine_that_was_replaced_before_the_upgrade_loses_no_writes(rig: Rig) -> None:
+    """Only two disks are lost. The third that has the writes is that of the replacement."""
+    old = await replace_store1(rig)
+    await rig.kill("store4", "store5")
+    await save_things(rig)
+    await rig.kill("store1", "store2", "store3")
+    for name in STORES:  # earlier releases did not keep this file
+        (rig.farm.folder_of(name) / "addresses.json").unlink()
+    rig.wipe("store2", "store3")
+    rig.start(*STORES[1:])
+    await rig.wait_for(lambda report: "waiting for store1" in report.detail, *STORES[1:])
+    # The others should go on waiting. They serve only if the old machine starts an epoch.
+    with old.running(is_earlier=True), contextlib.suppress(TimeoutError):
+        await rig.serving(*STORES[1:], timeout_s=30)
+    rig.start("store1")
+    assert await entries_of(rig) == ENTRIES
 
 
 async def test_two_replacements_vote_before_any_other_store_lists_them(rig: Rig) -> None:

@@ -15,6 +15,10 @@ machine that is confirming writes under this name. A store stays out while more 
 against it than list it. So a stays out from the third row on, and b waits only while a still does
 the work. Nobody is shut out by one store that was given an old configuration by mistake, or because
 a machine has merely got another host name.
+
+Two old machines list each other, so a store's favour does not count if its own address was retired
+by one of those against. And a store that has never stopped confirming writes may go on while no
+successor answers and another store is away, since the others need it in order to restart.
 """
 
 import asyncio
@@ -39,6 +43,7 @@ class StoreAddresses:
         self.retired: frozenset[StoreAddress] = frozenset()
         # Why this store must stay out, or "" if it need not.
         self.objection = ""
+        self.is_judged = False
         # The stores that have retired its address, if it has just found that it may stay even so.
         self.overruled: frozenset[str] = frozenset()
         self._caller = caller
@@ -57,7 +62,7 @@ class StoreAddresses:
             report, listed=self._listed, retired=self.retired, instance=self._instance
         )
 
-    async def judge(self, reports: Mapping[str, Report]) -> str:
+    async def judge(self, reports: Mapping[str, Report], is_confirmed: bool = False) -> str:
         """Works out from the stores' reports why this one must stay out. Gives "" if it need not.
 
         It also learns what the others have retired, so that this outlasts the loss of any disk.
@@ -71,12 +76,21 @@ class StoreAddresses:
             for address in report.listed
             if address.name == self.own.name
         }
-        working = await self._working_rivals(set(places.values()))
+        rivals = await self._rivals(set(places.values()))
+        working = {address for address, report in rivals.items() if report.is_confirmed}
         retirers = frozenset(report.name for report in others if self.own in report.retired)
         in_favour = {name for name, address in places.items() if address in self._aliases}
         against = {name for name in places if name in retirers or places[name] in working}
         against -= in_favour
-        if len(against) > len(in_favour):
+        in_favour -= {
+            address.name
+            for name in against
+            for address in reports[name].retired.intersection(self._listed)
+        }
+        is_spare = sum(report.is_confirmed for report in others) == len(self._listed) - 1
+        is_needed = is_confirmed and not rivals and not is_spare
+        self.is_judged = True
+        if len(against) > len(in_favour) and not is_needed:
             place = places[min(against)]
             self.overruled = frozenset()
             self.objection = (
@@ -106,16 +120,16 @@ class StoreAddresses:
                 await asyncio.to_thread(self._write, known)
                 self._saved = known
 
-    async def _working_rivals(self, places: set[StoreAddress]) -> set[StoreAddress]:
-        """Those of these addresses at which another store of this name confirms writes."""
-        working = set()
+    async def _rivals(self, places: set[StoreAddress]) -> dict[StoreAddress, Report]:
+        """The reports of the other stores of this name that answer at these addresses."""
+        rivals = {}
         for address in places - self._aliases:
             report = await self._caller.report(address)
             if report is not None and report.instance == self._instance:
                 self._aliases.add(address)
-            elif report is not None and report.is_confirmed:
-                working.add(address)
-        return working
+            elif report is not None:
+                rivals[address] = report
+        return rivals
 
     def _retire(self, addresses: Iterable[StoreAddress]) -> None:
         self.retired = self.retired.union(addresses).difference(self._listed)

@@ -1,13 +1,14 @@
 """Keeps a store's blob server running, and polls its health.
 
 That server holds traces and other files. It runs whether or not the store is taking part in the
-replicated log.
+replicated log, but not on a machine that was replaced, where nobody would look for an upload.
 """
 
 import asyncio
 import logging
 import sys
 from asyncio.subprocess import Process
+from collections.abc import Callable
 from pathlib import Path
 
 from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
@@ -62,21 +63,23 @@ class BlobSupervisor:
             return ""
         return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
 
-    async def keep_running(self) -> None:
+    async def keep_running(self, may_run: Callable[[], bool] = lambda: True) -> None:
         while True:
             self.stock = None
+            while not may_run():
+                await asyncio.sleep(ASK_EVERY_S / 10)
             async with child(self._command) as process:
-                await self._outlast(process)
+                await self._outlast(process, may_run)
             logger.warning("the blob server ended with status %s", process.returncode)
             await asyncio.sleep(RESTART_S)
 
-    async def _outlast(self, process: Process) -> None:
-        """Returns once the blob server has exited, or has stopped answering for STUCK_S.
+    async def _outlast(self, process: Process, may_run: Callable[[], bool]) -> None:
+        """Returns once the blob server has exited, must stop, or has not answered for STUCK_S.
 
         One that has never answered is still starting, and may take as long as it keeps working.
         """
         silent_s, has_answered, work = 0.0, False, work_of(process.pid)
-        while process.returncode is None and silent_s < STUCK_S:
+        while process.returncode is None and silent_s < STUCK_S and may_run():
             await asyncio.sleep(ASK_EVERY_S)
             has_answered |= self.stock is not None
             before, work = work, work_of(process.pid)

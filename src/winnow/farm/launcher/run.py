@@ -266,7 +266,8 @@ class ServerRun:
         """Stops this store's NATS server once the others list another machine in its place."""
         while True:
             await self._addresses.save()
-            if objection := await self._addresses.judge(await self._caller.reports(self._others)):
+            reports = await self._caller.reports(self._others)
+            if objection := await self._addresses.judge(reports, self.is_confirmed):
                 raise LeaveError(objection)
             await asyncio.sleep(ADDRESSES_EVERY_S)
 

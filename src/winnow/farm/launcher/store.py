@@ -65,9 +65,15 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         stack.push_async_callback(runner.cleanup)
         tls = tls_context(config.identity)
         await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
-        await keep_running(
-            blobs.keep_running(), blobs.keep_asking(), voter.run() if voter else _keep_pulsing()
-        )
+        if voter is None:
+            await keep_running(blobs.keep_running(), blobs.keep_asking(), _keep_pulsing())
+        else:
+            await keep_running(
+                blobs.keep_running(voter.has_its_place),
+                blobs.keep_asking(),
+                voter.run(),
+                voter.keep_checking_its_place(),
+            )
 
 
 async def _keep_pulsing() -> None:

@@ -31,7 +31,7 @@ from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.epochs import Fence, Fenced, Start
 from winnow.farm.launcher.replica import MisledError
 from winnow.farm.launcher.routes import Patience
-from winnow.farm.launcher.run import LeaveError, ServerRun
+from winnow.farm.launcher.run import ADDRESSES_EVERY_S, LeaveError, ServerRun
 from winnow.farm.launcher.watchdog import in_a_thread, pulse
 from winnow.farm.launcher.witnesses import WentBackError
 from winnow.farm.store.calls import (
@@ -112,6 +112,18 @@ class Voter:
         finally:
             await stop(self._life)
             self.copy.close()
+
+    def has_its_place(self) -> bool:
+        """Whether it has asked the others, and not found that another machine has its place."""
+        return self._addresses.is_judged and not self._addresses.objection
+
+    async def keep_checking_its_place(self) -> None:
+        """Asks the others while the ledger is not running, which may be for want of a good disk."""
+        others = [store for store in self._voters if store != self._address]
+        while True:
+            if self._run is None or not self._addresses.is_judged:
+                await self._addresses.judge(await self._caller.reports(others))
+            await asyncio.sleep(ADDRESSES_EVERY_S)
 
     def describe(self, report: Report) -> Report:
         """Adds to the store's health report the state of its replicated log, or why it may not yet
