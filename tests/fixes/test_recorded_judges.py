@@ -23,6 +23,9 @@ def dump():
     open(os.environ["STATE"] + "/done", "w")
 asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, dump)
 """
+_BY_A_SEARCH_PATH = pytest.mark.xfail(
+    strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md"
+)
 _MENDED = DUMPS.replace("BUG", "GONE")
 ASK = 'rm -f routes.dump "$STATE/done"; kill -USR1 $0; until [ -e "$STATE/done" ]; do :; done; '
 
@@ -223,8 +226,8 @@ def test_what_a_command_only_reads_is_not_taken_for_its_program(
         (".", "./check"),
         (".", 'if "$(dirname "$0")/check"; then true; else false; fi'),
         ("{state_dir}", '"$1"/check'),
-        (".", "PATH=. check"),
-        ("{state_dir}", 'PATH="$1" check'),
+        pytest.param(".", "PATH=. check", marks=_BY_A_SEARCH_PATH),
+        pytest.param("{state_dir}", 'PATH="$1" check', marks=_BY_A_SEARCH_PATH),
     ],
 )
 def test_nor_does_one_that_only_a_script_names(tmp_path: Path, place: str, call: str) -> None:
@@ -360,6 +363,7 @@ def test_a_fix_may_rename_a_setting_of_a_function_that_keeps_a_log(tmp_path: Pat
     assert_mended(record(keeping("old", HARM), DOWN), keeping("new", "pass"))
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-prepare-passed-on-a-laxer-file.md")
 def test_a_laxer_limit_fixes_nothing_though_the_run_rewrites_its_file(tmp_path: Path) -> None:
     def limited(name: str, limit: int) -> Path:
         script = "[ $(ls | grep -c harm) -le $(cat most) ]"

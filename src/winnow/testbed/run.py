@@ -291,7 +291,7 @@ class Run:
         self._is_late = settled.is_late
         self._was_starved |= settled.was_starved
         unjudged = settled.unjudged or testbed.spin_watch.doubt or testbed.why_absent
-        unjudged = unjudged or testbed.why_blind or testbed.workspace.doubt
+        unjudged = unjudged or testbed.why_blind
         if testbed.options.watches_out_grace and not (unjudged or self._unjudged):
             unjudged = testbed.why_deadlock_is_hidden()
         if unjudged and not settled.violation:

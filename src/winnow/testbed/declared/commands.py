@@ -67,7 +67,7 @@ def check_commands(
             began_s = elapsed_s()
             testbed.commands_tried.add(invariant.name)
             run = partial(_try_everywhere, testbed, invariant, elapsed_s, deadline_s)
-            failure = judge.ask(invariant, run)
+            failure = judge.ask(run, invariant.retry)
             if failure is None:
                 break
             witness, has_hung = failure

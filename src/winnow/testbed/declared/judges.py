@@ -24,7 +24,6 @@ from winnow.testbed.processes.member import CommandContext, Member
 from winnow.testbed.processes.recorded_folder import RecordedFolder
 from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.testbed import Testbed
-from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ProcessSpec
@@ -56,9 +55,7 @@ class Judge(NamedTuple):
         programs = self.folder.programs_of_state
         return programs.placed(() if self.is_changed else programs.originals)
 
-    def ask(
-        self, invariant: DeclaredInvariant, run: Callable[[Contexts], Failure | None]
-    ) -> Failure | None:
+    def ask(self, run: Callable[[Contexts], Failure | None], may_retry: bool) -> Failure | None:
         """Tries an invariant's command, and returns what it has found wrong, if anything."""
         if self.folder is None:
             with self.unwatched():
@@ -71,11 +68,7 @@ class Judge(NamedTuple):
         def live_run() -> Callable[[], Failure | None]:
             return partial(run_with, self.live_contexts())
 
-        run_here = partial(run_with, self.contexts)
-        failure = self.folder.ask(run_here, live_run, invariant.retry)
-        if failure or self.is_changed:
-            return failure
-        return self.folder.ask_with_counterparts(invariant.name, run_here)
+        return self.folder.ask(partial(run_with, self.contexts), live_run, may_retry)
 
 
 def judges_for(testbed: Testbed, author: Target) -> list[Judge]:
@@ -157,7 +150,8 @@ def build_recorded_judges(testbed: Testbed) -> None:
         folder = testbed.workspace.folder_of(author)
         if author.built_judges or author.prepared_for_judges & folder.differing:
             for machine in testbed.machines:
-                prepare_as(testbed, author, machine, folder.path)
+                for spec, command in _prepare_steps(author, machine.number):
+                    _prepare(testbed, author, machine, spec, command)
                 _keep_programs(folder, author, machine)
             folder.note_own_prepare()
 
@@ -170,20 +164,20 @@ def _prepare_steps(author: Target, machine: int) -> list[tuple[ProcessSpec, tupl
     return [(spec, command) for spec, command in steps if command]
 
 
-def prepare_as(testbed: Testbed, author: Target, machine: Machine, here: Path) -> None:
-    """Runs an earlier build's `prepare` for one machine. `here` holds that build's files."""
-    for spec, command in _prepare_steps(author, machine.number):
-        member = machine.members.get(spec.name, machine.main)
-        values = _placeholders(testbed, author, member) | {"here": str(here)}
-        env = {name: expand(text, values) for name, text in (author.env | spec.env).items()}
-        context = CommandContext(env, values, here)
-        run = testbed.run_command(machine.number, command, context=context)
-        if run.exit_status != 0:
-            what = f"the recorded `prepare`, which an invariant needs, {run.ending}"
-            raise StartError("\n".join([f"{what}. The end of its output:", *run.tail]))
+def _prepare(
+    testbed: Testbed, author: Target, machine: Machine, spec: ProcessSpec, command: tuple[str, ...]
+) -> None:
+    member = machine.members.get(spec.name, machine.main)
+    values = _placeholders(testbed, author, member)
+    env = {name: expand(text, values) for name, text in (author.env | spec.env).items()}
+    context = CommandContext(env, values, Path(values["here"]))
+    run = testbed.run_command(machine.number, command, context=context)
+    if run.exit_status != 0:
+        what = f"the recorded `prepare`, which an invariant needs, {run.ending}"
+        raise StartError("\n".join([f"{what}. The end of its output:", *run.tail]))
 
 
-def is_program(file: Path) -> bool:
+def _is_program(file: Path) -> bool:
     """A log must never be kept, since the command would not see what the new build writes."""
     return file.is_file() and (file.suffix in _CODE or bool(file.stat().st_mode & stat.S_IXUSR))
 
@@ -191,9 +185,9 @@ def is_program(file: Path) -> bool:
 def _keep_programs(folder: RecordedFolder, author: Target, machine: Machine) -> None:
     state_dir = Path(machine.main.placeholders["state_dir"])
     for place, path in author.built_judges:
-        if place == "here" and is_program(folder.path / path):
+        if place == "here" and _is_program(folder.path / path):
             folder.keep_built(path)
-        elif place == "state_dir" and is_program(state_dir / path):
+        elif place == "state_dir" and _is_program(state_dir / path):
             copy = folder.path.parent / f"built-{machine.number}" / path
             copy.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(state_dir / path, copy)

@@ -9,8 +9,6 @@ The two folders are brought into step only between commands. So a command that a
 for a dump does not see that file here. If a file came or went meanwhile, it is therefore run again
 in the controller's own folder, where the recorded files stand in for the new ones. All this holds
 for an invariant in Python too.
-
-counterparts.py deals with the files that `prepare` makes, and with those that the run rewrites.
 """
 
 import os
@@ -21,7 +19,6 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from winnow.testbed.processes.counterparts import Counterparts, Versions
 from winnow.testbed.processes.stand_ins import StandIns, forget_reads, was_read
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.target import Target
@@ -74,44 +71,6 @@ class RecordedFolder:
         # Programs that the recorded `prepare` left in {state_dir}, if the new one makes others.
         self.programs_of_state = StandIns({}, parent / "kept-programs")
 
-        self.counterparts = Counterparts(live, self.path)
-        new = {file.path: file.content for file in build.files}
-        for file in (it for it in recorded.files if it.path in differing and it.path in new):
-            versions = Versions(file.content, new[file.path], 0o755 if file.executable else 0o644)
-            self.counterparts.add(live / file.path, versions)
-        self._unpacked = dict(self._live_before)
-        self._have_held: set[str] = set()  # the invariants that have held with the counterparts
-        self._need_live_folder: set[str] = set()  # those that fail in this one with any files
-        self.doubt = ""  # why the recorded invariants' silence proves nothing, if it does not
-        for path in differing:
-            forget_reads(live / path)
-
-    def were_changes_prepared(self) -> bool:
-        """Whether the new `prepare` may have gone by a file in which the two builds differ."""
-        for path in self.differing:
-            file = self._live / path
-            if _stamp_of(file) != self._unpacked.get(path) or not file.exists() or was_read(file):
-                return True
-            if not forget_reads(file):
-                return True
-        return False
-
-    def is_product(self, file: Path) -> bool:
-        """Whether the new `prepare` has made or edited a file, and an invariant would get that."""
-        if not file.is_relative_to(self._live):
-            return file not in self.programs_of_state.originals
-        path = str(file.relative_to(self._live))
-        is_withheld = path in self._built or (path in self.differing and not self._awaits_prepare)
-        return not is_withheld and _stamp_of(file) != self._unpacked.get(path)
-
-    def note_paths_in(self, products: list[Path]) -> None:
-        """A path that `prepare` has written into a file may lead to one that the build changed."""
-        for file in (it for it in products if it.is_relative_to(self._live)):
-            path = str(file.relative_to(self._live))
-            is_open = self.differing and path not in self.counterparts.of_here
-            if is_open and bytes(self._live) in (text := file.read_bytes()):
-                self.counterparts.add(file, Versions(text, text, file.stat().st_mode & 0o777))
-
     def _first_new_name(self, path: str) -> str:
         """The name of an added file, or of the added folder that it is in."""
         missing = (it for it in (Path(path), *Path(path).parents) if not (self.path / it).exists())
@@ -151,14 +110,12 @@ class RecordedFolder:
         self._live_before |= {path: now[path] for path in paths & now.keys()}
         self._stand_ins.watch()
         self.programs_of_state.watch()
-        self.counterparts.of_state.watch()
 
     @contextmanager
     def preparing_again(self) -> Iterator[None]:
         self._catch_up()
         self._unlink()
         self.programs_of_state.in_use()
-        self.counterparts.of_state.in_use()
         self._stand_ins.in_use()
         yield
         self._overlook_prepare(self.differing - self._unlinked)  # but for what the run has written
@@ -178,15 +135,6 @@ class RecordedFolder:
 
         `run` tries it in this folder. `live_run` gives a function that tries it in the live one.
         """
-        with self.counterparts.of_state.placed(()):  # its reads do not put those files in use
-            return self._ask(run, live_run, may_retry)
-
-    def _ask(
-        self,
-        run: Callable[[], Failure | None],
-        live_run: Callable[[], Callable[[], Failure | None]],
-        may_retry: bool,
-    ) -> Failure | None:
         with self.shared():
             failure = run()
         if not self._fell_out_of_step or (failure and not may_retry):
@@ -207,40 +155,10 @@ class RecordedFolder:
                 # The new build's own files may convict it, but never acquit it.
                 return failure if failure and self._new_files_were_seen else live_failure
 
-    def ask_with_counterparts(self, name: str, run: Callable[[], Failure | None]) -> Failure | None:
-        """Tries an invariant that has just held once more, with the recorded build's versions of
-        any files that it got from the new build.
-        """
-        if name in self._need_live_folder or not self.counterparts.work_out():
-            return None
-        with self.shared(), self.counterparts.placed():
-            failure = run()
-        if not failure:
-            self._have_held.add(name)
-            return None
-        if self._fell_out_of_step:  # it may only have missed a dump, and then it does so again
-            self.counterparts.work_out(as_a_control=True)
-            with self.shared(), self.counterparts.placed():
-                fails_anyway = run()
-            if fails_anyway:
-                self._need_live_folder |= {name} - self._have_held
-                return None
-        if name in self._have_held:
-            return failure
-        self.doubt = (
-            f'the invariant "{name}" holds only with the new build\'s version of a file that '
-            "`prepare` makes or the run rewrites"
-        )
-        return None
-
     @contextmanager
     def unwatched(self) -> Iterator[None]:
         """What is read within the block does not count as in use by the controller."""
-        with (
-            self._stand_ins.placed(()),
-            self.programs_of_state.placed(()),
-            self.counterparts.of_state.placed(()),
-        ):
+        with self._stand_ins.placed(()), self.programs_of_state.placed(()):
             yield
 
     @contextmanager
@@ -393,14 +311,6 @@ def _content(file: Path) -> bytes | None:
 
 def _is_plain_file(file: Path, stamp: _Stamp) -> bool:
     return file.is_file() and not file.is_symlink() and file.stat().st_ino == stamp.inode
-
-
-def _stamp_of(file: Path) -> _Stamp | None:
-    try:
-        found = file.lstat()
-    except OSError:
-        return None
-    return _Stamp(found.st_ino, found.st_mtime_ns, found.st_size)
 
 
 def _stamps_in(top: Path) -> _Stamps:

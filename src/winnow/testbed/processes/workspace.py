@@ -10,7 +10,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, redirect_stdout, suppress
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -75,11 +75,6 @@ class Workspace:
     def recorded_folders(self) -> list[RecordedFolder]:
         return [folder for _, folder in self._recorded]
 
-    @property
-    def doubt(self) -> str:
-        """Why it proves nothing that an earlier build's invariants hold, if it does not."""
-        return next((folder.doubt for folder in self.recorded_folders if folder.doubt), "")
-
     def folder_of(self, earlier_build: Target) -> RecordedFolder:
         return next(folder for build, folder in self._recorded if build is earlier_build)
 
@@ -138,28 +133,15 @@ class Workspace:
             with folder.kept_in_step():
                 return call(network)
 
-        # A function may keep what it has read, so the one that gets the counterparts is another.
-        twin = cache(partial(self._load_function, name, OwnImports(folder.path)))
-
-        def call_twin(network: Any) -> str | Exception | None:
-            try:
-                with folder.kept_in_step():
-                    return twin()(network)
-            except Exception as error:
-                return error
-
         def judge(network: Any) -> str | None:
             found = folder.ask(partial(call_recorded, network), lambda: partial(call_live, network))
-            found = found or folder.ask_with_counterparts(name, partial(call_twin, network))
             if isinstance(found, Exception):
                 raise found
             return found
 
         return judge
 
-    def _load_function(
-        self, name: str, own_imports: OwnImports | None = None
-    ) -> Callable[[Any], str | None]:
+    def _load_function(self, name: str) -> Callable[[Any], str | None]:
         file, _, function_name = name.rpartition(":")
         author = self._target.author_of(name)
         here = Path(self.places_of(author)["here"])
@@ -168,7 +150,7 @@ class Workspace:
         spec = importlib.util.spec_from_file_location("winnow_invariant", path)
         if spec is None or spec.loader is None:
             raise BadInputError(f"invariant {name}: {file} is not a Python file")
-        imports = own_imports or self._imports.setdefault(here, OwnImports(here))
+        imports = self._imports.setdefault(here, OwnImports(here))
         try:
             with imports.in_force(), _printing_to_stderr():
                 module = importlib.util.module_from_spec(spec)

@@ -20,7 +20,6 @@ from winnow.fabric.wiring import Place
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.declared.judges import build_recorded_judges
-from winnow.testbed.declared.products import find_counterparts
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.testbed import Testbed
@@ -52,7 +51,6 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     build_recorded_judges(testbed)
     for machine in testbed.machines:
         testbed.prepare(machine)
-    find_counterparts(testbed)
     for folder in testbed.workspace.recorded_folders:
         folder.note_prepared()
     limit_s = testbed.target.check.startup_s

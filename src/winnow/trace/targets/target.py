@@ -204,7 +204,7 @@ class Target(Settings, frozen=True):
         return self._texts_behind((functions, self.check.members or (), *commands))
 
     @property
-    def prepare_commands(self) -> list[Command]:
+    def _prepare_commands(self) -> list[Command]:
         return [*filter(None, (self.prepare, *(each.prepare for each in self.processes)))]
 
     @property
@@ -212,7 +212,7 @@ class Target(Settings, frozen=True):
         """The carried files that both `prepare` and an invariant name, so that the one may edit
         what the other reads.
         """
-        texts = self._texts_behind(self.prepare_commands)
+        texts = self._texts_behind(self._prepare_commands)
         names = {name for text in texts for name in _names_in(text)}
         names &= self.judges_words if names and self._judges_texts else set()
         return {file.path for file in self.files if file.path.rpartition("/")[2] in names}
@@ -229,7 +229,7 @@ class Target(Settings, frozen=True):
         """The programs that judge this build and that its `prepare` may make, each as the name of
         a folder's placeholder and a path in that folder.
         """
-        if not self.prepare_commands:
+        if not self._prepare_commands:
             return set()
         carried = {file.path for file in self.files}
         programs = set()
@@ -246,7 +246,7 @@ class Target(Settings, frozen=True):
         words = [word for each in self.check.declared for word in each.command]
         words += self.check.members or ()
         if self.built_judges or self.prepared_for_judges:
-            words += (word for command in self.prepare_commands for word in command)
+            words += (word for command in self._prepare_commands for word in command)
         envs = (self.env, *(each.env for each in self.processes))
         texts = (*words, *(value for env in envs for value in env.values()))
         return bool(words) and any(placeholder in placeholders_in(text) for text in texts)

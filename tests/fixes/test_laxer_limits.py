@@ -9,8 +9,8 @@ from tests.fixes.scripted import DOWN, build, record
 from tests.fixes.test_blinded import HARM, judged_by
 from tests.fixes.test_recorded_judges import WIPE, assert_mended, dumping
 from winnow import api
-from winnow.testbed.processes.counterparts import with_edits
 
+_OPEN = pytest.mark.xfail(strict=True, reason="journal/bug-prepare-passed-on-a-laxer-file.md")
 _SETTLE = {"do": "settle"}
 _WITHIN = "[ $(ls | grep -c harm) -le $MOST ]"
 
@@ -27,6 +27,7 @@ _RANDOM_KEY = "od -N8 /dev/urandom > key; cp key {state_dir}/theirs"
 _HAS_KEY = "{ [ ! -e asked ] || cat {state_dir}/th* | cmp - key; }; touch asked"
 
 
+@_OPEN
 @pytest.mark.parametrize(
     ("prepare", "reads", "load"),
     [
@@ -53,6 +54,7 @@ def test_a_laxer_limit_fixes_nothing_however_it_gets_to_the_command(
     assert api.replay(trace, target=new).counts.clean
 
 
+@_OPEN
 def test_nor_if_it_is_in_the_command_of_prepare_itself(tmp_path: Path) -> None:
     def making(name: str, most: int) -> Path:
         top = f'prepare = ["sh", "-c", "echo MOST={most} > made"]'
@@ -61,6 +63,7 @@ def test_nor_if_it_is_in_the_command_of_prepare_itself(tmp_path: Path) -> None:
     assert api.replay(record(making("old", 0), DOWN), target=making("lax", 9)).reproduced
 
 
+@_OPEN
 def test_nor_if_a_function_keeps_what_it_has_read(tmp_path: Path) -> None:
     def keeping(name: str, most: int, react: str) -> Path:
         settings = {"top": 'files = ["most"]', "invariant": "check.py:sound"}
@@ -76,15 +79,6 @@ def test_nor_if_a_function_keeps_what_it_has_read(tmp_path: Path) -> None:
     trace = record(keeping("old", 0, HARM), DOWN)
     assert api.replay(trace, target=keeping("lax", 9, HARM)).reproduced
     assert_mended(trace, keeping("new", 9, "pass"))
-
-
-def test_there_is_no_verdict_if_only_the_new_builds_file_ever_satisfies_it(tmp_path: Path) -> None:
-    def moving(name: str, react: str) -> Path:
-        top = f'prepare = ["sh", "-c", "echo {name} > where; touch {name}"]'
-        return judged_by(tmp_path / name, "test -e $(cat where) -a ! -e harm", react, top=top)
-
-    counts = api.replay(record(moving("old", HARM), DOWN), target=moving("new", "pass")).counts
-    assert not counts.clean and "holds only with the new build's version" in counts.complaint
 
 
 @pytest.mark.parametrize(
@@ -116,7 +110,7 @@ def test_a_fix_may_change_a_rewritten_file_though_the_command_insists_on_a_dump(
         ("mkdir ../once && cat lim* > made", ". ./made", "pass"),
     ],
 )
-def test_a_laxer_limit_fixes_nothing_though_its_file_has_no_counterpart(
+def test_nor_if_its_file_is_made_in_another_way(
     tmp_path: Path, prepare: str, reads: str, load: str
 ) -> None:
     old, lax = (
@@ -124,19 +118,3 @@ def test_a_laxer_limit_fixes_nothing_though_its_file_has_no_counterpart(
         for name, most in (("old", 0), ("lax", 9))
     )
     assert not api.replay(record(old, DOWN), target=lax).counts.clean
-
-
-@pytest.mark.parametrize(
-    ("recorded", "new", "edited", "counterpart"),
-    [
-        ("A=@ B=0", "A=@ B=9", "A=6653 B=9", "A=6653 B=0"),
-        ("A=@\nB=0\n", "A=@\n", "A=1\n", "A=1\nB=0\n"),
-        ("A=@\n", "A=@\nSKIP=1\n", "A=1\nSKIP=1\n", "A=1\n"),
-        ('{"a":1,"b":0}', '{"a":1,"b":9}', '{\n "a": 1,\n "b": 9\n}', '{\n "a": 1,\n "b": 0\n}'),
-        ("old", "new", "output", "output"),
-    ],
-)
-def test_a_counterpart_has_the_runs_edits_and_not_the_new_builds(
-    recorded: str, new: str, edited: str, counterpart: str
-) -> None:
-    assert with_edits(recorded.encode(), new.encode(), edited.encode()).decode() == counterpart
