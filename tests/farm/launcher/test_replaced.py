@@ -8,11 +8,12 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 import pytest
 
-from bench.storage.rig import STORES, Rig
+from bench.storage.rig import STORES, Rig, running_stores
 from tests.farm.launcher.saving import ENTRIES, entries_of, save_things
 from winnow.farm.blobs.remote import CallFailedError, remote_stores
 from winnow.farm.operate.configure import COORDINATOR_FILE, LOOPBACK, STORE_FILE, WORKER_FILE
@@ -220,3 +221,23 @@ async def test_two_replacements_vote_before_any_other_store_lists_them(rig: Rig)
     await rig.serving("store2", "store3")
     await restart_in_turn(rig, "store1", "store4", "store5")
     await rig.whole(*STORES)
+
+
+async def test_the_stores_stay_whole_for_half_a_minute_beside_a_machine_that_none_lists(
+    tmp_path: Path,
+) -> None:
+    """The old machine's own configuration still lists it, at the address 127.0.0.2."""
+    async with running_stores(tmp_path / "farm") as rig:
+        await rig.whole(*STORES)
+        settings = msgspec.to_builtins(rig.farm.config().store)
+        settings["access"]["stores"][1]["host"] = "127.0.0.2"
+        (config := tmp_path / "store.json").write_bytes(msgspec.json.encode(settings))
+        command = [sys.executable, "-m", "winnow.farm.launcher", "--name", STORES[1]]
+        command += ["--config", str(config), "--dir", str(tmp_path / "old")]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True) as old:
+            try:
+                for _ in range(100):
+                    await asyncio.sleep(0.3)
+                    assert sum(each.is_whole for each in (await rig.reports()).values()) == 5
+            finally:
+                os.killpg(old.pid, signal.SIGKILL)
