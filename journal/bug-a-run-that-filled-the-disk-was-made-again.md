@@ -12,4 +12,5 @@ That first fix had two flaws. It blamed a sound controller that needed the last 
 
 **Test.** `tests/farm/worker/test_limits.py::test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug`, `test_a_controller_that_needs_the_little_room_that_others_have_left_is_not_blamed` and `test_a_child_that_fills_the_disk_may_have_a_bug_however_soon_it_ends`.
 
-**Cost.** A sound controller that needs more room than any worker has now gets no verdict, where it used to wait for room. A worker does not fuzz with less free than an eighth of `disk_bytes`, or a quarter of its disk if that is less.
+**Cost.** A sound controller that needs more room than any worker has now gets no verdict, where it used to wait for room. A worker does not fuzz with less free than an eighth of `disk_bytes`, or a quarter of its disk if that is less, and never asks for more than 256 MiB.
+The test suite found that without that cap `winnow fuzz --keep-going`, whose workers have no limit, refused to run on a disk that was three quarters full (`test_a_worker_with_no_limit_needs_no_more_room_than_one_with_the_usual`).

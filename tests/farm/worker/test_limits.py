@@ -187,6 +187,13 @@ def test_a_controller_that_needs_the_little_room_that_others_have_left_is_not_bl
     assert isinstance(outcome, OSError)
 
 
+def test_a_worker_with_no_limit_needs_no_more_room_than_one_with_the_usual(tmp_path: Path) -> None:
+    """`winnow fuzz --keep-going` has such workers, and must run on a disk that is mostly full."""
+    usual = Sandbox("none", (), tmp_path)
+    unlimited = Sandbox("none", (), tmp_path, limits=JobLimits(disk_bytes=sys.maxsize))
+    assert unlimited.room_for_fuzzing_bytes() == usual.room_for_fuzzing_bytes()
+
+
 @pytest.mark.parametrize("ending", ["answers", "has cleared up"])
 def test_a_child_that_fills_the_disk_may_have_a_bug_however_soon_it_ends(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str

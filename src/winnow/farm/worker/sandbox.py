@@ -68,7 +68,8 @@ class Sandbox:
         one that needed the little that others had left.
         """
         disk = os.statvfs(self._scratch_disk)
-        share_bytes = min(self.limits.disk_bytes // 8, disk.f_blocks * disk.f_frsize // 4)
+        limit_bytes = min(self.limits.disk_bytes, JobLimits().disk_bytes)  # there may be no limit
+        share_bytes = min(limit_bytes // 8, disk.f_blocks * disk.f_frsize // 4)
         return max(share_bytes, LEAST_FREE_BYTES)
 
     @property
