@@ -264,6 +264,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A sender that got 16 MiB ahead of its reader was cut off](bug-a-sender-that-got-ahead-was-cut-off.md)
 - [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
+- [A sound controller lost its verdict when a partition of one channel kept a restarted process from getting ready](bug-half-a-partition-kept-a-process-from-getting-ready.md)
 - [A standalone file lacked the bundle of its invariants](bug-a-standalone-file-lacked-the-recorded-bundle.md)
 - [A standby excuses the only serving replica, though that is deadlocked](bug-a-standby-excuses-a-deadlocked-leader.md)
 - [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)

@@ -305,7 +305,9 @@ class Testbed(Deployment):
             unready = (each for each in self.supervisor.unready() if not each.is_overdue)
             return [each for each in unready if not self._is_hindered(each.id.machine)]
 
-        if not (self.run_until(lambda: not awaited(), startup_s) or self.crash):
+        is_in_vain = not (self.run_until(lambda: not awaited(), startup_s) or self.crash)
+        # A process may keep voting for a leader that it hears on one channel, and not on another.
+        if is_in_vain and not self.exchange.conditions.has_a_narrow_cut:
             for member in awaited():
                 member.is_overdue = True
                 why = member.why_unready

@@ -190,3 +190,24 @@ def test_switches_speak_openflow_over_tls_with_a_certificate_of_their_own(tmp_pa
     trace = run(tmp_path, target, *reboot, SETTLE, LINK_DOWN)
     assert flow_mods(trace, 1) and trace.summary.violation is None
     assert not (trace.summary.warnings or trace.summary.unjudged)
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_healed", "is_excused"),
+    [({"channel": "count"}, False, True), ({"channel": "count"}, True, False), ({}, False, False)],
+)
+def test_half_a_partition_elsewhere_may_keep_a_restarted_process_from_getting_ready(
+    tmp_path: Path, fields: dict[str, str], is_healed: bool, is_excused: bool
+) -> None:
+    """A member of a store may go on voting for a leader that it hears, but cannot follow."""
+    script = "test -e {data_dir}/began || echo up; touch {data_dir}/began; exec sleep 3600"
+    once = ProcessSpec("once", ("sh", "-c", script), ready=Readiness(log="up"))
+    target = toy(3, 0.5)
+    counter = ProcessSpec("counter", ("sleep", "3600"), ports={"count": LINES})
+    target = replace(target, processes=(once, counter))
+    restart = [
+        {"do": f"controller-{do}", "replica": 1, "process": "once"} for do in ("crash", "start")
+    ]
+    heal = [{"do": "heal", "replica": 2}] if is_healed else []
+    lines = [{"do": "partition", "replica": 2, **fields}, *restart, SETTLE, *heal]
+    assert bool(run(tmp_path, target, *lines).summary.unjudged) != is_excused

@@ -61,6 +61,11 @@ class Conditions:
     def is_slow(self) -> bool:
         return bool(self._delays)
 
+    @property
+    def has_a_narrow_cut(self) -> bool:
+        """Whether a partition leaves some of its replica's channels or processes alone."""
+        return any((it.channel, it.process) != (None, None) for it in self._cuts.values())
+
     def impose(self, failure: Line) -> bool:
         """Puts a `partition` or a `channel-slow` in force. Returns False if it was in force
         already.

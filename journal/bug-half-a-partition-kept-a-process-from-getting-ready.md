@@ -1,0 +1,13 @@
+# A sound controller lost its verdict when a partition of one channel kept a restarted process from getting ready
+
+**How it showed.** Now and then the first command in Gannet's README ended with no verdict. One member of ZooKeeper had just been restarted, and another was cut off on its `quorum` channel alone. The first went on exchanging votes with the second, and was not ready in 90 s. It joined once the partition had healed.
+
+**Found by.** The test suite.
+
+**Cause.** Winnow expected a process to get ready whenever its own replica was not partitioned and a majority was reachable. But a replica that is cut off on one channel can still sway the others.
+
+**Fix.** While a partition of one channel or one process is in force, a restarted process is waited for as before, but is not overdue. It must get ready once that partition has healed.
+
+**Test.** `test_half_a_partition_elsewhere_may_keep_a_restarted_process_from_getting_ready` in `tests/testbed/channels/test_channels.py`.
+
+**Cost.** Each settle under such a partition may wait `startup` for that process. A run that ends under one does not show whether the process would ever have come back.
