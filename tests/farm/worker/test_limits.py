@@ -95,12 +95,6 @@ def test_to_take_too_much_may_be_a_bug_that_comes_only_now_and_then(
     assert isinstance(greedy, Failed) and greedy.may_be_a_bug
 
 
-@pytest.mark.xfail(strict=True, reason="one broken worker would then fail sound campaigns")
-def test_and_so_may_a_start_that_fails(tmp_path: Path) -> None:
-    (unstarted,) = _fuzz_each([_GIVE_UP], Sandbox("bubblewrap", (), tmp_path))
-    assert isinstance(unstarted, Failed) and unstarted.may_be_a_bug
-
-
 @pytest.mark.parametrize("kills", [0, 1])
 def test_so_may_the_death_of_the_child_but_only_if_the_memory_has_run_out(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kills: int

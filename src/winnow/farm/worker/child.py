@@ -99,7 +99,7 @@ class Child:
         except _Aborted:
             return ChildAnswer()
         except BadInputError as error:
-            return ChildAnswer(complaint=str(error), may_be_a_bug=_may_be_a_bug(error))
+            return _complaint_of(error)
 
     def _do(self, request: ChildRequest) -> ChildAnswer:
         match request:
@@ -215,10 +215,12 @@ class Child:
         )
 
 
-def _may_be_a_bug(error: BadInputError) -> bool:
-    """A failed start is left out, since that is also what a broken worker gives."""
+def _complaint_of(error: BadInputError) -> ChildAnswer:
+    """A failed start is set apart, since that is also what a broken worker gives."""
     is_controllers_doing = isinstance(error, ControllerError) and error.is_controllers_doing
-    return is_controllers_doing and not isinstance(error, StartError)
+    if isinstance(error, StartError):
+        return ChildAnswer(complaint=str(error), is_failed_start=is_controllers_doing)
+    return ChildAnswer(complaint=str(error), may_be_a_bug=is_controllers_doing)
 
 
 def _expect_a_burst(events: int) -> bool:

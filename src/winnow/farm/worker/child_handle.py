@@ -48,6 +48,10 @@ class ChildKilledError(ChildFailedError):
     """Somebody other than its worker has killed the child, and not for lack of memory."""
 
 
+class FailedStartError(ChildFailedError):
+    """The controller did not start, and neither load nor a stall of the machine explains that."""
+
+
 def _mark_of_installs() -> str:
     """Makes the folder of installs if need be, since a sandbox shows it, and hides the locks in it,
     only if those exist when it starts. Gives a mark that changes whenever either is made anew.

@@ -134,6 +134,7 @@ class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     is_machines_doing: bool = False  # that a single run has no verdict
     complaint: str | None = None  # what is wrong with the trace, the target or the controller
     may_be_a_bug: bool = False  # what it complains of may come only now and then
+    is_failed_start: bool = False  # it complains of a start, which no load or stall explains
 
 
 def frame(message: ChildRequest | ChildAnswer) -> bytearray:

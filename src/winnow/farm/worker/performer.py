@@ -6,6 +6,7 @@ comes of it.
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Awaitable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -41,7 +42,12 @@ from winnow.farm.store.interface import (
 )
 from winnow.farm.vetting import vet
 from winnow.farm.worker import child_requests
-from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle, ChildKilledError
+from winnow.farm.worker.child_handle import (
+    ChildFailedError,
+    ChildHandle,
+    ChildKilledError,
+    FailedStartError,
+)
 from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
 from winnow.farm.worker.cores import Cores
 from winnow.farm.worker.disk import BlobCache, Outbox, ReplayTimesLog
@@ -66,6 +72,8 @@ MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
 HAND_IN_PATIENCE_S = 3.0
+# A worker is taken to be sick if a build fails to start on it once, and then so often again.
+_FURTHER_STARTS = 3
 _UNDELIVERED = "it found a failure, whose trace the farm has not yet taken from its worker"
 _HIDDEN_FILES_ADVICE = (
     "(Workers show a controller only its own files and the system's. "
@@ -105,6 +113,8 @@ class SandboxedPerformer:
         self._job: str | None = None  # that the child serves
         self._subject: _Subject | None = None  # that the child may have loaded
         self._loaded: Target | None = None  # the build of the trace that the child has loaded
+        # The hashes of the targets that have not started here since they failed to in a row.
+        self._unstartable: deque[str] = deque(maxlen=256)
 
     @property
     def warm_job(self) -> str | None:
@@ -256,9 +266,8 @@ class SandboxedPerformer:
         await self._installer.provide(plan.target)
         if work.book is not None:
             return await self._work_shift(task, work, plan)
-        answer = await self._ask(
-            task, child_requests.RunFuzzer(plan, campaign.seed, campaign.events)
-        )
+        request = child_requests.RunFuzzer(plan, campaign.seed, campaign.events)
+        answer = await self._first_run(task, plan, request)
         if answer.is_machines_doing:
             _have_it_made_again(answer.unjudged)
         if not (answer.file or answer.unjudged) and answer.events < campaign.events:
@@ -267,6 +276,51 @@ class SandboxedPerformer:
             )
             return Fuzzed(answer.events, unjudged=f"{room} (ask for fewer, and for more runs)")
         return await _seen_through(self._hand_in_run(task, answer))
+
+    async def _first_run(
+        self, task: Task, plan: CampaignPlan, request: ChildRequest
+    ) -> ChildAnswer:
+        """Makes a task's first fuzzing run, and finds out whose fault it is if that does not start.
+
+        A broken worker must fail its task, so that another makes the run. But that would also pass
+        a build which fails to start now and then. So this worker starts the build again at once.
+        If that goes well, the worker is sound, and the run has no verdict. If it does not, no
+        failed start counts here until the build has started again, since a sick worker may recover.
+        """
+        target = blob_id(msgspec.msgpack.encode(plan.target))
+        try:
+            answer = await self._ask(task, request)
+        except FailedStartError as error:
+            if target in self._unstartable:
+                raise
+            started = await self._start_again(task, plan)
+            if started is None:
+                self._unstartable.append(target)
+                raise
+            why = f"{error}\n(It then started on the same worker, so it fails only now and then.)"
+            counts = replace(ShiftCounts.of_unjudged(1, why), unfinished_at_start=1)
+            why = why[-MAX_REASON_LENGTH:]
+            return replace(started, unjudged=why, lesson=counts, clean_trace=None)
+        with suppress(ValueError):
+            self._unstartable.remove(target)
+        return answer
+
+    async def _start_again(self, task: Task, plan: CampaignPlan) -> ChildAnswer | None:
+        """The first of a few runs with no input that comes to a verdict, if any does."""
+        assert isinstance(task.work, Fuzz)
+        start = child_requests.RunFuzzer(plan, task.work.campaign.seed, events=0)
+        for _ in range(_FURTHER_STARTS):
+            self._job = None  # for a new sandbox, since the failed start may have spoilt this one
+            await self._enter(task)
+            try:
+                answer = await self._ask(task, start)
+            except ChildFailedError as error:
+                if error.may_be_a_bug:
+                    raise
+            else:
+                if answer.file or not answer.unjudged:
+                    return answer
+        return None
 
     async def _hand_in_run(self, task: Task, answer: ChildAnswer) -> Fuzzed:
         outcome = await self._hand_in(task, answer.file, answer.events, answer.unjudged)
@@ -282,7 +336,7 @@ class SandboxedPerformer:
         with suppress(StoreError):  # then this campaign fuzzes without what the night has learned
             book = await self._blobs.get(work.book or "")
         shift = child_requests.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
-        answer = await self._ask(task, shift)
+        answer = await self._first_run(task, plan, shift)
         if work.is_one_run and answer.is_machines_doing and answer.lesson:
             _have_it_made_again(answer.lesson.why_unjudged)
         handing_in = self._hand_in_shift(task, work, answer)
@@ -405,6 +459,8 @@ class SandboxedPerformer:
         assert self._child is not None
         answer = await self._child.ask(request, task.limit_s)
         self._sandbox.require_room()
+        if answer.complaint is not None and answer.is_failed_start:
+            raise FailedStartError(answer.complaint)
         if answer.complaint is not None:
             raise ChildFailedError(answer.complaint, may_be_a_bug=answer.may_be_a_bug)
         return answer

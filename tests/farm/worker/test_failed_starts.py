@@ -1,0 +1,125 @@
+"""A build that fails to start now and then passes no campaign, and a sick worker fails none."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.farm.store.memory import MemoryStorage
+from tests.farm.worker.test_performer import _performer, _permit
+from tests.night.toys import toy_target
+from winnow.farm.jobs import Campaign, CampaignPlan
+from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.worker import child
+from winnow.farm.worker.child_handle import ChildHandle
+from winnow.farm.worker.child_requests import ChildAnswer
+from winnow.night.book import unpack
+from winnow.night.shift import ShiftCounts
+from winnow.testbed.errors import StartError
+from winnow.trace.events import AT_THE_START, Summary
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
+
+ONE, OTHER = Target("one", ("true",)), Target("other", ("true",))
+KINDS: dict[str, dict[str, Any]] = {
+    "campaign": {},
+    "counted night": {"book": "0" * 64, "seconds": 60},
+    "timed night": {"book": "0" * 64, "seconds": 0, "is_one_run": False},
+}
+
+
+def _outcomes(targets: Sequence[Target], folder: Path, kind: str = "campaign") -> list[Outcome]:
+    """One worker gets a job for each of these targets, one after the other."""
+
+    async def work() -> list[Outcome]:
+        blobs = MemoryStorage().blobs
+        performer, outcomes = _performer(blobs, folder), []
+        try:
+            for job, target in enumerate(targets):
+                plan = msgspec.msgpack.encode(CampaignPlan(target, load_topology("ring:4")))
+                fuzzing = Fuzz(Campaign(await blobs.put(plan), 1, 100), **KINDS[kind])
+                outcome = await performer.perform(Task("task", str(job), fuzzing, 120), _permit)
+                if isinstance(outcome, Fuzzed) and outcome.unjudged and fuzzing.book:
+                    counts = unpack(await blobs.get(outcome.lesson or ""), ShiftCounts)
+                    assert (counts.runs, counts.unfinished, counts.unfinished_at_start) == (0, 1, 1)
+                outcomes.append(outcome)
+        finally:
+            await performer.close()
+        return outcomes
+
+    return asyncio.run(work())
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_start_that_fails_counts_if_the_same_worker_then_starts_the_build(
+    tmp_path: Path, kind: str
+) -> None:
+    toy = load_target(toy_target(tmp_path / "toy"))
+    once = f'mkdir {tmp_path / "once"} && echo no luck && exit 2; exec "$@"'
+    target = replace(toy, command=("sh", "-c", once, "sh", *toy.command))
+    (outcome,) = _outcomes([target], tmp_path, kind)
+    if isinstance(outcome, Failed):
+        assert "Warning: " in outcome.reason  # of a stall of this machine
+    else:
+        assert isinstance(outcome, Fuzzed) and "no luck" in outcome.unjudged
+        assert not outcome.unjudged.startswith(AT_THE_START)  # or its machine could be excused
+
+
+@pytest.mark.parametrize(
+    ("starts", "targets", "expected"),
+    [
+        ("xxx+", [ONE], "?"),
+        ("xd+", [ONE], "?"),
+        ("xxxx" + "x" + "+", [ONE] * 3, "FF+"),
+        ("xxxx" + "+" + "x+", [ONE] * 3, "F+?"),
+        ("xxxx" + "x+", [ONE, OTHER], "F?"),
+        ("xddd" + "+", [ONE] * 2, "F+"),
+        ("l" + "+", [ONE] * 2, "F+"),
+    ],
+    ids=[
+        "a build that seldom starts",
+        "a build that fails in two ways",
+        "a sick worker that recovers",
+        "a bad build on a worker that has recovered",
+        "a bad build after one that never starts",
+        "a worker that is sick in two ways",
+        "an overloaded machine",
+    ],
+)
+def test_but_not_if_the_worker_is_sick_or_its_machine_is_busy(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    starts: str,
+    targets: list[Target],
+    expected: str,
+) -> None:
+    """A start goes well (+), fails (x), fails under load (l), or keeps no switch (d). A task is
+    clean (+), has no verdict (?), or fails, so that its run is made again (F).
+    """
+    left = list(starts)
+
+    def start(*given: Any) -> Summary:
+        how = left.pop(0)
+        if how in "xl":
+            error = StartError("it exited")
+            error.is_controllers_doing = how == "x"
+            raise error
+        given[4].write_bytes(b"its trace")
+        return Summary(100, 1, 1, 0, 0, unjudged=f"{AT_THE_START}, no switch" if how == "d" else "")
+
+    async def ask(_self: ChildHandle, request: Any, _limit_s: float) -> ChildAnswer:
+        return child.Child(tmp_path)._answer(request)
+
+    monkeypatch.setattr(child, "fuzz", start)
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    monkeypatch.setattr(ChildHandle, "ask", ask)
+    ended = (
+        "F" if not isinstance(each, Fuzzed) else "+" if each.is_clean else "?"
+        for each in _outcomes(targets, tmp_path)
+    )
+    assert ("".join(ended), left) == (expected, [])
