@@ -9,10 +9,9 @@ Besides, the worker marked its child as the kernel's first victim only after the
 
 **Fix.** The worker says whether a failed task may be the controller's bug. The coordinator [holds such an answer](bug-one-sick-machine-failed-campaigns.md), and drops it only if the same machine fails every retry and another does not. A night counts a held run even if the retry finds a known bug, or the night ends first; a second check found that missing. The child now sets the mark itself.
 
-**Still open.** A run whose first start fails is still made again, so a campaign or a night with `--count` can pass a build that fails to start now and then. A timed night counts such starts, but for the first of each shift.
-To hold those runs too was tried. But a run is held by machine, so one broken worker beside a sound one then failed sound campaigns, which breaks promise R14. A hold that retries the very worker has not been built.
+A run whose controller does not start is [dealt with on its worker](bug-a-failed-start-was-made-again-until-it-passed.md).
 
 **Test.** `test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign` in `tests/farm/simulation/test_sick_campaigns.py`. `test_to_take_too_much_may_be_a_bug_that_comes_only_now_and_then` and the tests after it in `tests/farm/worker/test_limits.py`.
-`test_a_held_run_counts_however_its_retry_ends` in `tests/farm/simulation/test_night_accounts.py`. `test_and_so_may_a_start_that_fails` is expected to fail.
+`test_a_held_run_counts_however_its_retry_ends` in `tests/farm/simulation/test_night_accounts.py`.
 
 **Cost.** If another program uses up a worker's memory for a moment, a sound controller's run there has no verdict, and its campaign or night says so. The kernel does not tell who had used the memory. A worker's `Failed` answer has the new field `may_be_a_bug`.

@@ -70,6 +70,37 @@ def test_a_start_that_fails_counts_if_the_same_worker_then_starts_the_build(
         assert not outcome.unjudged.startswith(AT_THE_START)  # or its machine could be excused
 
 
+def _endings(
+    starts: str, targets: list[Target], folder: Path, monkeypatch: pytest.MonkeyPatch
+) -> str:
+    """A start goes well (+), fails (x), fails under load (l), or keeps no switch (d). A task is
+    clean (+), has no verdict (?), or fails, so that its run is made again (F).
+    """
+    left = list(starts)
+
+    def start(*given: Any) -> Summary:
+        how = left.pop(0)
+        if how in "xl":
+            error = StartError("it exited")
+            error.is_controllers_doing = how == "x"
+            raise error
+        given[4].write_bytes(b"its trace")
+        return Summary(100, 1, 1, 0, 0, unjudged=f"{AT_THE_START}, no switch" if how == "d" else "")
+
+    async def ask(_self: ChildHandle, request: Any, _limit_s: float) -> ChildAnswer:
+        return child.Child(folder)._answer(request)
+
+    monkeypatch.setattr(child, "fuzz", start)
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    monkeypatch.setattr(ChildHandle, "ask", ask)
+    ended = "".join(
+        "F" if not isinstance(each, Fuzzed) else "+" if each.is_clean else "?"
+        for each in _outcomes(targets, folder)
+    )
+    assert not left
+    return ended
+
+
 @pytest.mark.parametrize(
     ("starts", "targets", "expected"),
     [
@@ -98,28 +129,11 @@ def test_but_not_if_the_worker_is_sick_or_its_machine_is_busy(
     targets: list[Target],
     expected: str,
 ) -> None:
-    """A start goes well (+), fails (x), fails under load (l), or keeps no switch (d). A task is
-    clean (+), has no verdict (?), or fails, so that its run is made again (F).
-    """
-    left = list(starts)
+    assert _endings(starts, targets, tmp_path, monkeypatch) == expected
 
-    def start(*given: Any) -> Summary:
-        how = left.pop(0)
-        if how in "xl":
-            error = StartError("it exited")
-            error.is_controllers_doing = how == "x"
-            raise error
-        given[4].write_bytes(b"its trace")
-        return Summary(100, 1, 1, 0, 0, unjudged=f"{AT_THE_START}, no switch" if how == "d" else "")
 
-    async def ask(_self: ChildHandle, request: Any, _limit_s: float) -> ChildAnswer:
-        return child.Child(tmp_path)._answer(request)
-
-    monkeypatch.setattr(child, "fuzz", start)
-    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
-    monkeypatch.setattr(ChildHandle, "ask", ask)
-    ended = (
-        "F" if not isinstance(each, Fuzzed) else "+" if each.is_clean else "?"
-        for each in _outcomes(targets, tmp_path)
-    )
-    assert ("".join(ended), left) == (expected, [])
+@pytest.mark.xfail(strict=True, reason="a sick worker that recovers gives the very same starts")
+def test_four_failed_starts_in_a_row_count_against_a_build_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert "?" in _endings("xxxx+", [ONE] * 2, tmp_path, monkeypatch)
