@@ -113,7 +113,7 @@ class SandboxedPerformer:
         self._job: str | None = None  # that the child serves
         self._subject: _Subject | None = None  # that the child may have loaded
         self._loaded: Target | None = None  # the build of the trace that the child has loaded
-        # The hashes of the targets that have not started here since they failed to in a row.
+        # The plans whose controllers have not started here since they failed to in a row.
         self._unstartable: deque[str] = deque(maxlen=256)
 
     @property
@@ -287,28 +287,28 @@ class SandboxedPerformer:
         If that goes well, the worker is sound, and the run has no verdict. If it does not, no
         failed start counts here until the build has started again, since a sick worker may recover.
         """
-        target = blob_id(msgspec.msgpack.encode(plan.target))
+        assert isinstance(task.work, Fuzz)
+        campaign = task.work.campaign
         try:
             answer = await self._ask(task, request)
         except FailedStartError as error:
-            if target in self._unstartable:
+            if campaign.plan in self._unstartable:
                 raise
-            started = await self._start_again(task, plan)
+            started = await self._start_again(task, plan, campaign.seed)
             if started is None:
-                self._unstartable.append(target)
+                self._unstartable.append(campaign.plan)
                 raise
             why = f"{error}\n(It then started on the same worker, so it fails only now and then.)"
             counts = replace(ShiftCounts.of_unjudged(1, why), unfinished_at_start=1)
             why = why[-MAX_REASON_LENGTH:]
             return replace(started, unjudged=why, lesson=counts, clean_trace=None)
         with suppress(ValueError):
-            self._unstartable.remove(target)
+            self._unstartable.remove(campaign.plan)
         return answer
 
-    async def _start_again(self, task: Task, plan: CampaignPlan) -> ChildAnswer | None:
+    async def _start_again(self, task: Task, plan: CampaignPlan, seed: int) -> ChildAnswer | None:
         """The first of a few runs with no input that comes to a verdict, if any does."""
-        assert isinstance(task.work, Fuzz)
-        start = child_requests.RunFuzzer(plan, task.work.campaign.seed, events=0)
+        start = child_requests.RunFuzzer(plan, seed, events=0)
         for _ in range(_FURTHER_STARTS):
             self._job = None  # for a new sandbox, since the failed start may have spoilt this one
             await self._enter(task)
