@@ -1,0 +1,19 @@
+# A run whose controller did not start was made again until it passed
+
+**How it showed.** A controller exited in some of its starts. Its campaigns ended with "no violation", and a night with `--count` exited with 0. A timed night overlooked the first start of each shift.
+
+**Found by.** An independent check of a fix.
+
+**Cause.** A failed start was a failed task, and a failed task is given out again, since a broken worker gives the same answer.
+A first fix had the coordinator hold such a run and retry its machine. One broken worker beside a sound one then failed sound campaigns, which breaks promise R14, so that was undone.
+
+**Fix.** The worker itself starts the build again at once, up to three times, each in a new sandbox and with no input. If one of those comes to a verdict, the worker is sound, and the run that failed has no verdict. A timed night counts it like the failed starts of a shift's later runs, and so still excuses a sick machine.
+If none does, the task fails as before, and no failed start of that target and topology counts on that worker until the target has started there. So a sick worker blames no build as it recovers. A start that load, a stall or a taken port explains is made again as before.
+
+On a farm of two workers, a controller that exited in a quarter of its starts left 5 of 20 campaigns without a verdict. A sound one passed 12 campaigns and two nights while one worker was sick, and 20 campaigns during which it recovered.
+
+**Still open.** A build that fails by chance four times in a row looks just like a sick worker. That is one run in 256 if a quarter of its starts fail, and the campaigns beside it then fail. And a failed start is forgotten if its task is stopped or lost before the worker has started the build again.
+
+**Test.** `tests/farm/worker/test_failed_starts.py`. There `test_four_failed_starts_in_a_row_count_against_a_build_too` is expected to fail.
+
+**Cost.** A controller that never starts is tried three more times on each worker, once for each topology. A worker whose trouble lasts for fewer than four starts cannot be told from such a build, and costs a sound campaign its verdict.
