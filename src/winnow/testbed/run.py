@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
 from winnow.testbed.declared.inputs import DeclaredInputs
-from winnow.testbed.errors import FloodError, StartError
+from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.installs import install
@@ -36,6 +36,7 @@ from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.trace import crashes
+from winnow.trace.errors import InvariantError
 from winnow.trace.events import AT_THE_START, Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, pack_output
@@ -427,6 +428,12 @@ def open_run(
         run = Run(header, testbed, writer, quiet_s)
         try:
             yield run
+        except InvariantError as error:
+            if not testbed.has_started:
+                raise  # a machine that lacks a program gives this too
+            # It may have tripped over the very mistake that it looks for. So the run must not
+            # just be made again, until one passes.
+            raise ControllerError(str(error)) from error
         except FloodError as error:
             logs = (
                 f"The end of replica {each.number}'s log:\n{each.log_tail}"

@@ -1,15 +1,23 @@
 """A run in which the controller hung must not be made again until it passes."""
 
+import asyncio
 import dataclasses
+import os
+import signal
+import sys
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from tests.fixes import scripted
 from tests.minimize.toy import make_target
 from tests.night.hanging import never_restarted
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.worker import child, child_requests
+from winnow.farm.worker.child_handle import CHILD, ChildFailedError, ChildHandle
+from winnow.farm.worker.sandbox import Sandbox
+from winnow.testbed.processes.idleness import are_stopped
 from winnow.testbed.run import Run
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.testbed.settling.strain import Strain
@@ -96,3 +104,87 @@ def test_a_busy_spell_that_passes_is_made_again_if_others_have_crowded_its_machi
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     answer = child.Child(tmp_path)._answer(child_requests.RunFuzzer(plan, 1, 100))
     assert answer.unjudged and answer.is_machines_doing == is_crowded, answer.unjudged
+
+
+_TRIPPING = {
+    "exits with 127": ("one-master", "test ! -e harm || no-such-program"),
+    "exits with 126": ("one-master", "test ! -e harm || ./harm"),
+    "raises": ("rules.py:raising", "true"),
+    "loops": ("rules.py:looping", "true"),
+}
+_RULES = """
+import os
+
+def raising(network):
+    return {}["harm"] if os.path.exists(HARM) else None
+
+def looping(network):
+    while os.path.exists(HARM):
+        open(HARM + ".seen", "w").close()
+"""
+
+
+def _tripping(folder: Path, how: str, load: str = "pass") -> child_requests.RunFuzzer:
+    """The fuzzing of a controller whose invariant goes wrong once a port has changed."""
+    invariant, script = _TRIPPING[how]
+    harm = f"open('harm', 'w'); open({str(folder / 'harm')!r}, 'w')"
+    tables = f'[[invariant]]\nname = "own"\ncommand = ["sh", "-c", "{script}"]'
+    settings = {"invariant": invariant, "tables": tables, "top": 'files = ["rules.py"]'}
+    load = harm if load == "harm" else load
+    toy = scripted.build(folder / "toy", harm, load=load, grace=5, **settings)
+    (toy / "rules.py").write_text(f"HARM = {str(folder / 'harm')!r}{_RULES}")
+    plan = CampaignPlan(load_target(toy / "target.toml"), load_topology("ring:4"))
+    return child_requests.RunFuzzer(plan, 1, 2000)
+
+
+@pytest.mark.parametrize("how", ["exits with 127", "exits with 126", "raises"])
+@pytest.mark.parametrize("load", ["pass", "harm"], ids=["in mid-run", "but not from the start"])
+def test_an_invariant_that_trips_may_have_met_a_bug(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str, load: str
+) -> None:
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    answer = child.Child(tmp_path)._answer(_tripping(tmp_path, how, load))
+    assert "invariant" in (answer.complaint or "") and answer.may_be_a_bug == (load == "pass")
+
+
+@pytest.mark.parametrize("end", ["its limit", "its watchdog", "but not if it was paused"])
+def test_so_may_one_that_never_returns(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, end: str
+) -> None:
+    """The limit is made to run out once the invariant has begun to loop."""
+    request, real_wait = _tripping(tmp_path, "loops"), asyncio.wait
+    program = f"""if True:
+        import os, signal, threading, time
+        import {CHILD[-1]} as child
+
+        def give_up():
+            while not os.path.exists({str(tmp_path / "harm.seen")!r}):
+                time.sleep(0.05)
+            child.LONGEST_BURST_S = 0.01
+            child._expect_a_burst(0)
+
+        if {end == "its watchdog"}:
+            threading.Thread(target=give_up, daemon=True).start()
+        child.main()
+    """
+
+    async def ask() -> None:
+        command = [sys.executable, "-c", program, CHILD[-1]]
+        handle = await ChildHandle.open(Sandbox("none", (), tmp_path), command)
+
+        async def wait(tasks: Any, timeout: float | None = None) -> Any:
+            if timeout != 300 or end == "its watchdog":
+                return await real_wait(tasks, timeout=timeout)
+            while not ((tmp_path / "harm.seen").exists() or tasks[0].done()):
+                await asyncio.sleep(0.05)
+            while "paused" in end and handle.pid and not are_stopped([handle.pid]):
+                os.kill(handle.pid, signal.SIGSTOP)
+                await asyncio.sleep(0.05)
+            return None
+
+        monkeypatch.setattr(asyncio, "wait", wait)
+        await handle.ask(request, 300)
+
+    with pytest.raises(ChildFailedError) as failure:
+        asyncio.run(ask())
+    assert failure.value.may_be_a_bug == ("paused" not in end), failure.value

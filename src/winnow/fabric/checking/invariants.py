@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from winnow.fabric.checking.paths import Misdelivery
 from winnow.fabric.network import Network
 from winnow.fabric.view import NetworkView
-from winnow.trace.errors import BadInputError
+from winnow.trace.errors import InvariantError
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.targets.target import INVARIANTS
 from winnow.trace.violation import Violation, Witness
@@ -99,9 +99,9 @@ def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None
         complaint = invariant(view)
     except (Exception, SystemExit, GeneratorExit, BaseExceptionGroup, CancelledError) as error:
         raised = f"{type(error).__name__}: {error}"
-        raise BadInputError(f"{name}: the invariant raised {raised} {remedy}") from error
+        raise InvariantError(f"{name}: the invariant raised {raised} {remedy}") from error
     if complaint is not None and not isinstance(complaint, str):
-        raise BadInputError(f"{name}: the invariant returned {complaint!r} {remedy}")
+        raise InvariantError(f"{name}: the invariant returned {complaint!r} {remedy}")
     return complaint
 
 

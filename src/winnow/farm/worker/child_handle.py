@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import re
 import secrets
 import shutil
 import signal
@@ -18,6 +19,7 @@ from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
 from winnow.farm.worker.limits import exceeded_limit, holds_more_than
 from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
+from winnow.testbed.processes.idleness import are_stopped
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.reaper import descendants
 from winnow.trace.removal import remove_folder
@@ -31,6 +33,8 @@ THOROUGH_EVERY = 8
 # A sandbox may pass the signal on as a shell does.
 _KILLED = {status for it in (signal.SIGKILL, signal.SIGTERM) for status in (-it, 128 + it)}
 _TAIL_BYTES = 1500
+_WATCHDOGS_WORDS = re.compile(rb"Timeout \([\d:.]+\)!\n")  # see `_expect_a_burst` in child.py
+_FUZZING = (child_requests.RunFuzzer, child_requests.WorkShift)
 _LOOK_FOR_FIRST_PROCESS_S = 0.005
 
 CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
@@ -76,6 +80,7 @@ class ChildHandle:
         self._process = process
         self._scratch = scratch
         self._tail = b""
+        self._has_given_up = False  # its own watchdog has ended it
         self._listener = start_watched(self._keep_tail())
         self._stopped_for: Exception | None = None
         self._sandbox = sandbox
@@ -149,6 +154,7 @@ class ChildHandle:
         trouble = "died" if exchange.done() else f"was stopped after {limit_s:.0f} s"
         trouble += " when the machine's memory had run out" if lacked_memory else ""
         was_killed = exchange.done() and not lacked_memory and await self._status() in _KILLED
+        is_late = not (exchange.done() or self._is_paused())
         exchange.cancel()
         await self.close()
         if isinstance(self._stopped_for, OSError) and self._has_taken_most:
@@ -160,7 +166,17 @@ class ChildHandle:
         reason = f"the process that ran it {trouble}. {last_words}".strip()
         if was_killed:
             raise ChildKilledError(reason)
-        raise ChildFailedError(reason, may_be_a_bug=lacked_memory)
+        has_hung = isinstance(request, _FUZZING) and (is_late or self._has_given_up)
+        raise ChildFailedError(reason, may_be_a_bug=lacked_memory or has_hung)
+
+    def _is_paused(self) -> bool:
+        """Whether somebody has stopped the child with a signal. A paused replica does not count."""
+        for pid in [self.pid, *descendants(self.pid)] if self.pid else []:
+            with suppress(OSError):
+                words = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
+                if CHILD[-1].encode() in words and are_stopped([pid]):
+                    return True
+        return False
 
     async def _status(self) -> int | None:
         """The child's exit status, if it ends in a moment."""
@@ -259,4 +275,5 @@ class ChildHandle:
     async def _keep_tail(self) -> None:
         assert self._process.stderr is not None
         while data := await self._process.stderr.read(2**16):
+            self._has_given_up |= bool(_WATCHDOGS_WORDS.search(self._tail + data))
             self._tail = (self._tail + data)[-_TAIL_BYTES:]

@@ -12,7 +12,7 @@ from functools import partial
 
 from winnow.testbed.declared.judges import Contexts, judges_for
 from winnow.testbed.testbed import Testbed
-from winnow.trace.errors import BadInputError
+from winnow.trace.errors import InvariantError
 from winnow.trace.targets.declarations import ONCE, DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
 
@@ -99,7 +99,7 @@ def _try_everywhere(
         said = next((line for line in reversed(process.tail) if line.strip()), "")
         if process.exit_status in _CANNOT_BE_RUN:
             words = shlex.join(invariant.command)
-            raise BadInputError(f'invariant "{invariant.name}": `{words}` cannot be run: {said}')
+            raise InvariantError(f'invariant "{invariant.name}": `{words}` cannot be run: {said}')
         for line in process.tail:  # its last line says what is wrong, and the others may say more
             output = f"{invariant.name}: {line}"
             testbed.recording.add_output(testbed.exchange.now_us, machine, output)
