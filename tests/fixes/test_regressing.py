@@ -1,8 +1,10 @@
 """`winnow regress`, with no farm."""
 
+import math
 import random
 from collections.abc import Sequence
 from pathlib import Path
+from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import pytest
@@ -12,7 +14,10 @@ from tests.fixes.builds import FakeBuild
 from tests.fixes.scripted import DOWN, UP, build, record
 from tests.fixes.toy_builds import crash_trace, toy_build
 from tests.report.examples import trace_of
-from winnow.fixes.checking import Assurance
+from winnow.cli.farm import regress
+from winnow.farm.rechecks import originals
+from winnow.fixes import clearing
+from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_bugs
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.replay.attempt import Attempt
@@ -110,3 +115,28 @@ def test_regress_does_not_pass_over_a_linked_folder_of_results(tmp_path: Path) -
     assert as_json("regress", back, bugs, "--confidence", "0.75", status=1)["back"] == 1
     shared.rename(tmp_path / "elsewhere")
     assert "leads nowhere" in as_json("regress", back, bugs, status=2)["error"]
+
+
+def test_the_bugs_of_other_controllers_take_no_time_from_an_original(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The farm is made up. The build has passed its bug's result, and still fails the original."""
+    toy = toy_build(tmp_path / "toy", "crash")
+    original = crash_trace(toy, tmp_path / "original.trace").read_bytes()
+    job = SimpleNamespace(result="result", trace="original")
+    farm = SimpleNamespace(status=lambda _: job, fetch=lambda _: original)
+    bugs = {"bug": SimpleNamespace(job="job", merged_jobs=())}
+    verdicts = []
+
+    def use_up_the_time(*_: object) -> dict[str, FixReport]:
+        monkeypatch.setattr(originals, "time", SimpleNamespace(monotonic=lambda: math.inf))
+        return {}
+
+    monkeypatch.setattr(regress, "connect", lambda: farm)
+    monkeypatch.setattr(regress, "_fixed_bugs", lambda _: bugs)
+    monkeypatch.setattr(regress, "_traces_of", lambda *_: ({}, {}))
+    monkeypatch.setattr(clearing, "check_bugs", lambda *_: {"bug": FixReport("fixed", "")})
+    monkeypatch.setattr(regress, "_back_under_another_name", use_up_the_time)
+    monkeypatch.setattr(regress, "_report", lambda _, found, *__: verdicts.append(found["bug"]))
+    regress.regress(toy)
+    assert [each.verdict for each in verdicts] == ["still-there"]

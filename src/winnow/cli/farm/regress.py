@@ -86,9 +86,10 @@ def regress(
             fetch_bundles(connect(), (trace for each in traces.values() for trace in each.found))
     site, assurance = site or fixes.replays_here(jobs), Assurance(confidence, times)
     found = check_bugs(traces, target, site, assurance, began_s + seconds - time.monotonic())
-    found |= _back_under_another_name(others, target, jobs, began_s + seconds)
     if bugs:
         found = after_a_glance_at_originals(connect(), bugs, found, target, site, began_s + seconds)
+    # These come last. With no time left they are inconclusive, while an original is just left out.
+    found |= _back_under_another_name(others, target, jobs, began_s + seconds)
     _report(target, found, bugs, time.monotonic() - began_s, junit)
 
 
