@@ -15,6 +15,8 @@ A timed night still put a run with no verdict down to its machine if there was a
 An independent check found two mistakes in that. The CPU time of a pool's workers was summed, so a sound replica with four of them was said to hang on a loaded machine. It is now divided by the number of threads that are awake, up to the number of cores that they may use.
 And a deadlocked replica whose listener's queue had filled up had no connection to be probed on, and so was not suspected. A replica that listens but lets no switch connect now is, unless it is a standby.
 
+Beside a replica that always polls in a loop, the controller never slept, so a deadlocked replica never had its time, and was excused after two minutes. Its sleep now counts as far as each such replica has had a core meanwhile.
+
 **Still open.** A troubled machine still excuses a hang from before the controller listens or is ready, since `startup` is measured on the wall. So it does a replica that goes on reading, if its loop sleeps now and then or has under half a core, since timers alone can keep a starved replica busy. And so it does a replica that has not had its time after two minutes. To hold every such run against the build would fail sound nights on loaded farms.
 
 **Test.** `tests/farm/worker/test_endless_loops.py`, `tests/farm/worker/test_runaway_controllers.py` and `tests/night/test_runaway_shift.py`, whose last test is expected to fail.

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.fixes import scripted
 from tests.minimize.toy import make_target
 from tests.night.hanging import STARVES_ITSELF, never_restarted
 from winnow.fuzz.campaign import fuzz
@@ -119,6 +120,22 @@ def test_a_deadlock_counts_once_the_listeners_queue_is_full_too(tmp_path: Path) 
     options = Options(watches_out_grace=True)
     summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
     assert summary.unjudged and summary.is_controllers_doing
+
+
+@pytest.mark.usefixtures("troubled")
+@pytest.mark.parametrize("has_a_core", [True, False])
+def test_and_beside_a_replica_that_always_polls_in_a_loop_if_that_has_had_a_core(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_a_core: bool
+) -> None:
+    polls = "while replica == 1: await asyncio.sleep(0)"
+    toy = scripted.build(tmp_path, "replica or time.sleep(10**6)", polls, replicas=2)
+    if not has_a_core:
+        monkeypatch.setattr(hangs, "used_cpu_s", lambda pids: used_cpu_s(pids) / 100)
+        monkeypatch.setattr(hangs, "_GIVE_UP_AFTER_S", 0)
+    target, options = load_target(toy / "target.toml"), Options(watches_out_grace=True)
+    lines = [Line("link-down", a=1, b=2)]
+    summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
+    assert summary.unjudged and summary.is_controllers_doing == has_a_core
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-hang-was-run-again-until-it-passed.md")

@@ -13,6 +13,8 @@ A replica that does read its probe hangs only if it never sleeps though it has h
 less, its own timers may be enough to keep it busy.
 """
 
+from collections import defaultdict
+
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.processes.idleness import count_awake, count_cores, used_cpu_s
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES
@@ -78,18 +80,28 @@ class _TimeHad:
         self._testbed = testbed
         self._used_before_s = [used_cpu_s(machine.pids()) for machine in testbed.machines]
         self._worked_s = [0.0 for _ in testbed.machines]
-        self._slept_s = 0.0
+        self._idle_s: dict[frozenset[int], float] = defaultdict(float)  # by who was spinning
 
     def run_once(self) -> None:
         testbed = self._testbed
         # A replica that seems to spin counts as idle, though it may only be waiting for a core.
-        is_any_spinning, before_s = testbed.spin_watch.is_any_spinning, testbed.quiet.idle_clock_s
+        spinning, before_s = testbed.spin_watch.spinning, testbed.quiet.idle_clock_s
         testbed.run_once()
-        self._slept_s += 0.0 if is_any_spinning else testbed.quiet.idle_clock_s - before_s
+        self._idle_s[spinning] += testbed.quiet.idle_clock_s - before_s
 
     def seconds(self, number: int) -> float:
+        """One that sleeps may be waiting for another that polls in a loop. So that time counts only
+        as far as each of those has had a core.
+        """
+        slept_s = self._idle_s[frozenset()]
+        spinning = self._testbed.spin_watch.spinning
+        if spinning and number not in spinning and self._testbed.spin_watch.is_habit:
+            slept_s += min(self._idle_s[spinning], *map(self._work_s, spinning))
+        return self._work_s(number) + slept_s
+
+    def _work_s(self, number: int) -> float:
         pids = self._testbed.machines[number].pids()
         used_s, side_by_side = used_cpu_s(pids), min(count_awake(pids), count_cores(pids))
         self._worked_s[number] += (used_s - self._used_before_s[number]) / max(side_by_side, 1)
         self._used_before_s[number] = used_s
-        return self._worked_s[number] + self._slept_s
+        return self._worked_s[number]

@@ -26,8 +26,8 @@ class SpinWatch:
         self._busy_since: tuple[float, Hashable] | None = None
 
     @property
-    def is_any_spinning(self) -> bool:
-        return bool(self._spinning)
+    def spinning(self) -> frozenset[int]:
+        return frozenset(self._spinning)
 
     def was_a_passing_spell(self, unjudged: str) -> bool:
         """Whether `unjudged` only tells of a replica that was busy for a while, and is so no more.
