@@ -102,6 +102,15 @@ time.sleep(0.5 if replica == 1 else 0.8)
     assert elected(trace) == [2]
 
 
+@pytest.mark.xfail(strict=False, reason="asleep, it looks like one that waits for a rival's vote")
+def test_or_though_it_alone_sleeps_for_long_once_it_listens(tmp_path: Path) -> None:
+    target = racing_for_a_lock(b"""
+listener = socket.create_server(("127.0.0.1", port))
+time.sleep(10 if replica == 2 else 0.4)
+""")
+    assert elected(run(tmp_path, target, SETTLE | {"order": [winning(2, since=1)]})) == [2]
+
+
 def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Path) -> None:
     recorded = run(tmp_path, KESTREL, *(line for _ in range(8) for line in failover()))
     replayer = Replayer(recorded)
@@ -115,6 +124,35 @@ def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Pat
     (ordering,) = next(each for each in scenario_of(log) if each.do == "partition").orderings
     assert ordering.first and ordering.first.replica == "backup"
     assert ordering.then == Selector(timers="controller")
+
+
+def with_timeouts(seconds: str) -> Target:
+    """Kestrel, with an expression for how long the replica `own` waits for a silent leader."""
+    restart = b"        self._timer = self._reactor.later(between_s, self._canvass)"
+    fixed = f"own = self._peers.own_id; between_s = ({seconds},) * 2".encode()
+    edits = {
+        restart: b"        if between_s is _SILENCE_S: %b\n%b" % (fixed, restart),
+        b"else _FIRST_TRY_S": b"else (0.1 + 5 * peers.own_id,) * 2",
+    }
+    files = list(KESTREL.files)
+    for old, new in edits.items():
+        files = [replace(each, content=each.content.replace(old, new)) for each in files]
+    return replace(KESTREL, files=tuple(files), check=replace(KESTREL.check, grace_s=30))
+
+
+_NO_QUICK_ONE = pytest.mark.xfail(strict=False, reason="nothing shows how short a timeout can be")
+
+
+@pytest.mark.parametrize("usual_s", [6.9, pytest.param(12.6, marks=_NO_QUICK_ONE)])
+def test_even_a_slow_one_if_a_rival_now_draws_the_shortest_timeout(
+    tmp_path: Path, usual_s: float
+) -> None:
+    slow = with_timeouts(f"(12.6 if self.term == 2 else {usual_s}) + own")
+    recorded = run(tmp_path, slow, *failover(), *failover(), *failover())
+    hasty = with_timeouts("12.6 if (self.term, own) == (2, 0) else 6.9")
+    replayer = Replayer(recorded, hasty)
+    replayer.attempt(Subsequence(replayer.planner.numbers), tmp_path / "log")
+    assert elected(read_trace(tmp_path / "log")) == elected(recorded) == [0, 1, 0, 1]
 
 
 def test_an_outage_that_brought_no_election_brings_none_in_a_replay(tmp_path: Path) -> None:

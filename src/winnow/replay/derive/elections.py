@@ -14,7 +14,8 @@ Two kinds of election can be seen from outside. The master of the switches annou
 role request, and the leader of a store with a `[[state]]` that has `role = true`.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -32,6 +33,8 @@ _CLAIM_OF_MASTERSHIP = Selector(direction="to-switch", type="ROLE_REQUEST", subt
 _ALL_TIMERS = Selector(timers=ALL_PROCESSES)
 # The winner's timer fired a little before its victory showed, since the votes take their time.
 _FIRED_AT_SHARE = 0.8
+# So much of the longest timeout's wait is too short for the shortest, if one is twice the other.
+_SAFE_SHARE_OF_A_WAIT = 0.75
 
 
 def elections(trace: Trace, habits: Habits) -> Iterable[Edge]:
@@ -127,4 +130,19 @@ def _elections_of(victory: Selector, process: str, trace: Trace, habits: Habits)
             elif victory.state and record.time_us <= 1e6 * trace.summary.startup_s:
                 edges[START] = Edge("election", START, None, won, timers)
             leader, outage, upset = winner, None, None
-    yield from edges.values()
+    yield from _without_long_waits(edges.values())
+
+
+def _without_long_waits(edges: Collection[Edge]) -> Iterator[Edge]:
+    """Favours the winner a little sooner if its election was slower than most in the recording.
+
+    Until it is favoured, a rival's clock runs as fast as its own. The election was slow because
+    each replica had drawn a long timeout, and in a replay a rival may draw the shortest.
+    """
+    waits_s = [each.seconds for each in edges if each.first and each.seconds]
+    usual_s = median_low(waits_s or [0.0])
+    for each in edges:
+        if each.first and each.seconds > usual_s:
+            yield replace(each, seconds=max(usual_s, _SAFE_SHARE_OF_A_WAIT * each.seconds))
+        else:
+            yield each
