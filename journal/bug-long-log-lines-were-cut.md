@@ -1,4 +1,4 @@
-# Log lines were cut at 4,096 bytes before anything read them
+# Log lines were cut at 4,096 bytes before anything read them (open)
 
 **How it showed.** Two replicas logged a table of 11 kB in one line. If the tables differed at the end, the run was clean. If they were equal, and the times in front had different widths, the replicas were blamed. Two crashes whose JSON lines quoted deep stacks were taken for one.
 
@@ -12,7 +12,9 @@ What lies past 64 KiB is still not searched, since some limit is needed against 
 Now, if such a line has all the plain text of a pattern that an invariant rests on, or is over 1 MiB long, the run has no verdict. The earlier values of that process are forgotten, so that it is not held to them.
 
 An independent check of that found two flaws. A greedy group backed up from the cut, so a piece of a value passed for the whole, and a sound controller was certified. A match in a cut line now counts only if the uncut line gives the same groups at that place.
-And the plain text was not looked for within groups, branches or `(?i)`, so any long line cost such a pattern its verdict. It now is. A pattern with no plain text at all still has no verdict after such a line.
+And the plain text was not looked for within groups, branches or `(?i)`, so any long line cost such a pattern its verdict. It now is.
+
+**Still open.** A pattern with no plain text at all has no verdict after such a line. Only a search of the whole line could clear it. That time can grow with the square of the line's length or faster, and Python cannot interrupt it for the replicas' heartbeats. `test_or_if_it_has_no_plain_text_at_all` is expected to fail.
 
 **Test.** `tests/testbed/processes/test_long_lines.py`. Its test that the replicas are found to disagree past the limit has given way to `test_a_run_is_not_called_clean_if_a_state_lies_past_64_kib`.
 

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
+from winnow.testbed.options import Options
 from winnow.trace.events import StateChange
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.processes import ChannelSpec, Framing, ProcessSpec, Readiness
@@ -366,3 +367,26 @@ def test_a_newline_that_follows_its_json_message_shares_its_fate(
     restore = {"do": "channel-restore", "replica": 0, "wait": 3}
     lines = seen(tmp_path, LATE_NEWLINES, *faults, GO, restore, LINK_DOWN, framing="json")
     assert lines == ["b'[1]\\n'", "b'[2]\\r\\n'", "b'\\n'"][lost:]
+
+
+@pytest.mark.xfail(strict=False, reason="a signal can end the call before the reaper has taken it")
+def test_no_signal_makes_a_connect_fail_that_does_not_block(tmp_path: Path) -> None:
+    code = """
+        import errno, signal
+
+        def answer():
+            pass
+
+        def call():
+            signal.signal(signal.SIGALRM, lambda *_: None)
+            signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+            for _ in range(2000):
+                with socket.socket() as connection:
+                    connection.setblocking(False)
+                    if connection.connect_ex(("127.0.0.1", port)) == errno.EINTR:
+                        saw("EINTR")
+                        break
+            signal.setitimer(signal.ITIMER_REAL, 0)
+    """
+    trace = run(tmp_path, talking(code), GO, SETTLE, options=Options(real_time=True))
+    assert not all_of(trace, StateChange)

@@ -91,6 +91,12 @@ def test_wherever_the_pattern_has_its_plain_text(pattern: str) -> None:
     assert list(map(LinePattern(pattern).may_be_in_the_end_of, lines)) == [False, True]
 
 
+@pytest.mark.xfail(strict=True, reason="to search the whole line could take minutes")
+def test_or_if_it_has_no_plain_text_at_all(tmp_path: Path) -> None:
+    summary = compared(tmp_path, r"^(?P<term>\d+)$", *[f"7\ndump {ROUTES * 10}"] * 2)
+    assert not (summary.violation or summary.unjudged)
+
+
 def test_a_piece_of_a_value_is_no_state_even_if_it_fits_the_pattern(tmp_path: Path) -> None:
     lines = (f"{name} table [{'[1, 2], ' * 10_000}]" for name in ("a", "a longer name"))
     summary = compared(tmp_path, r"table (?P<routes>\[.*\])", *lines)
