@@ -244,6 +244,30 @@ def test_a_return_is_told_though_an_earlier_false_one_was_split_off(
     world.run(story())
 
 
+@pytest.mark.parametrize(("named", "with_roads"), [(("one", "two"), False), (("one",), True)])
+def test_no_split_takes_a_bugs_last_failure_along(named: tuple[str, ...], with_roads: bool) -> None:
+    """A duplicate follows its result, and so do the other results of a road that is split off."""
+    jobs = [
+        failure("one", "flap"),
+        failure("two", "flap"),
+        failure("duplicate", None, state="duplicate", duplicate_of="one"),
+    ]
+
+    async def story() -> None:
+        contents = Contents()
+        await save(MemoryStorage(contents).ledger, *jobs)
+        triage = new_triage(contents)
+        await triage.refresh()
+        bug = triage.bug("one")
+        assert bug.failures == 3
+        with pytest.raises(BadInputError, match="no failure of its own"):
+            await triage.split(bug.bug, named, "all", "test", with_roads)
+        await triage.split(bug.bug, ("one",), "some", "test")
+        assert triage.sorter.bug_of("two") == bug.bug
+
+    asyncio.run(story())
+
+
 def test_the_retention_spares_the_originals_of_the_bugs_that_a_split_would_make() -> None:
     """A merge can be undone, and a fix splits off each road that still fails."""
     jobs = [

@@ -83,8 +83,11 @@ class Triage:
             for job in whole:
                 if self.sorter.bug_of(job) != found.bug:
                     raise BadInputError(f"job {job} is not a failure of bug {bug}")
-            if jobs and found.state != "unsorted" and self.sorter.own_jobs(found.bug) <= set(whole):
-                raise BadInputError(f"bug {bug} would have no failure of its own (leave it one)")
+            is_sorted = found.state != "unsorted"
+            if jobs and is_sorted and not self.sorter.keeps_a_failure(found.bug, whole, with_roads):
+                raise BadInputError(
+                    f"bug {bug} would have no failure of its own (leave it one that was minimized)"
+                )
             return (
                 records.Split(digest(key), whole, with_roads, found.bug, is_news)
                 if jobs

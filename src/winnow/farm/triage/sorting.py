@@ -189,9 +189,20 @@ class Sorter:
         """
         return job in self._members and job in self._summary(self._pile_of[job]).best_of_parts()
 
-    def own_jobs(self, bug: str) -> set[str]:
-        """The bug's failures, apart from those that came to it by a merge."""
-        return set(self._piles.get(bug, ()))
+    def keeps_a_failure(self, bug: str, split_off: Collection[str], with_roads: bool) -> bool:
+        """Whether a failure is sure to stay in the bug's own pile if these jobs are split off.
+
+        A duplicate is not, since it follows the results that explain it.
+        """
+        roads = {self._members[job].road for job in split_off if with_roads}
+        return any(
+            job in self._split_to
+            or (
+                self._members[job].failure.state != "duplicate"
+                and self._members[job].road not in roads
+            )
+            for job in self._piles.get(bug, set()) - set(split_off)
+        )
 
     def news(self) -> list[News]:
         """The announcements that the webhook has yet to be sent: bugs that are new, fixed or back.
@@ -285,7 +296,9 @@ class Sorter:
         bug = self.resolve(asked)
         if bug not in self._summaries:
             merged = sorted(pile for pile in self._merged_into if self.resolve(pile) == bug)
-            members = [self._members[job] for pile in (bug, *merged) for job in self.own_jobs(pile)]
+            members = [
+                self._members[job] for pile in (bug, *merged) for job in self._piles.get(pile, ())
+            ]
             if not members:
                 raise NotFoundError(f"there is no bug {asked} (`winnow bugs` lists them)")
             self._summaries[bug] = self._summarize(bug, merged, members)
