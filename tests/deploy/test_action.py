@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 import yaml  # type: ignore[import-untyped]
 
-from tests.cli.test_commands import WINNOW
+from tests.cli.test_commands import WINNOW, as_json
 from tests.fixes.test_commits import BAD, BUILD, commit, git, trace  # noqa: F401 (a fixture)
 from tests.night import toy
 from tests.night.toys import record_cuts, toy_target
@@ -100,6 +100,23 @@ def test_a_failure_fails_the_change_if_git_cannot_read_the_checkout(
     shutil.rmtree(".git")
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), base="v1")
     assert (status, "could not be traced" in summary) == (1, True), summary
+
+
+@pytest.mark.usefixtures("trace")
+def test_the_trace_that_is_kept_replays_once_the_runner_is_gone(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    target = toy_target(tmp_path / "toy", BAD) / "target.toml"
+    target.write_text('bundle = "dist"' + target.read_text().replace("{here}", "{bundle}"))
+    (target.parent / "dist").mkdir()
+    (target.parent / "toy.py").rename(target.parent / "dist/toy.py")
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "runner"))
+    failure = str(record_cuts(target, tmp_path / "failure.trace", (1, 2)))
+    found = {"bugs": [{"bug": "one", "trace": failure}], "failures": [failure]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    assert run_action(tmp_path, action_that_finds(tmp_path), base="")[0] == 1
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "developer"))
+    assert as_json("replay", tmp_path / "winnow/one.trace", status=1)["reproduced"] == 1
 
 
 @pytest.mark.usefixtures("trace")

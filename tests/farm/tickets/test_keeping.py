@@ -89,6 +89,19 @@ def test_a_bug_in_another_tracker_is_left_alone(team: Team) -> None:
     assert (team.run(), team.github.writes) == ([], 0)
 
 
+@pytest.mark.parametrize("is_filed_by_hand", [False, True])
+def test_an_issue_is_kept_after_its_repository_has_been_renamed(
+    team: Team, is_filed_by_hand: bool
+) -> None:
+    ticket = team.github.file("Lost routes", "", labels=[])["html_url"] if is_filed_by_hand else ""
+    team.set("a", ticket=ticket)
+    team.run()
+    old_ticket = team.bugs["a"].ticket.replace(REPOSITORY, "somebody/old-name")
+    team.set("a", ticket=old_ticket, state="fixed", fixed_build=Build("", "v2"))
+    team.set("b", ticket="https://github.com/example/another/issues/1")
+    assert (team.run(), len(team.github.issues)) == (["closed"], 1)
+
+
 def test_a_person_may_overrule_a_closing_until_another_build_is_fixed(team: Team) -> None:
     team.set("a")
     team.run()

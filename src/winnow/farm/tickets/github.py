@@ -20,6 +20,10 @@ class GitHubError(Exception):
     """GitHub refused a call, or could not be reached."""
 
 
+class MissingError(GitHubError):
+    """What was asked for is not there: it never was, or has been deleted or moved."""
+
+
 class EditedError(GitHubError):
     """An issue is no longer as it was read, so a write would undo a person's change."""
 
@@ -106,4 +110,5 @@ class GitHub:
                 break
             time.sleep(int(pause))
             after_pause()
-        raise GitHubError(f"{method} {url} was answered {reply.status_code}: {reply.text[:300]}")
+        kind = MissingError if reply.status_code in (301, 404, 410) else GitHubError
+        raise kind(f"{method} {url} was answered {reply.status_code}: {reply.text[:300]}")

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from winnow.farm.tickets.github import EditedError, GitHub, Issue
+from winnow.farm.tickets.github import EditedError, GitHub, Issue, MissingError
 from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.words import counted
 
@@ -98,13 +98,27 @@ class TicketKeeper:
         return self._update(bug, issue, done), done
 
     def _linked_issue(self, bug: Bug, issues: list[Issue]) -> Issue | None:
-        """Finds the issue that the bug's ticket names, which a person may have filed by hand."""
-        pattern = rf"https?://[^/]+/{re.escape(self._github.repository)}/issues/(\d+)/?"
-        link = re.fullmatch(pattern, bug.ticket, re.IGNORECASE)
+        """Finds the issue that the bug's ticket names, which a person may have filed by hand.
+
+        A repository that is renamed or moved keeps its issues and their numbers. So a ticket under
+        another name is this repository's issue of that number, if that has the bug's own marker.
+        """
+        link = re.fullmatch(
+            r"https?://[^/]+/([^/]+/[^/]+)/issues/(\d+)/?", bug.ticket, re.IGNORECASE
+        )
         if link is None:
             return None
-        known = (each for each in issues if each.number == int(link[1]))
-        issue = next(known, None) or self._github.issue(int(link[1]))
+        is_of_this_name = link[1].casefold() == self._github.repository.casefold()
+        known = (each for each in issues if each.number == int(link[2]))
+        try:
+            issue = next(known, None) or self._github.issue(int(link[2]))
+        except MissingError:
+            if is_of_this_name:
+                raise
+            return None
+        section = _SECTION.search(issue.body or "")
+        if not (is_of_this_name or (section and section[1] in (bug.bug, *bug.merged))):
+            return None
         return issue if _host_of(issue.html_url) == _host_of(bug.ticket) else None
 
     def _file(self, bug: Bug) -> Issue:
