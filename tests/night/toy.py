@@ -49,6 +49,8 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             await reader.readexactly(length - 8)
         except (asyncio.IncompleteReadError, ConnectionError):
             return
+        if is_cold:
+            crash()
         if kind != PORT_STATUS:
             continue
         changes.append(kind)
@@ -76,6 +78,7 @@ async def main() -> None:
 if __name__ == "__main__":
     topology = json.loads(Path(sys.argv[2]).read_text())
     floods = MODE == "flood" and count_this_start() > 1
+    is_cold = MODE == "cold" and count_this_start() == 0
     if MODE == "packets":
         time.sleep(0.5)
     if MODE == "small-only" and len(topology["switches"]) > 8:

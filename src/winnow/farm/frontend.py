@@ -137,7 +137,7 @@ class Frontend:
 
     async def take_finding(self, campaign: str, trace: str, guessed_by: str = "") -> Receipt:
         """Creates the job that minimizes a failing trace, which a worker found in the fuzzing job
-        `campaign`.
+        `campaign`. On one machine that may be a night itself, for its trial run.
 
         The worker has already saved the trace on the stores. `guessed_by` names its machine, unless
         the farm takes one machine's word for the trace and its diagnosis.
@@ -160,7 +160,7 @@ class Frontend:
             job,
             may_be_duplicate=True,
             guessed_by=guessed_by,
-            part_of=run.part_of if run else None,
+            part_of=(run.job if run.night else run.part_of) if run else None,
             # The date in the trace is by a worker's clock. The farm knows when it gave the task.
             recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
         )

@@ -6,6 +6,7 @@ import os
 import re
 import sqlite3
 import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -18,10 +19,12 @@ import pytest
 from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, winnow
 from tests.night.toys import toy_target
+from winnow.cli.local import keep_going
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Receipt
 from winnow.farm.operate.one_process import OneProcessNight
+from winnow.trace.events import Summary
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -48,6 +51,20 @@ def test_runs_that_the_controller_flooded_do_not_vanish_from_a_night(tmp_path: P
     target = toy_target(tmp_path / "toy", "flood")
     status, said = _night(target, "ring:4", tmp_path / "night", 20, "--seed=1", "--events=100")
     assert status == 4 and said["complaints"]
+
+
+def test_nor_does_a_crash_that_comes_only_in_the_very_first_start(tmp_path: Path) -> None:
+    status, said = _night(toy_target(tmp_path / "toy", "cold"), "ring:4", tmp_path / "night", 5)
+    assert status == 1 and [Path(each).exists() for each in said["failures"]] == [True]
+
+
+def test_nor_a_hang_there(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    hung = Summary(0, 0, 0, 0, 0, unjudged="it hung", is_controllers_doing=True)
+    monkeypatch.setattr(keep_going, "fuzz", lambda *_: hung)
+    monkeypatch.setattr(keep_going, "finish", lambda text, *_: sys.exit(text))
+    target = load_target(toy_target(tmp_path / "toy"))
+    with pytest.raises(SystemExit, match="it hung"):
+        keep_going.keep_going(target, "ring:4", 1, 100, 0, tmp_path / "night", 1, lambda: False)
 
 
 def test_a_night_raises_no_alarm_on_a_kind_of_network_that_nobody_asked_for(tmp_path: Path) -> None:

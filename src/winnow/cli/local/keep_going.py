@@ -4,6 +4,7 @@ after each failure, and minimizes the new ones.
 
 import asyncio
 import os
+import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -23,7 +24,10 @@ from winnow.farm.night_complaints import complaints_about, remarks_on
 from winnow.farm.operate.one_process import OneProcessNight
 from winnow.fuzz.campaign import fuzz
 from winnow.night.topologies import with_smaller
+from winnow.testbed.options import Options
+from winnow.trace.events import Summary
 from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.words import counted
 
@@ -59,8 +63,8 @@ def keep_going(
         f"Fuzzing {target.name} on {', '.join(topologies)}, "
         f"with {counted(cores, 'core')}. Ctrl-C ends it."
     )
-    # One run with no inputs. Workers would try for minutes to start a controller that is broken.
-    fuzz(target, min(topologies.values(), key=lambda each: len(each.switches)), seed, 0, None)
+    smallest = min(topologies.values(), key=lambda each: len(each.switches))
+    trial, night.first_failure = _try_out(target, smallest, seed)
     left_s = LONGEST_NIGHT_S if seconds is None else seconds - (time.monotonic() - began_s)
     request = NightRequest(target, topologies, max(left_s, 0), seed, events)
     report = asyncio.run(night.run(request, cores, should_stop))
@@ -70,6 +74,8 @@ def keep_going(
     unsettled = sum(job.is_open for job in night.failures.values())
     # These bugs include what an earlier command in this folder left unfinished.
     complaints = complaints_about(replace(report, bugs=[(it, it.recent_failures) for it in bugs]))
+    if trial.unjudged and trial.is_controllers_doing and not trial.violation:
+        complaints.append(f"The first run could not be finished: {trial.unjudged}")
     alarms = [bug for bug in bugs if not bug.is_by_skipping]
     lines = [*remarks_on(report), *complaints]
     for bug in bugs:
@@ -95,6 +101,17 @@ def keep_going(
     except typer.Exit:
         night.mark_reported()
         raise
+
+
+def _try_out(target: Target, topology: Topology, seed: int) -> tuple[Summary, bytes | None]:
+    """Makes one run with no inputs, and gives its trace too if it fails.
+
+    This raises if the controller does not start, where workers would keep trying for minutes.
+    """
+    with tempfile.TemporaryDirectory(prefix="winnow-") as scratch:
+        trace = Path(scratch, "trace")
+        summary = fuzz(target, topology, seed, 0, trace, Options(watches_out_grace=True))
+        return summary, trace.read_bytes() if summary.violation else None
 
 
 def _tell_of(told: Counter[object], failure: Job) -> None:

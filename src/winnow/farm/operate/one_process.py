@@ -84,6 +84,7 @@ class OneProcessNight:
         self.coordinator = Coordinator("local", self._storage, 0.0, Limits(), True)
         # Those of this build that were found tonight, or that an earlier night left unreported.
         self.failures: dict[str, Job] = {}
+        self.first_failure: bytes | None = None  # the trace of a run that came before the workers'
         self._digest = ""  # of this build, whose label may change while it stays the same
         self._reported: set[str] = set()
         self._open: set[str] = set()  # the failures of any build whose jobs have not ended
@@ -177,6 +178,9 @@ class OneProcessNight:
             await catalog.update(killed, _out_of_time)
         now_unix_s = self._storage.ledger.unix_s()
         job = await nights.start(request, uuid.uuid4().hex, "this machine", now_unix_s)
+        if self.first_failure:
+            trace = await self._storage.blobs.put(self.first_failure)
+            await self.coordinator.frontend.take_finding(job.job, trace)
         while job.is_open:
             await asyncio.sleep(POLL_S)
             await self._storage.require_writable()
