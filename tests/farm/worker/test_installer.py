@@ -1,4 +1,5 @@
 import asyncio
+import os
 import socket
 import subprocess
 from pathlib import Path
@@ -142,7 +143,6 @@ def test_no_worker_of_that_machine_hands_in_a_failure_of_the_damaged_copy(
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="only a worker's bundles are read back", strict=True)
 def test_a_damaged_file_that_an_install_command_made_is_mended_too(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -152,3 +152,75 @@ def test_a_damaged_file_that_an_install_command_made_is_mended_too(
     (installed_folder(target) / "program").write_text("aed\n")
     asyncio.run(new_installer(MemoryStorage(), tmp_path).provide(target))
     assert (installed_folder(target) / "program").read_text() == "add\n"
+
+
+@pytest.fixture
+def installed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> tuple[Target, Path]:
+    """A target whose install makes other files each time, and the folder of those."""
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    target = installing(
+        "cd {installed}; echo $RANDOM $RANDOM > program; chmod +x program; mkfifo pipe; "
+        "ln -s /nowhere link; touch $'\\xff'; mkdir __pycache__; echo old > __pycache__/a.pyc"
+    )
+    install(target)
+    return target, installed_folder(target)
+
+
+@pytest.mark.parametrize("harm", ["flipped", "removed", "not executable", "flipped in a cache"])
+def test_no_worker_hands_in_a_failure_of_a_damaged_install_however_lately_it_was_read(
+    installed: tuple[Target, Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, harm: str
+) -> None:
+    monkeypatch.setattr(installers, "CHECKING_SHARE", 1e-9)
+    target, folder = installed
+    file = folder / ("__pycache__/a.pyc" if "cache" in harm else "program")
+    text, before = file.read_text(), file.stat()
+    sandbox = Sandbox("bubblewrap", (), tmp_path)
+    workers = [Installer(sandbox, MemoryStorage().blobs, may_install=False) for _ in range(2)]
+    for each in workers:
+        asyncio.run(each.provide(target))
+    if "flipped" in harm:
+        file.write_text(f"?{text[1:]}")
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+    else:
+        file.unlink() if harm == "removed" else file.chmod(0o644)
+    for each in workers:
+        with pytest.raises(OSError, match="damaged"):
+            asyncio.run(each.require_undamaged())
+        asyncio.run(each.provide(target))
+        asyncio.run(each.require_undamaged())
+    assert file.read_text() == text
+    assert (file.stat().st_mode, file.stat().st_mtime_ns) == (before.st_mode, before.st_mtime_ns)
+    assert len(list(folder.with_suffix(".damaged").iterdir())) == (harm != "removed")
+
+
+@pytest.mark.parametrize("change", ["cache", "no copy", "bad copy", "writable", "user:me", "none"])
+def test_but_an_install_may_change_in_ways_that_are_no_damage(
+    installed: tuple[Target, Path], tmp_path: Path, change: str
+) -> None:
+    target, folder = installed
+    kind = change if change in ("user:me", "none") else "bubblewrap"
+    sandbox = Sandbox(kind, (), tmp_path, writable=(folder,) if change == "writable" else ())
+    worker = Installer(sandbox, MemoryStorage().blobs, may_install=False)
+    asyncio.run(worker.provide(target))
+    if change == "no copy":
+        folder.with_suffix(".zip").unlink()
+    elif change == "bad copy":
+        folder.with_suffix(".zip").write_text("junk")
+    changed = folder / ("__pycache__/a.pyc" if change == "cache" else "program")
+    changed.write_text("new")
+    os.utime(changed, (1, 1))
+    (folder / "added").touch()
+    asyncio.run(worker.require_undamaged())
+    assert changed.read_text() == "new" and (folder / "added").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-damaged-bundle-failed-a-sound-build.md")
+def test_a_damaged_install_is_mended_where_there_is_no_sandbox_too(
+    installed: tuple[Target, Path], tmp_path: Path
+) -> None:
+    target, folder = installed
+    (folder / "program").write_text("aed")
+    asyncio.run(
+        Installer(Sandbox("none", (), tmp_path), MemoryStorage().blobs, True).provide(target)
+    )
+    assert (folder / "program").read_text() != "aed"

@@ -12,17 +12,22 @@ from pathlib import Path
 
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.child_handle import ChildFailedError
-from winnow.farm.worker.sandbox import Sandbox
+from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.testbed.errors import StartError
-from winnow.testbed.processes.installs import install, is_installed
+from winnow.testbed.processes import install_copies
+from winnow.testbed.processes.installs import install, installed_folders, is_installed
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Bundle, Target
 
 # How package managers find a mirror, a proxy and the certificates for them.
 _PASSED_ON = ("PIP_", "UV_", "NPM_CONFIG_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_")
-# Reading a bundle back takes at most this share of a worker's time, so a large one is read seldom.
+# Reading a build back takes at most this share of a worker's time, so a large one is read seldom.
 CHECKING_SHARE = 0.02
+# So much of that time may be spent in advance, on the runs that speak against the build.
+_READING_IN_RESERVE_S = 60.0
+
+_Part = Bundle | Path  # of a build on this machine: a bundle, or the folder of an install
 
 logger = logging.getLogger(__name__)
 
@@ -31,8 +36,8 @@ class Installer:
     def __init__(self, sandbox: Sandbox, blobs: Blobs, may_install: bool) -> None:
         self._blobs = blobs
         self._fetches: dict[Bundle, asyncio.Task[None]] = {}
-        self._checked_until_s: dict[Bundle, float] = {}
-        self._provided: dict[Bundle, int | None] = {}  # last, with when each had been mended
+        self._checked_until_s: dict[_Part, float] = {}
+        self._provided: dict[_Part, int | None] = {}  # last, with when each had been mended
         self._sandbox = sandbox
         self._may_install = may_install
         # A sandbox protects the folder of installs, and hides the locks in it, only if those exist
@@ -51,11 +56,15 @@ class Installer:
             # The fetch goes on if this task is cancelled, so that the next task need not begin it
             # again.
             await asyncio.shield(self._fetches[bundle])
-        for bundle in target.bundles:
-            await self._check(bundle)
-        self._provided = {bundle: bundles.last_mended_ns(bundle) for bundle in target.bundles}
-        if is_installed(target):
-            return
+        self._provided = {}
+        if not is_installed(target):
+            await self._have_installed(target)
+        parts: list[_Part] = [*target.bundles, *installed_folders(target)]
+        for part in parts:
+            await self._check(part)
+        self._provided = {part: bundles.last_mended_ns(_folder_of(part)) for part in parts}
+
+    async def _have_installed(self, target: Target) -> None:
         if not self._may_install:
             raise ChildFailedError(
                 f"{target.name} is not installed on this worker's machine (run `winnow install` "
@@ -68,28 +77,42 @@ class Installer:
             raise ChildFailedError(str(error)) from error
 
     async def require_undamaged(self) -> None:
-        """Raises OSError if this disk has damaged a bundle since it was provided.
+        """Raises OSError if this disk has damaged a bundle or an install since it was provided.
 
         A run that has used it was not of the build that its trace names. Any worker of this machine
         may be the one that has noticed.
         """
-        for bundle, mended_ns in self._provided.items():
-            await self._check(bundle)
-            if bundles.last_mended_ns(bundle) != mended_ns:
-                raise OSError(f"its disk had damaged the bundle {bundle.blob_id[:12]}")
+        for part, mended_ns in self._provided.items():
+            await self._check(part, ahead_s=_READING_IN_RESERVE_S / CHECKING_SHARE)
+            if bundles.last_mended_ns(_folder_of(part)) != mended_ns:
+                raise OSError(f"its disk had damaged {_folder_of(part)}")
 
-    async def _check(self, bundle: Bundle) -> None:
-        """Reads an unpacked bundle back, if that is due, and mends it if need be."""
+    async def _check(self, part: _Part, ahead_s: float = 0.0) -> None:
+        """Reads a bundle or an install back, if that is due within `ahead_s`, and mends it."""
         began_s = time.monotonic()
-        is_due = began_s >= self._checked_until_s.get(bundle, began_s)
-        # With no sandbox, the controller itself may have changed its files.
-        if is_due and self._sandbox.kind != "none" and bundles.is_unpacked(bundle):
-            is_undamaged = await asyncio.to_thread(bundles.is_undamaged, bundle)
-            took_s = time.monotonic() - began_s
-            if not is_undamaged:
-                logger.error("bundle %s may be damaged, and is fetched again", bundle.blob_id[:12])
-                await asyncio.shield(self._mend(bundle))
-            self._checked_until_s[bundle] = began_s + took_s / CHECKING_SHARE
+        due_s = max(self._checked_until_s.get(part, began_s), began_s)
+        if due_s > began_s + ahead_s or not self._can_check(part):
+            return
+        if isinstance(part, Bundle):
+            is_undamaged = await asyncio.to_thread(bundles.is_undamaged, part)
+        else:
+            is_undamaged = await asyncio.to_thread(install_copies.is_undamaged, part)
+        took_s = time.monotonic() - began_s
+        if not is_undamaged and isinstance(part, Bundle):
+            logger.error("bundle %s may be damaged, and is fetched again", part.blob_id[:12])
+            await asyncio.shield(self._mend(part))
+        elif not is_undamaged and isinstance(part, Path):
+            await asyncio.to_thread(_mend_install, part)
+            took_s = time.monotonic() - began_s  # with no room for a copy, this recurs
+        self._checked_until_s[part] = due_s + took_s / CHECKING_SHARE
+
+    def _can_check(self, part: _Part) -> bool:
+        """A controller that may write in its own files can change them with no damage."""
+        if isinstance(part, Bundle):
+            return self._sandbox.kind != "none" and bundles.is_unpacked(part)
+        writable = (each.resolve() for each in self._sandbox.writable)
+        is_writable = any(part.is_relative_to(it) or it.is_relative_to(part) for it in writable)
+        return self._sandbox.kind in TIGHT and not is_writable
 
     async def _mend(self, bundle: Bundle) -> None:
         with ExitStack() as stack:
@@ -133,3 +156,16 @@ class Installer:
             install(target, confine)
         finally:
             remove_folder(scratch)
+
+
+def _folder_of(part: _Part) -> Path:
+    return bundles.unpacked_folder(part) if isinstance(part, Bundle) else part
+
+
+def _mend_install(folder: Path) -> None:
+    with bundles.install_lock(folder.name):
+        before_ns = bundles.last_mended_ns(folder)
+        if folder.with_suffix(".done").exists():  # or else an operator has removed it
+            install_copies.mend(folder)
+        if bundles.last_mended_ns(folder) != before_ns:
+            logger.error("files in %s had changed since the install, and were put back", folder)

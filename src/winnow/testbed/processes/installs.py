@@ -18,6 +18,7 @@ import msgspec
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import StartError
+from winnow.testbed.processes.install_copies import keep_copy
 from winnow.testbed.processes.process import Process
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets import bundles
@@ -44,6 +45,11 @@ def is_installed(target: Target) -> bool:
     return all(map(bundles.is_unpacked, target.bundles)) and all(
         map(_has_run_recipe, _builds_to_install(target))
     )
+
+
+def installed_folders(target: Target) -> list[Path]:
+    """The folders that `install` commands fill for a run of this target."""
+    return [installed_folder(build) for build in _builds_to_install(target) if build.install]
 
 
 def _builds_to_install(target: Target) -> list[Target]:
@@ -74,6 +80,7 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
             with bundles.install_lock(folder.name):
                 if not _has_run_recipe(build):
                     _fill(folder, _recipe(build), confine)
+                    keep_copy(folder)
                     os.sync()  # or a power cut could leave the mark without the installed files
                     folder.with_suffix(".done").write_text(f"{build.name}\n")
     except OSError as error:

@@ -207,9 +207,10 @@ def mend_bundle(bundle: Bundle, source: Path) -> None:
                 folder.with_suffix(".mended").touch()
 
 
-def last_mended_ns(bundle: Bundle) -> int | None:
+def last_mended_ns(folder: Path) -> int | None:
+    """When a file was last put back in the folder of a bundle or of an install."""
     with suppress(OSError):
-        return unpacked_folder(bundle).with_suffix(".mended").stat().st_mtime_ns
+        return folder.with_suffix(".mended").stat().st_mtime_ns
     return None
 
 
@@ -224,7 +225,7 @@ def _fresh_copy(bundle: Bundle, source: Path) -> Iterator[Path]:
         archive.unpack(source, partial, bundle.unpacked_bytes)
         with draft_file() as draft:
             with draft.open("w") as hashes:
-                for path in _files_in(partial):
+                for path in files_in(partial):
                     print(json.dumps([str(path.relative_to(partial)), _hash_of(path)]), file=hashes)
                 print(_END_OF_HASHES, file=hashes)
             draft.rename(folder.with_suffix(".hashes"))
@@ -234,7 +235,7 @@ def _fresh_copy(bundle: Bundle, source: Path) -> Iterator[Path]:
         remove_folder(partial)
 
 
-def _files_in(folder: Path) -> Iterator[Path]:
+def files_in(folder: Path) -> Iterator[Path]:
     """It does not recurse, since an archive may nest its folders very deeply."""
     waiting = [folder]
     while waiting:
