@@ -71,6 +71,8 @@ def test_the_fuzzer_finds_that_bug_on_a_chassis_with_no_switches_and_it_has_a_pa
 ) -> None:
     shutil.copy(Path(__file__).parents[1] / "toy.py", tmp_path)
     on_chassis = TARGET.replace("\nready =", '\non = "chassis"\nready =')
+    # The toy dies if a peer is down when it starts. The fuzzer must not find that bug first.
+    on_chassis = on_chassis.replace('"{peers}"', '"none"')
     own = "openflow.own_switches = true\nmachines.chassis = 2"
     (tmp_path / "target.toml").write_text(own + on_chassis)
     trace, result, page = (tmp_path / name for name in ("run.trace", "min.trace", "bug.html"))
