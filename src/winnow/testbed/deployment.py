@@ -203,7 +203,7 @@ class Deployment:
             port = self.control_ports[member.id.machine]
             port.cut_all()
             port.loading_left_s = self.target.check.startup_s
-        self.proxy.process_ended(member.id)
+        self.proxy.process_ended(member.id, self.target.check.grace_s / 4)
         holders = self._office_holders.items()
         self._office_holders = {role: each for role, each in holders if each != member.id}
 
@@ -234,6 +234,7 @@ class Deployment:
         for member in self.supervisor.members:
             self._cut_connections(member)
             member.await_end()
+        self.proxy.close()
         self.clock.close()
 
     def _leads(self, process: ProcessId) -> bool:

@@ -17,6 +17,8 @@ class Options(Struct, frozen=True):
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
     # The inputs, by number, whose commands may fail. If another does, the run gets no verdict.
     may_fail: frozenset[int] | None = None  # None for all
+    # Whether a partition of one channel or process excuses a restarted process that is not ready.
+    may_stay_unready: bool = True
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a
     # timer may yet break something; how often one does was not measured. It is off because it costs
     # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".

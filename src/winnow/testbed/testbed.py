@@ -39,6 +39,8 @@ _LOOK_EVERY_S = 0.002
 # limit.
 _SKIP_SHARE, _LONGEST_SKIP_S = 1 / 8, 0.02
 
+KEPT_UNREADY = "a restarted process did not get ready while one channel or process was cut off"
+
 
 class Testbed(Deployment):
     """A running controller and its emulated network, with the event loop that moves their messages,
@@ -184,6 +186,9 @@ class Testbed(Deployment):
         If none is, it also finds out whether the controller is idle, and notes that in `is_still`.
         """
         poller = self.poller
+        if self.proxy.awaits_a_death:  # to die is work too
+            self.is_still = False
+            return poller.wait(min(_LOOK_EVERY_S, longest_s))
         if self.clock.is_keeping_time:
             ready = poller.wait(0)
         else:
@@ -306,8 +311,9 @@ class Testbed(Deployment):
             return [each for each in unready if not self._is_hindered(each.id.machine)]
 
         is_in_vain = not (self.run_until(lambda: not awaited(), startup_s) or self.crash)
-        # A process may keep voting for a leader that it hears on one channel, and not on another.
-        if is_in_vain and not self.exchange.conditions.has_a_narrow_cut:
+        if is_in_vain and self.may_keep_one_unready:
+            self.recording.warn(KEPT_UNREADY)
+        elif is_in_vain:
             for member in awaited():
                 member.is_overdue = True
                 why = member.why_unready
@@ -319,6 +325,14 @@ class Testbed(Deployment):
             if not (self.target.processes and self._is_hindered(replica.number)):
                 self.await_listening(replica.number)
         return True
+
+    @property
+    def may_keep_one_unready(self) -> bool:
+        """Whether a partition of one channel or process cuts some traffic. A restarted process may
+        keep voting for a leader that it hears on one channel, and not on another.
+        """
+        cuts = self.exchange.conditions.narrow_cuts if self.options.may_stay_unready else []
+        return any(self.datagrams.are_in_use or self.proxy.is_in_use(each) for each in cuts)
 
     @property
     def why_absent(self) -> str:

@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
+from winnow.replay.driver import Replayer
 from winnow.trace.events import Caught, Connection, Input, Message, StateChange, Trace
+from winnow.trace.file import read_trace
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
 from winnow.trace.targets.target import StatePattern, Target, TargetFile
 
@@ -192,22 +194,40 @@ def test_switches_speak_openflow_over_tls_with_a_certificate_of_their_own(tmp_pa
     assert not (trace.summary.warnings or trace.summary.unjudged)
 
 
+def getting_ready(if_only: str) -> Target:
+    script = f"{if_only} && echo up; touch {{data_dir}}/began; exec sleep 3600"
+    once = ProcessSpec("once", ("sh", "-c", script), ready=Readiness(log="up"))
+    counter = ProcessSpec("counter", ("sleep", "3600"), ports={"count": LINES})
+    return replace(toy(3, 0.5), processes=(once, counter))
+
+
+ONLY_ONCE = getting_ready("test ! -e {data_dir}/began")
+RESTART = [{"do": f"controller-{do}", "replica": 1, "process": "once"} for do in ("crash", "start")]
+
+
 @pytest.mark.parametrize(
     ("fields", "is_healed", "is_excused"),
-    [({"channel": "count"}, False, True), ({"channel": "count"}, True, False), ({}, False, False)],
+    [
+        ({"channel": "peer"}, False, True),
+        ({"channel": "peer"}, True, False),
+        ({}, False, False),
+        ({"channel": "count"}, False, False),  # which nobody calls
+    ],
 )
 def test_half_a_partition_elsewhere_may_keep_a_restarted_process_from_getting_ready(
     tmp_path: Path, fields: dict[str, str], is_healed: bool, is_excused: bool
 ) -> None:
     """A member of a store may go on voting for a leader that it hears, but cannot follow."""
-    script = "test -e {data_dir}/began || echo up; touch {data_dir}/began; exec sleep 3600"
-    once = ProcessSpec("once", ("sh", "-c", script), ready=Readiness(log="up"))
-    target = toy(3, 0.5)
-    counter = ProcessSpec("counter", ("sleep", "3600"), ports={"count": LINES})
-    target = replace(target, processes=(once, counter))
-    restart = [
-        {"do": f"controller-{do}", "replica": 1, "process": "once"} for do in ("crash", "start")
-    ]
     heal = [{"do": "heal", "replica": 2}] if is_healed else []
-    lines = [{"do": "partition", "replica": 2, **fields}, *restart, SETTLE, *heal]
-    assert bool(run(tmp_path, target, *lines).summary.unjudged) != is_excused
+    lines = [{"do": "partition", "replica": 2, **fields}, *RESTART, SETTLE, *heal]
+    assert bool(run(tmp_path, ONLY_ONCE, *lines).summary.unjudged) != is_excused
+
+
+@pytest.mark.parametrize("did_so", [True, False])
+def test_but_on_another_build_only_if_it_did_so_in_the_recording(
+    tmp_path: Path, did_so: bool
+) -> None:
+    old = replace(ONLY_ONCE, label="old") if did_so else getting_ready("true")
+    trace = run(tmp_path, old, {"do": "partition", "replica": 2, "channel": "peer"}, *RESTART)
+    Replayer(trace, ONLY_ONCE).attempt(log=tmp_path / "log")
+    assert bool(read_trace(tmp_path / "log").summary.unjudged) != did_so

@@ -1,5 +1,6 @@
 """With no fault in force, a process sees through Winnow what plain TCP would show it."""
 
+import socket
 import textwrap
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
+from winnow.testbed.channels.proxy import Proxy
 from winnow.testbed.options import Options
 from winnow.trace.events import StateChange
 from winnow.trace.targets.declarations import DeclaredInvariant
@@ -123,6 +125,140 @@ def test_and_so_it_does(tmp_path: Path, is_killed: bool, aborts: int, end: str) 
     """
     restart = [{"do": f"controller-{verb}", "replica": 1} for verb in ("crash", "start")]
     assert seen(tmp_path, code, GO, WAIT, *restart * is_killed, WAIT) == ["b'half\\n'", end]
+
+
+KILL = {"do": "controller-crash", "replica": 1, "process": "talk"}
+_GIVEN_UP = pytest.mark.xfail(strict=True, reason="SO_LINGER cannot be seen from outside")
+
+
+@pytest.mark.parametrize(
+    ("reads", "aborts", "ticks", "end"),
+    [
+        (1, 0, 0, "ConnectionResetError"),
+        (9, 1, 3, "ConnectionResetError"),
+        (9, 0, 3, "b''"),
+        pytest.param(9, 1, 0, "ConnectionResetError", marks=_GIVEN_UP),
+    ],
+    ids=["with unread input", "with SO_LINGER", "but no close does", "however slow"],
+)
+def test_even_from_a_killed_sender_that_is_slow_to_die(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, reads: int, aborts: int, ticks: int, end: str
+) -> None:
+    """Its socket outlasts the kill, as while gigabytes are freed, since the test holds a copy. That
+    is let go once Winnow's loop, which carries all heartbeats, has gone on for so many `ticks`.
+    """
+    holder, tend = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM), Proxy.tend
+    looks: list[object] = []
+
+    def let_go_later(proxy: Proxy) -> None:
+        looks.extend(each for each in proxy.machines[1].named("talk") if not each.is_wanted)
+        if ticks and len(looks) == ticks:
+            holder.close()
+        tend(proxy)
+
+    monkeypatch.setattr(Proxy, "tend", let_go_later)
+    with holder:
+        holder.bind("")
+        code = f"""
+            def answer():
+                connection = listen().accept()[0]
+                connection.recv({reads})
+                linger = struct.pack("ii", {aborts}, 0)
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+                courier = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+                courier.connect({holder.getsockname()!r})
+                socket.send_fds(courier, [b"."], [connection.fileno()])
+                time.sleep(1e6)
+
+            def call():
+                connection = dial()
+                connection.sendall(b"all?\\n")
+                saw(connection.recv(9))
+        """
+        restart = KILL | {"do": "controller-start"}
+        assert seen(tmp_path, code, GO, WAIT, KILL, WAIT, restart) == [end]
+
+
+@pytest.mark.parametrize(
+    ("then", "what"),
+    [
+        ("saw(len(connection.makefile('rb').read(1 << 20))); connection.recv(1)", ["1048576"]),
+        ("while True: connection.sendall(b'+'); time.sleep(0.1)", []),
+    ],
+    ids=["a slow reader gets it all", "and one that only writes learns of the end"],
+)
+def test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent(
+    tmp_path: Path, then: str, what: list[str]
+) -> None:
+    code = f"""
+        def answer():
+            connection = listen().accept()[0]
+            connection.sendall(bytes(1 << 20))
+            time.sleep(1e6)
+
+        def call():
+            connection = dial()
+            connection.sendall(b"unread")
+            wait_for("read")
+            {then}
+    """
+    lines = [GO, WAIT, KILL, WAIT, GO | {"command": ["touch", "read"]}, WAIT]
+    *got, end = seen(tmp_path, code, *lines, KILL | {"do": "controller-start"}, framing="opaque")
+    assert got == what and end in ("ConnectionResetError", "BrokenPipeError")
+
+
+def seen_over_tls(folder: Path, code: str) -> list[str]:
+    wrapping = """
+        import ssl
+
+        def over_tls(connection, is_server):
+            side = ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT
+            context = ssl.SSLContext(side)
+            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+            context.load_cert_chain(os.environ["CERT"], os.environ["KEY"])
+            if is_server:
+                context.num_tickets = 0
+            return context.wrap_socket(connection, is_server, suppress_ragged_eofs=False)
+    """
+    target = talking(wrapping + code, CERT="{tls_cert}", KEY="{tls_key}")
+    process = replace(target.processes[0], ports={"talk": ChannelSpec("lines", tls=True)})
+    trace = run(folder, replace(target, processes=(process,)), GO, WAIT)
+    assert not trace.summary.warnings
+    return [each.groups[0][1] for each in all_of(trace, StateChange)]
+
+
+@pytest.mark.parametrize(("ending", "end"), [("close", "SSLEOFError"), ("unwrap", "b''")])
+def test_a_stream_over_tls_ends_with_close_notify_only_if_its_sender_sent_that(
+    tmp_path: Path, ending: str, end: str
+) -> None:
+    code = f"""
+        def answer():
+            connection = over_tls(listen().accept()[0], True)
+            connection.sendall(b"half\\n")
+            connection.{ending}()
+
+        def call():
+            connection = over_tls(dial(), False)
+            saw(connection.recv(9))
+            saw(connection.recv(9))
+            time.sleep(1e6)
+    """
+    assert seen_over_tls(tmp_path, code) == ["b'half\\n'", end]
+
+
+def test_a_caller_that_never_reads_over_tls_still_closes_with_no_reset(tmp_path: Path) -> None:
+    code = """
+        def answer():
+            connection = over_tls(listen().accept()[0], True)
+            connection.recv(9)
+            saw(os.read(connection.fileno(), 9))
+
+        def call():
+            with over_tls(dial(), False) as connection:
+                connection.sendall(b"note\\n")
+                time.sleep(1)
+    """
+    assert seen_over_tls(tmp_path, code) == ["b''"]
 
 
 def test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived(tmp_path: Path) -> None:

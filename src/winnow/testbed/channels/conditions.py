@@ -62,9 +62,9 @@ class Conditions:
         return bool(self._delays)
 
     @property
-    def has_a_narrow_cut(self) -> bool:
-        """Whether a partition leaves some of its replica's channels or processes alone."""
-        return any((it.channel, it.process) != (None, None) for it in self._cuts.values())
+    def narrow_cuts(self) -> list[Line]:
+        """The partitions that leave some of their replica's channels or processes alone."""
+        return [it for it in self._cuts.values() if (it.channel, it.process) != (None, None)]
 
     def impose(self, failure: Line) -> bool:
         """Puts a `partition` or a `channel-slow` in force. Returns False if it was in force

@@ -172,13 +172,14 @@ class Wire:
         self._on_data = on_data
         self._on_end = on_end
         self._unsent = bytearray()
-        self.sent_bytes = 0
+        self.sent_bytes = self.received_bytes = 0
         self._waits_for_room = False
         self._is_reading = True
         self._is_held_back = False
         self._is_urgent = is_urgent
         self._was_reset = False
         self.was_aborted = False  # a reset came in place of the end of the stream
+        self.may_be_cut_short = False  # with TLS: no close_notify has come
         self.is_open = True
         poller.watch(connection.fileno(), self._serve)
         if is_urgent:
@@ -247,6 +248,7 @@ class Wire:
             data = b""
             self._note_error(error.errno)
         if data:
+            self.received_bytes += len(data)
             self._poller.unacknowledged.add(self)
             self._on_data(data)
         else:
@@ -276,12 +278,18 @@ class Wire:
             self._note_error(code)
         return self._was_reset
 
-    def await_end(self, timeout_s: float) -> None:
-        """Waits until the other end has closed or aborted, and notes which it was."""
+    def await_end(self, timeout_s: float) -> bool:
+        """Waits for the socket of a killed process to close or abort, and notes which it was.
+        Returns False if that is not known yet. One that has unread input is sure to abort.
+        """
         ending = select.poll()
         ending.register(self._socket, select.POLLRDHUP)
-        ending.poll(max(timeout_s, 0) * 1000)
+        if not ending.poll(max(timeout_s, 0) * 1000):
+            if not far_unread_bytes(self._socket):
+                return False
+            self._note_error(errno.ECONNRESET)
         self.was_reset()
+        return True
 
     @property
     def would_lose_by_a_reset(self) -> bool:
@@ -303,7 +311,7 @@ class Wire:
     def was_never_read(self) -> bool:
         return 0 < self.sent_bytes <= far_unread_bytes(self._socket)
 
-    def end_writing(self) -> None:
+    def end_writing(self, *, is_whole: bool = True) -> None:
         with suppress(OSError):
             self._socket.shutdown(socket.SHUT_WR)
 

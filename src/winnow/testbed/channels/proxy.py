@@ -18,6 +18,7 @@ from itertools import count
 
 from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.conditions import affects
+from winnow.testbed.channels.hang_ups import HangUp
 from winnow.testbed.channels.owners import far_inode, sockets_of
 from winnow.testbed.channels.poller import OpenWire, Wire
 from winnow.testbed.channels.ports import LOOPBACK
@@ -30,7 +31,10 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, keys_of
 
 _MAX_RELAYS = 2000
-_DYING_S = 0.2  # the longest wait for a killed process's sockets to close, which holds all else up
+# Most killed processes let go of their sockets within this time, for which all else is held up.
+_QUICK_DEATH_S = 0.01
+# A slower one is waited for while the run goes on, for this long at least.
+_SLOW_DEATH_S = 0.2
 
 
 def wire_opener(
@@ -72,6 +76,7 @@ class Proxy:
         self._poller, self._warn = self.exchange.poller, self.exchange.recording.warn
         self._listeners: dict[Endpoint, socket.socket] = {}
         self._relays: list[Relay] = []
+        self._hang_ups: list[HangUp] = []
         # Each caller's latest connection to each port.
         self._latest: dict[tuple[ProcessId, Endpoint], Relay] = {}
         self._numbers = count()
@@ -93,18 +98,25 @@ class Proxy:
                 self._listeners[endpoint] = listener
                 self._poller.watch(listener.fileno(), partial(self._accept, endpoint))
 
-    def process_ended(self, process: ProcessId) -> None:
+    def process_ended(self, process: ProcessId, longest_s: float) -> None:
+        """Its peers are told once its sockets have closed, or else after `longest_s`."""
         for endpoint in [each for each in self._listeners if each.owner == process]:
             listener = self._listeners.pop(endpoint)
             self._poller.forget(listener.fileno())
             listener.close()
-        relays = [relay for relay in self._relays if process in relay.ends]
-        until_s = self._poller.real_s + _DYING_S
-        for relay in relays:
-            relay.await_end_of(process, until_s - self._poller.real_s)
-        for relay in relays:
-            relay.close_after(process)
+        for in_vain in [each for each in self._hang_ups if each.peer == process]:
+            in_vain.abandon()
+            self._hang_ups.remove(in_vain)
+        began_s = self._poller.real_s
+        for relay in [each for each in self._relays if process in each.ends]:
+            hang_up = relay.close_after(process, began_s + max(longest_s, _SLOW_DEATH_S))
+            if hang_up and hang_up.tend(began_s, began_s + _QUICK_DEATH_S - self._poller.real_s):
+                self._hang_ups.append(hang_up)
         self._wire_opener.cache_clear()  # the process may have new TLS keys when it starts again
+
+    def close(self) -> None:
+        while self._hang_ups:
+            self._hang_ups.pop().abandon()
 
     def reset(self, line: Line) -> bool:
         """Resets the connections that a `channel-reset` names. Returns False if there were none."""
@@ -123,7 +135,13 @@ class Proxy:
     def complaints(self) -> list[str]:
         return sorted({relay.complaint for relay in self._relays} - {""})
 
+    @property
+    def awaits_a_death(self) -> bool:
+        """Whether a killed process has yet to let go of a socket, so that its peer is not told."""
+        return any(each.awaits_a_death for each in self._hang_ups)
+
     def tend(self) -> None:
+        self._hang_ups = [each for each in self._hang_ups if each.tend(self._poller.real_s)]
         for endpoint in [each for each in self._restarting if self.has_started(each.owner)]:
             self._mark(endpoint)
         for relay in self._waiting_calls():

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 
 from winnow.testbed.channels.addresses import Endpoint, ProcessId
 from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.channels.hang_ups import HangUp
 from winnow.testbed.channels.poller import OpenWire, Wire, reset_on_close
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.framing.pieces import FramingError, Piece, Splitter
@@ -197,9 +198,9 @@ class Relay:
                     return
                 if sender.was_aborted:
                     return
-        for flow, _, receiver in ended:
+        for flow, sender, receiver in ended:
             if not flow.receiver_was_told:
-                receiver.end_writing()
+                receiver.end_writing(is_whole=not sender.may_be_cut_short)
                 flow.receiver_was_told = True
         if len(ended) == len(self._flows):
             self.close()
@@ -217,21 +218,21 @@ class Relay:
             sides = zip(self.wire_openers, (self.accepted, dialed), self._flows, strict=True)
             self._wires = [open_wire(end, flow.read, flow.end) for open_wire, end, flow in sides]
 
-    def await_end_of(self, process: ProcessId, timeout_s: float) -> None:
-        """Waits for the kernel to close the socket of a process that is dying."""
-        for owner, wire in zip(self.ends, self._wires, strict=False):
-            if owner == process and self.is_open:
-                wire.await_end(timeout_s)
-
-    def close_after(self, process: ProcessId) -> None:
-        """Shows the other end a close or a reset, whichever the dead process's socket gave."""
-        sides = zip(self.ends, self._wires, strict=False)
-        if any(owner == process and wire.was_aborted for owner, wire in sides):
-            for wire in self._wires:
-                wire.flush()
-            self.reset()
-        else:
+    def close_after(self, process: ProcessId, until_s: float) -> "HangUp | None":
+        """Stops relaying, since one end has died. Returns what is left to do for the other end."""
+        if not (self.is_open and self._wires) or self.caller == self.called.owner:
             self.close(resetting=[process])
+            return None
+        self._stop_relaying()
+        dead, survivor = self._wires if process == self.caller else reversed(self._wires)
+        other = self.called.owner if process == self.caller else self.caller
+        return HangUp(dead, survivor, other, until_s)
+
+    def _stop_relaying(self) -> None:
+        self.is_open = False
+        self._dial.cancel()
+        for flow in self._flows:
+            self.exchange.close(flow.channel)
 
     def reset(self) -> None:
         self.close(resetting=self.ends)
@@ -239,10 +240,7 @@ class Relay:
     def close(self, resetting: Collection[ProcessId] = ()) -> None:
         if not self.is_open:
             return
-        self.is_open = False
-        self._dial.cancel()
-        for flow in self._flows:
-            self.exchange.close(flow.channel)
+        self._stop_relaying()
         for process, wire in zip(self.ends, self._wires, strict=False):
             wire.close(reset=process in resetting)
         if not self._wires and self.caller in resetting:

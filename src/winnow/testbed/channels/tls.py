@@ -49,6 +49,8 @@ def tls_context(
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
+    if is_server:
+        context.num_tickets = 0  # unread, they would turn a caller's close into a reset
     if is_http2:
         context.set_alpn_protocols(["h2"])
     files = (keys.cert, keys.key)
@@ -81,6 +83,7 @@ class TlsWire(Wire):
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
         self._unencrypted = b""
         self._has_shaken_hands = False
+        self.may_be_cut_short = True
         self._decrypt(b"")  # a client speaks first
 
     @property
@@ -91,9 +94,12 @@ class TlsWire(Wire):
         self._unencrypted += data
         self._encrypt()
 
-    def end_writing(self) -> None:
-        with suppress(ssl.SSLError):
-            self._tls.unwrap()  # sends close_notify, and does not wait for the answer
+    def end_writing(self, *, is_whole: bool = True) -> None:
+        if is_whole:
+            with suppress(ssl.SSLError):
+                self._tls.unwrap()  # sends close_notify, and does not wait for the answer
+        else:
+            self._on_error = lambda _reason: None  # the reader may well answer with an alert
         self._encrypt()
         self.flush()
         super().end_writing()
@@ -115,10 +121,11 @@ class TlsWire(Wire):
                 self._has_shaken_hands = True
             while piece := self._tls.read(_READ_BYTES):
                 clear += piece
+            self.may_be_cut_short = False
         except ssl.SSLWantReadError:
             has_ended = False
         except ssl.SSLZeroReturnError:
-            pass
+            self.may_be_cut_short = False
         except ssl.SSLError as error:
             self._on_error(str(error.reason).lower().replace("_", " "))
         self._encrypt()
