@@ -73,6 +73,13 @@ def test_but_a_package_that_it_imports_from_outside_is() -> None:
     assert is_doubted("{python} run.py", "src/routing/paths.py", launcher)
 
 
+@pytest.mark.parametrize("settings", ["routing.yaml", "routing/settings.yaml"])
+@pytest.mark.parametrize("script", ["run.py", "bin/routing"])
+def test_whatever_its_launcher_and_its_settings_are_called(script: str, settings: str) -> None:
+    files = TargetFile(script, b"from routing.app import main"), TargetFile(settings, b"")
+    assert is_doubted(f"{{python}} {script}", "src/routing/paths.py", *files)
+
+
 def test_and_so_is_a_library_that_a_carried_program_loads_in_another_way() -> None:
     launcher = TargetFile("run.py", b"import ctypes; ctypes.CDLL('libpaths.so').serve()")
     assert is_doubted("{python} run.py", "src/routes.c", launcher)

@@ -103,8 +103,14 @@ def _names_own_software(text: str) -> bool:
 
 
 def _modules_from_outside(target: Target) -> set[str]:
-    paths = [PurePosixPath(file.path) for file in target.files]
-    own = {name for path in paths for name in (*path.parent.parts, path.stem)}
-    sources = (file.content for file in target.files if file.path.endswith(".py"))
+    """What the target's scripts import and it does not carry. `acme.yaml` is no module `acme`."""
+    files = {PurePosixPath(file.path): file.content for file in target.files}
+    modules = (path for path in files if path.suffix in (".py", ".pyc", ".so"))
+    own = {name for path in modules for name in (*path.parent.parts, path.name.split(".")[0])}
+    sources = (
+        content
+        for path, content in files.items()
+        if path.suffix in ("", ".py") or content.startswith(b"#!")
+    )
     named = {name.decode() for source in sources for name in _IMPORT.findall(source)}
     return named - own - sys.stdlib_module_names

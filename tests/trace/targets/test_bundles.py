@@ -80,6 +80,19 @@ def test_a_link_to_the_rest_of_the_working_tree_is_refused(tmp_path: Path, folde
         _bundle_of(dist.parent)
 
 
+def test_so_is_a_relative_one_unless_it_comes_back_in(tmp_path: Path) -> None:
+    (dist := tmp_path / "project/dist").mkdir(parents=True)
+    (dist / "program").write_text("own")
+    (dist / "start").symlink_to("../dist/program")
+    bundle = _bundle_of(dist.parent)
+    bundles.unpack_bundle(bundle, bundles.archive_of(bundle))
+    assert (bundles.unpacked_folder(bundle) / "start").read_text() == "own"
+    (dist.parent / "acl").mkdir()
+    (dist / "plugin").symlink_to("../acl")
+    with pytest.raises(BadInputError, match=r"plugin leads to .*acl"):
+        _bundle_of(dist.parent)
+
+
 def test_but_not_one_to_the_system_nor_one_that_a_root_file_system_means_for_itself(
     tmp_path: Path,
 ) -> None:

@@ -82,6 +82,19 @@ def test_a_linked_folder_travels_with_the_folder_that_it_is_in(tmp_path: Path) -
     assert [file.path for file in load_target(tmp_path).files] == ["plugins/acl/rules"]
 
 
+@pytest.mark.parametrize("pattern", ["**/*.py", "plugins/**/*.py"])
+def test_and_a_glob_with_two_stars_goes_into_it(tmp_path: Path, pattern: str) -> None:
+    for name in ("target/plugins", "acl/more"):
+        (tmp_path / name).mkdir(parents=True)
+    for name in ("target/plugins/own.py", "acl/rules.py", "acl/more/deep.py", "acl/notes"):
+        (tmp_path / name).touch()
+    (tmp_path / "target/plugins/acl").symlink_to("../../acl")
+    (tmp_path / "target/plugins/up").symlink_to("..")
+    (tmp_path / "target/target.toml").write_text(f'command = ["true"]\nfiles = ["{pattern}"]')
+    carried = {file.path for file in load_target(tmp_path / "target").files}
+    assert carried == {"plugins/own.py", "plugins/acl/rules.py", "plugins/acl/more/deep.py"}
+
+
 def test_a_file_is_never_unpacked_outside_its_folder(tmp_path: Path) -> None:
     target = Target("evil", ("true",), files=(TargetFile("../escaped", b""),))
     with pytest.raises(BadInputError, match="not inside"):

@@ -40,19 +40,26 @@ def members_of(folder: Path) -> Iterator[os.DirEntry[str]]:
 
 
 def inner_destination(link: Path, folder: Path) -> str | None:
-    """The relative path for a symbolic link that leads back into its folder by an absolute one.
+    """The relative path for a symbolic link that leads back into its folder from outside.
 
-    Every copy of the folder would otherwise run whatever is built in the original later.
+    A copy of the folder would otherwise run whatever is built in the original later, or nothing.
     """
-    written = link.readlink()
-    if is_fixed_place(written):
+    if goes_outside(link, folder):
+        written = link.parent / link.readlink()
         for place in (real_path(written.parent) / written.name, real_path(written)):
             if Path(os.path.normpath(place)).is_relative_to(folder):
                 return os.path.relpath(place, link.parent)
     return None
 
 
-def is_fixed_place(path: Path) -> bool:
+def goes_outside(link: Path, folder: Path) -> bool:
+    """Whether a symbolic link's path is absolute, or climbs out of the folder."""
+    written = link.readlink()
+    from_top = Path(os.path.normpath(link.parent.relative_to(folder) / written))
+    return _is_fixed_place(written) or from_top.parts[:1] == ("..",)
+
+
+def _is_fixed_place(path: Path) -> bool:
     """Whether a path is absolute, and unlike /dev/stdout means the same to every process."""
     own = ("/proc", "/dev/fd", "/dev/stdin", "/dev/stdout", "/dev/stderr")
     return path.is_absolute() and not any(map(path.is_relative_to, own))

@@ -104,13 +104,15 @@ def pack_bundle(folder: Path) -> Bundle:
 
 
 def links_into(tree: Path, folder: Path) -> Iterator[Path]:
-    """Yields the links in a bundle's folder that lead to the rest of `tree` by an absolute path.
+    """Yields the links in a bundle's folder that lead to the rest of `tree`.
 
-    A root file system means such a path for itself, if it has something there.
+    A root file system means an absolute path for itself, if it has something there.
     """
     for link in (Path(each.path) for each in archive.members_of(folder) if each.is_symlink()):
         written, place = link.readlink(), archive.real_path(link)
-        leads_out = archive.is_fixed_place(written) and not archive.inner_destination(link, folder)
+        leads_out = archive.goes_outside(link, folder) and not archive.inner_destination(
+            link, folder
+        )
         is_in_tree = leads_out and place.is_relative_to(tree) and place.exists()
         if is_in_tree and not os.path.lexists(f"{folder}{written}"):
             yield link

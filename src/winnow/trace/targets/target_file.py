@@ -327,7 +327,7 @@ def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
         keys = ("files", index)
         _check_inside(pattern, keys)
         try:
-            matches = list(folder.glob(pattern)) if PurePosixPath(pattern).parts else [folder]
+            matches = list(_matches(folder, pattern)) if PurePosixPath(pattern).parts else [folder]
         except (ValueError, OSError) as error:
             raise FlawError(keys, f'"{pattern}" is no glob (write it like "lib/*.py")') from error
         if not matches:
@@ -339,15 +339,34 @@ def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
                     yield path
 
 
+def _matches(folder: Path, pattern: str) -> Iterator[Path]:
+    """Like `glob`, but `**` goes into linked folders too."""
+    yield from folder.glob(pattern)
+    parts = PurePosixPath(pattern).parts
+    if "**" in parts:
+        at = parts.index("**")
+        for top in folder.glob("/".join(parts[:at])) if at else [folder]:
+            for path in _all_under(top):
+                if _is_link_to_enter(path, (top.resolve(),)):
+                    yield from path.glob("/".join(parts[at:]))
+
+
+def _is_link_to_enter(path: Path, above: tuple[Path, ...]) -> bool:
+    """Whether it is a link to a folder, and to none that would lead in a circle."""
+    return (
+        path.is_symlink()
+        and path.is_dir()
+        and not any(each.is_relative_to(path.resolve()) for each in (*above, path.parent.resolve()))
+    )
+
+
 def _all_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
     """Like `rglob`, but it goes into linked folders too, unless that would lead in a circle."""
     above = (*above, folder.resolve())
     for path in folder.rglob("*"):
         yield path
-        if path.is_symlink() and path.is_dir():
-            passed = (*above, path.parent.resolve())
-            if not any(each.is_relative_to(path.resolve()) for each in passed):
-                yield from _all_under(path, passed)
+        if _is_link_to_enter(path, above):
+            yield from _all_under(path, (*above, path.parent.resolve()))
 
 
 def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:
