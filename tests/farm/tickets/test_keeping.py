@@ -155,6 +155,20 @@ def test_the_issue_of_a_merged_bug_is_closed_as_a_duplicate(team: Team) -> None:
     assert [each["state"] for each in team.github.issues] == ["closed", "open"]
 
 
+@pytest.mark.parametrize("ticket", ["", "https://tracker.example/BUG-7"])
+def test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept(
+    team: Team, ticket: str
+) -> None:
+    issue = team.github.file("Routes are lost", "We saw this in the lab.", labels=["routing"])
+    team.set("a", ticket=issue["html_url"])
+    team.set("b", ticket=ticket)
+    team.run()
+    del team.bugs["a"]
+    team.set("b", merged=("a",))
+    assert (team.run(), team.run()) == (["closed #1 as its duplicate"], [])
+    assert {"name": "routing"} in issue["labels"]
+
+
 def test_it_is_reopened_when_the_merge_is_undone(team: Team) -> None:
     team.set("a")
     team.set("b")

@@ -32,6 +32,10 @@ class GitHubUser(Struct, frozen=True):
     login: str
 
 
+class Label(Struct, frozen=True):
+    name: str
+
+
 class Issue(Struct, frozen=True):
     """The fields of a GitHub issue that Winnow reads, under GitHub's own names."""
 
@@ -43,6 +47,7 @@ class Issue(Struct, frozen=True):
     state_reason: str | None = None
     closed_at: datetime | None = None
     assignees: tuple[GitHubUser, ...] = ()
+    labels: tuple[Label, ...] = ()
 
 
 class GitHub:

@@ -11,11 +11,11 @@ hidden marker, by the very call that makes the turn, since the comment may fail 
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from winnow.farm.tickets.github import EditedError, GitHub, Issue, MissingError
+from winnow.farm.tickets.github import LABEL, EditedError, GitHub, Issue, MissingError
 from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.words import counted
 
@@ -81,21 +81,27 @@ class TicketKeeper:
         if section and section[1] not in (bug.bug, *bug.merged):
             return bug, done  # the issue was filed for another bug, and follows only that one
         if issue is None:
-            if bug.ticket or not (issues or may_file):  # its ticket is in some other tracker
+            if bug.ticket:  # which is in some other tracker
+                of_merged = {at for it, at in self._filed if it in bug.merged}
+                duplicates = (each for each in issues if each.number in of_merged)
+                return bug, self._close_as_duplicates(duplicates, bug.ticket)
+            if not (issues or may_file):
                 return bug, done
             done.append("linked" if issues else "filed")
             issue = issues[0] if issues else self._file(bug)
             bug = self._edit_bug(bug.bug, BugEdit(ticket=issue.html_url))
-        merged = _Turn("closed", "not_planned", f"{_SAME_BUG} #{issue.number}.")
-        for other in issues:
-            if other.number != issue.number and self._turn(other, merged):
-                done.append(f"closed #{other.number} as its duplicate")
+        others = (each for each in issues if each.number != issue.number)
+        done += self._close_as_duplicates(others, f"#{issue.number}")
         turn = _turn_for(bug, issue)
         if not (turn or bug.muted) and issue.state_reason == "not_planned":
             turn = _UNMERGED if f"turn={quote(_SAME_BUG)}" in _last_turn_of(issue) else None
         if turn and self._turn(issue, turn):
             done.append("closed" if turn.state == "closed" else "reopened")
         return self._update(bug, issue, done), done
+
+    def _close_as_duplicates(self, issues: Iterable[Issue], of: str) -> list[str]:
+        turn = _Turn("closed", "not_planned", f"{_SAME_BUG} {of}.")
+        return [f"closed #{it.number} as its duplicate" for it in issues if self._turn(it, turn)]
 
     def _linked_issue(self, bug: Bug, issues: list[Issue]) -> Issue | None:
         """Finds the issue that the bug's ticket names, which a person may have filed by hand.
@@ -166,6 +172,8 @@ class TicketKeeper:
         ours = self._section_for(bug, story, section[1] if section else bug.bug, bug.owner)
         if not section:
             fields["body"] = f"{body}\n\n{ours}"
+            # Once its bug has been merged into another, only the label leads to this issue.
+            fields["labels"] = sorted({LABEL, *(each.name for each in issue.labels)})
         elif section[0].splitlines() != ours.splitlines():  # GitHub's editor changes line endings
             fields["body"] = body.replace(section[0], ours)
         if bug.title and issue.title != _title_of(bug):
