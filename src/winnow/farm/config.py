@@ -146,6 +146,8 @@ class CoordinatorConfig(Struct, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if len({token.secret for token in self.tokens}) < len(self.tokens):
             raise ValueError("two tokens share a secret, so one would get the other's rights")
+        if self.retention_days is not None and self.retention_days <= 0:
+            raise ValueError("retention_days must be above 0 (make it null to keep every trace)")
 
     def url_of(self, name: str) -> str:
         """Where clients reach the coordinator that has this name."""

@@ -1,3 +1,4 @@
+import json
 import stat
 from copy import deepcopy
 from pathlib import Path
@@ -5,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from winnow.farm.operate import configure, ports
+from winnow.farm.operate.local import LocalFarm
 from winnow.trace.errors import BadInputError
 
 STORES = ["s1", "s2", "s3", "s4", "s5"]
@@ -71,3 +73,13 @@ def test_a_farm_keeps_off_the_ports_of_outgoing_connections(
     monkeypatch.setattr("winnow.farm.operate.ports.ephemeral_ports", lambda: range(12_025, 32_768))
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     assert max(ports.claim_block(tmp_path) for _ in range(10)) < 12_000
+
+
+@pytest.mark.parametrize("days", [-1, 0])
+def test_a_retention_that_may_be_meant_as_for_ever_is_refused(tmp_path: Path, days: int) -> None:
+    farm = LocalFarm(tmp_path)
+    farm.create_if_new()
+    path = farm.config_folder / "coordinator.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"retention_days": days}))
+    with pytest.raises(BadInputError, match="retention_days must be above 0"):
+        farm.config()

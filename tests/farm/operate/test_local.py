@@ -58,6 +58,19 @@ def test_up_restarts_just_the_nodes_that_were_killed_at_the_same_url(folder: Pat
     assert not winnow("stores", "--dir", folder, status=3)["whole"]
 
 
+def test_a_copy_of_a_running_farm_is_not_taken_for_it(
+    folder: Path, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    LocalFarm(folder).create_if_new()
+    copy = shutil.copytree(folder, tmp_path_factory.mktemp("rehearsal") / "copy")
+    winnow("up", "--dir", folder, "--workers", 0, "--detach")
+    try:
+        for command in (["stores"], ["up", "--workers", "0", "--detach"]):
+            assert f"{folder} is running" in winnow(*command, "--dir", copy, status=2)["error"]
+    finally:
+        LocalFarm(copy).stop()
+
+
 def test_the_stores_are_whole_as_soon_as_up_returns(folder: Path) -> None:
     """One store starts late, so the others begin to compare their blobs without it."""
     farm = LocalFarm(folder)

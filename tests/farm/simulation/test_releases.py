@@ -52,3 +52,10 @@ def test_it_is_listed_as_missing_and_the_list_says_why() -> None:
     roster.hear("m", b'{"name": "old", "host": "host", "version": "1.0.0", "machine": "m"}')
     listed = [(each.state, each.version) for each in roster.workers()]
     assert listed == [("present", "1.0.0"), ("missing", "1.0.0 (another release)")]
+
+
+def test_so_is_a_worker_that_still_makes_a_doubtful_run_again_until_it_passes() -> None:
+    """Such workers gave their number as 2."""
+    roster = Roster(MemoryStorage().ledger)
+    roster.hear("m", msgspec.json.encode(Presence("old", "host", "1.0.0", "m", 2)))
+    assert [each.state for each in roster.workers()] == ["missing"]

@@ -81,6 +81,7 @@ def up(
         raise BadInputError("--bucket-endpoint needs --bucket")
     farm = LocalFarm(folder)
     farm.create_if_new(bucket=_bucket(bucket, bucket_endpoint) if bucket else None)
+    farm.require_no_running_twin()
     kept = farm.config().store.bucket
     if bucket and (not kept or bucket != kept.url or bucket_endpoint not in (None, kept.endpoint)):
         raise BadInputError(f"the farm in {folder} keeps its blobs elsewhere: choose a new folder")

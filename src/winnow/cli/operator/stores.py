@@ -98,7 +98,9 @@ def _config(folder: Path | None, config: Path | None) -> AnyConfig:
     from winnow.farm.operate.local import LocalFarm
 
     if folder is not None and config is None:
-        coordinator = LocalFarm(folder).config().coordinator
+        farm = LocalFarm(folder)
+        farm.require_no_running_twin()
+        coordinator = farm.config().coordinator
         return AnyConfig(coordinator.access, coordinator.rotation)
     if config is None or folder is not None:
         raise BadInputError("say which farm, with either --dir or --config")

@@ -70,6 +70,20 @@ def _inspect(pid: int) -> tuple[str | None, str]:
     return fields[0], f"{boot} {fields[19]}"
 
 
+def _folders_of_running_stores() -> set[Path]:
+    """The folders of the farms for which `winnow up` has a store running in our network."""
+    folders = set()
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            match os.fsdecode((process / "cmdline").read_bytes()).split("\0"):
+                case [_, "-m", "winnow.farm.launcher", "--config", config, *_]:
+                    folder = Path(config).parent.parent
+                    is_in_reach = (process / "ns/net").samefile("/proc/self/ns/net")
+                    if is_in_reach and (folder / "nodes.json").exists():
+                        folders.add(folder)
+    return folders
+
+
 class LocalFarm:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.resolve()
@@ -84,6 +98,24 @@ class LocalFarm:
         if not self.exists:
             raise BadInputError(f"{self.folder} holds no farm (`winnow up --dir` makes one)")
         return configure.load_farm(self.config_folder)
+
+    def require_no_running_twin(self) -> None:
+        """Raises BadInputError if a copy of this folder, or its original, has a store running.
+
+        That has the same ports and secrets, so it would answer whatever is asked of this farm.
+        """
+        ours = self.config().store.access
+        for twin in map(LocalFarm, _folders_of_running_stores() - {self.folder}):
+            try:
+                theirs = twin.config().store.access
+            except (BadInputError, OSError):
+                continue
+            is_twin = (theirs.ledger_secret, theirs.voters) == (ours.ledger_secret, ours.voters)
+            if is_twin and not twin.folder.samefile(self.folder):
+                raise BadInputError(
+                    f"the farm in {twin.folder} is running on the same ports as that in "
+                    f"{self.folder} (`winnow down --dir {twin.folder}` stops it)"
+                )
 
     def create_if_new(
         self, tls: bool = False, coordinators: int = 3, bucket: BucketConfig | None = None
