@@ -91,6 +91,23 @@ def test_a_start_script_does_not_show_that_two_bundles_are_different_controllers
     assert not may_be_renamed(replace(KESTREL, bundle=bundle), HERON)
 
 
+def _drifted(name: str, kept: int, program: str = "ctl.py") -> Target:
+    """A controller of a hundred lines, of which so many are as they were at first."""
+    lines = (f"the line number {at} of {name * (at >= kept)} its source" for at in range(100))
+    source = TargetFile(program, "\n".join(lines).encode())
+    return Target(name, (f"{{here}}/{program}", "{openflow_port}"), files=(source,))
+
+
+def test_a_controller_whose_source_has_drifted_is_known_in_a_folder_of_another_name() -> None:
+    old = _drifted("ctl", 100)
+    comparable_build(old, _drifted("workspace", 60))
+    for unsure in (_drifted("workspace", 30), _drifted("falcon", 60, "falcon.py")):
+        assert may_be_renamed(old, unsure)
+        with pytest.raises(BadInputError, match='give it `name = "ctl"`'):
+            comparable_build(old, unsure)
+    assert not may_be_renamed(old, _drifted("falcon", 10))
+
+
 def test_another_controller_is_refused_even_under_the_same_name() -> None:
     for other in (HERON, replace(KESTREL, files=HERON.files), Target("other", ("/bin/other",), 3)):
         with pytest.raises(BadInputError, match="is not a build of"):

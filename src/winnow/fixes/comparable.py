@@ -10,6 +10,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from winnow.fixes.handling import handled_as_recorded
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -19,6 +20,8 @@ from winnow.trace.targets.target import INVARIANTS, MAX_EARLIER_BUILDS, StatePat
 # though not to nothing, since a target file is often begun as a copy of another controller's.
 _SHARED_UNDER_ONE_NAME = 0.2
 _SHARED_UNDER_TWO_NAMES = 0.8
+# A target with no `name` is called after its folder, which changes from one checkout to the next.
+_SHARED_UNDER_ONE_COMMAND = 0.5
 # Shorter lines, such as "return None", are common to unrelated programs.
 _SHORTEST_TELLING_LINE = 20
 
@@ -41,13 +44,13 @@ def comparable_build(recorded: Target, build: Target) -> Target:
         quiet_s=old.quiet_s and max(old.quiet_s, new.quiet_s or 0.0),
     )
     return replace(
-        _with_seeds_drawn(recorded, build),
+        handled_as_recorded(recorded, _with_seeds_drawn(recorded, build)),
         check=check,
         states=_states(recorded, build),
         recorded=_with_code_that_judges(recorded),
-        inputs=recorded.inputs,
         switches=recorded.switches,
         fingerprints=recorded.fingerprints,
+        fuzz_finds_silent_hosts=recorded.fuzz_finds_silent_hosts,  # it decides what counts as lost
     )
 
 
@@ -91,13 +94,21 @@ def _states(recorded: Target, build: Target) -> tuple[StatePattern, ...]:
 
     A recorded one is added if the new build lacks that state, since a race may wait for it. It is
     also added if an invariant rests on it, and comes last so that it has the last word on a line.
+    A state that was a role stays one, since a replayed fault is aimed at whoever holds it.
     """
+    roles = {each.name: each.is_timed for each in recorded.states if each.is_role}
+    own = tuple(
+        replace(each, is_role=True, is_timed=roles[each.name])
+        if each.name in roles and each not in recorded.states
+        else each
+        for each in build.states
+    )
     judged = {each.state for each in recorded.check.declared}
     named = {state.name for state in build.states}
-    return build.states + tuple(
+    return own + tuple(
         each
         for each in recorded.states
-        if each.name not in named or (each.name in judged and each not in build.states)
+        if each.name not in named or (each.name in judged and each not in own)
     )
 
 
@@ -125,8 +136,8 @@ def _obstacle(recorded: Target, build: Target) -> str:
     if not is_one_controller(recorded, build):
         return (
             f'"{build.name}" is not a build of "{recorded.name}", to judge by its name and its '
-            "files (to try the same inputs on another controller, use `winnow export` and "
-            "`winnow record`)"
+            f'files (if it is, give it `name = "{recorded.name}"`; to try the same inputs on '
+            "another controller, use `winnow export` and `winnow record`)"
         )
     if len(recorded.earlier_builds) >= MAX_EARLIER_BUILDS:
         return "the trace has been passed on through too many builds (replay the first one)"
@@ -177,13 +188,29 @@ def is_one_controller(recorded: Target, build: Target) -> bool:
         # A picture or a table of data says nothing against their sources, if both have it.
         if _binaries(recorded) != _binaries(build):
             return False
+    least = _SHARED_UNDER_TWO_NAMES
+    if _commands(recorded) == _commands(build):
+        least = _SHARED_UNDER_ONE_COMMAND
+    return _shared(recorded, build) >= (_SHARED_UNDER_ONE_NAME if is_kindred else least)
+
+
+def _commands(target: Target) -> set[tuple[str, ...]]:
+    return {each.command for each in Layout(target).processes.values()}
+
+
+def _shared(recorded: Target, build: Target) -> float:
     old_lines, new_lines = _source_lines(recorded), _source_lines(build)
-    shared = len(old_lines & new_lines) / (min(len(old_lines), len(new_lines)) or 1)
-    return shared >= (_SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES)
+    return len(old_lines & new_lines) / (min(len(old_lines), len(new_lines)) or 1)
 
 
 def may_be_renamed(recorded: Target, build: Target) -> bool:
     """Whether two targets could be one controller, although their names and files differ."""
+    return lack_telling_sources(recorded, build) or (
+        _shared(recorded, build) >= _SHARED_UNDER_ONE_NAME
+    )
+
+
+def lack_telling_sources(recorded: Target, build: Target) -> bool:
     are_packaged = all(each.bundle or each.install for each in (recorded, build))
     return are_packaged or _names_decide(recorded, build)
 

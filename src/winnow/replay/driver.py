@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
+from winnow.replay import both_ways
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
@@ -17,6 +18,7 @@ from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
 from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError, StartError
+from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import TALK_OVER_UDP, Run, new_header, open_run
@@ -48,6 +50,7 @@ class Replayer:
     """
 
     _may_trace = True  # to order its timers, the controller must be traced even in real time
+    _may_run_twice = True
 
     def __init__(
         self,
@@ -69,7 +72,8 @@ class Replayer:
             )
         if target and target != recorded:
             # If an input's command fails only on this build, that must not pass for a fix.
-            options = replace(options, may_fail=_inputs_without_effect(trace))
+            failures = RecordedFailures(_inputs_without_effect(trace), trace.summary.warnings)
+            options = replace(options, may_fail=failures)
             # Nor must a process that does not come back.
             options = replace(options, may_stay_unready=KEPT_UNREADY in trace.summary.warnings)
         self._trace = trace
@@ -92,13 +96,33 @@ class Replayer:
 
         With `has_rival`, the replay runs on one core, and shares that with a busy loop once the
         controller has started. That shows whether the bug also comes back on a loaded machine.
+
+        If the build's own target file handles it otherwise than the recording did, it is replayed
+        both ways, and the worse outcome counts.
         """
+
+        def once(way: both_ways.Way, log: Path | None) -> Attempt:
+            return self._attempt(way, subsequence, log, real_time, has_rival)
+
+        if not both_ways.differ(self._target, self._trace):
+            return once("only", log)
+        return both_ways.worse_of(once, log) if self._may_run_twice else once("own", log)
+
+    def _attempt(
+        self,
+        way: both_ways.Way,
+        subsequence: Subsequence | None,
+        log: Path | None,
+        real_time: bool,
+        has_rival: bool,
+    ) -> Attempt:
         began_s, usage_before = time.monotonic(), Usage.so_far()
         asked, plan = subsequence, self._plan_for(subsequence)
         # A whole replay watches for all of `grace`, in case a build only delays the violation.
         options = replace(
             self._options,
             watches_out_grace=subsequence is None,
+            is_handled_as_its_own=way == "own",
             probes=self._trace.summary.follows_probe,
             orders_timers=self._may_trace and orders_timers(cue.line for cue in plan.cues),
         )
@@ -142,6 +166,7 @@ class Replayer:
                     player.has_drifted and strain.usage.is_crowded
                 )
                 attempt = replace(player.judge(attempt, strain), was_starved=was_starved)
+                attempt = both_ways.as_counted(attempt, way)
                 records = run.testbed.recording.since(0)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 if is_short and attempt.outcome != "inconclusive":
@@ -169,12 +194,12 @@ class Replayer:
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
         except SkippedTooSoonError:
-            return self.attempt(asked, log, True, has_rival)
+            return self._attempt(way, asked, log, True, has_rival)
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)
             return replace(
-                attempt,
+                both_ways.as_counted(attempt, way),
                 is_controllers_doing=error.is_controllers_doing,
                 has_flooded=isinstance(error, FloodError),
             )

@@ -43,6 +43,7 @@ Guide = Callable[[Stop], Stride | None]
 
 class SteppingReplayer(Replayer):
     _may_trace = False  # a debugger could not attach, so elections are left to chance
+    _may_run_twice = False
 
     def __init__(self, trace: Trace, target: Target | None, guide: Guide) -> None:
         super().__init__(trace, target, Options(real_time=True))

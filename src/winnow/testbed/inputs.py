@@ -56,10 +56,17 @@ def finish(testbed: Testbed, line: Line) -> None:
     if line.do == "controller-wipe" and isinstance(line.replica, int):
         _wipe(testbed, testbed.machines[line.replica], line.process)
     if line.do == "run" and isinstance(line.replica, int):
-        process = testbed.run_command(line.replica, line.command)
-        if process.exit_status != 0:
-            testbed.failed_commands += 1
-            testbed.recording.warn(f"`{' '.join(line.command)}` {process.ending_and_last_line}")
+        _run(testbed, line.replica, line.command)
+
+
+def _run(testbed: Testbed, machine: int, command: tuple[str, ...]) -> None:
+    words, own = " ".join(command), testbed.target.own_handling
+    if own and testbed.options.is_handled_as_its_own:
+        command = dict(own.commands).get(command, command)
+    if not command:
+        testbed.note_failed_command(f"it is not clear which command has replaced `{words}`")
+    elif (process := testbed.run_command(machine, command)).exit_status != 0:
+        testbed.note_failed_command(f"`{words}` {process.ending_and_last_line}")
 
 
 def _wipe(testbed: Testbed, machine: Machine, process: str | None) -> None:

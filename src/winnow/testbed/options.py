@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.trace.seeds import Seed
 
 
@@ -15,10 +16,14 @@ class Options(Struct, frozen=True):
     # Added to the controller's environment, over the target's own.
     env: dict[str, str] = {}
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
-    # The inputs, by number, whose commands may fail. If another does, the run gets no verdict.
-    may_fail: frozenset[int] | None = None  # None for all
     # Whether a partition of one channel or process excuses a restarted process that is not ready.
     may_stay_unready: bool = True
+    # The inputs whose commands may fail. If another does, the run gets no verdict.
+    may_fail: RecordedFailures | None = None  # None for all
+    # Whether to use the target's `own_handling`. It is off because only a replay on another build
+    # has one. Such a replay turns it on for one of its two runs, so that a renamed file cannot hide
+    # a bug. See journal/bug-a-new-target-file-hid-a-bug.md.
+    is_handled_as_its_own: bool = False
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a
     # timer may yet break something; how often one does was not measured. It is off because it costs
     # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".

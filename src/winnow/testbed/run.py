@@ -17,6 +17,7 @@ from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError, FloodError, StartError
+from winnow.testbed.failed_inputs import FailedInputs
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.installs import install
@@ -96,7 +97,7 @@ class Run:
         self._checked_after: dict[str, int] = {}
         self._has_seemed_deadlocked = False
         self._hang: str | None = ""  # the latest answer of `find_hang`
-        self._failed_inputs: list[int] = []
+        self._failed_inputs = FailedInputs(testbed.options.may_fail)
         self._strain: Strain | None = None
         self._usage_before = Usage.so_far()
 
@@ -219,24 +220,24 @@ class Run:
         if changed and KINDS[line.do].cuts_off and line.replica == master:
             cuts_traffic = testbed.datagrams.are_in_use or testbed.proxy.is_in_use(line)
             self._master_was_cut_off |= line.do != "partition" or cuts_traffic
-        failed_before = testbed.failed_commands
+        failed_before = len(testbed.failed_commands)
         inputs.finish(testbed, line)
         self._declared_inputs.finish(line)
         testbed.poller.tick()
         took_us = testbed.exchange.now_us - time_us
         recording.rewrite(position, Input(time_us, number, line, master, changed, took_us, leaders))
         # A command that failed because it crashed the controller has worked, so it does not count.
-        if testbed.failed_commands > failed_before and not testbed.crash:
-            self._note_failed(number, f"the command of input {number} failed")
+        if (failures := testbed.failed_commands[failed_before:]) and not testbed.crash:
+            self._note_failed(number, line, f"the command of input {number} failed", failures)
+        else:
+            self._failed_inputs.note_worked(line)
         if line.do == "partition" and changed and testbed.datagrams.have_leaked:
             recording.warn(_LETS_DATAGRAMS_THROUGH)
-            self._note_failed(number, f"the partition of input {number} cannot cut UDP")
+            self._note_failed(number, line, f"the partition of input {number} cannot cut UDP", [])
 
-    def _note_failed(self, number: int, what: str) -> None:
-        self._failed_inputs.append(number)
-        may_fail = self.testbed.options.may_fail
-        if may_fail is not None and number not in may_fail and not self._unjudged:
-            self._unjudged = f"{what}, so that input never happened"
+    def _note_failed(self, number: int, line: Line, what: str, warnings: list[str]) -> None:
+        if self._failed_inputs.note_failed(number, line, warnings) and not self._unjudged:
+            self._unjudged = ": ".join([f"{what}, so that input never happened", *warnings[:1]])
 
     def settle(self, line: Line, *, is_last: bool = False) -> None:
         """Waits until the network is quiet, and checks the invariants. The last such wait of a run
@@ -312,6 +313,7 @@ class Run:
         usage = Usage.so_far().since(self._usage_before)
         if self.testbed.clock.waited_s:
             usage = usage.with_timekeeper(self.testbed.clock.waited_s)
+        self._unjudged = self._unjudged or self._failed_inputs.doubt
         self._strain = Strain(usage, stalls, self._was_starved, self._unjudged, is_disk_full)
         return self._strain
 
@@ -345,7 +347,7 @@ class Run:
             violation=self.violation,
             unjudged=self._unjudged,
             late_violation_s=self.violation_seen_s if self._is_late else None,
-            failed_inputs=tuple(self._failed_inputs),
+            failed_inputs=tuple(self._failed_inputs.numbers),
             warnings=testbed.warnings,
             skipped_s=testbed.poller.skipped_s,
             why_real_time=testbed.clock.obstacle,
@@ -422,7 +424,9 @@ def open_run(
     with ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
-        testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
+        is_own = options.is_handled_as_its_own
+        target = header.target.handled_as_its_own if is_own else header.target
+        testbed = Testbed(target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())
         run = Run(header, testbed, writer, quiet_s)

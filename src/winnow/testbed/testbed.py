@@ -58,7 +58,7 @@ class Testbed(Deployment):
         self.has_probed = False  # with a probe that no recorded input would bring about again
         self.inputs = 0
         self.command: Process | None = None  # the one that the loop is waiting for
-        self.failed_commands = 0  # counts the inputs whose commands failed
+        self.failed_commands: list[str] = []  # how each of the inputs' commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
         self.slowed_s = 0.0  # the most that orderings can have put one clock behind another
         self.is_loading = False  # whether a restarted replica listens, but is not at work yet
@@ -492,6 +492,10 @@ class Testbed(Deployment):
         seen = {each.declared.name for each in self._state_invariants if each.has_had_a_value}
         names = (each.name for each in self.target.check.declared)
         return tuple(name for name in names if name not in seen | self.commands_tried)
+
+    def note_failed_command(self, warning: str) -> None:
+        self.failed_commands.append(warning)
+        self.recording.warn(warning)
 
     @property
     def warnings(self) -> tuple[str, ...]:

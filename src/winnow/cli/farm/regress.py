@@ -142,7 +142,7 @@ def _traces_of(
 
     The target's name may have changed since, as from "faucet-1.9" to "faucet-1.10". Under a name
     that the farm has never met, a compiled or packaged controller may be any of those that it
-    knows. Their bugs then stay in, and are inconclusive.
+    knows, and one in source any that it resembles. Their bugs then stay in, and are inconclusive.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
     from winnow.fixes.comparable import are_kindred, is_one_controller, may_be_renamed

@@ -1,4 +1,4 @@
-"""Notices that a compiled or packaged controller has the fixed bug of one with another name.
+"""Notices that a compiled, packaged or much changed controller has the fixed bug of another name.
 
 Neither its files nor the farm can show whether it is that controller renamed, or a second one. So
 nothing is demanded of it, and only a failure counts that leaves little doubt: the very same crash,

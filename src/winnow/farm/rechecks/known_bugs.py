@@ -30,7 +30,7 @@ from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
-from winnow.fixes.comparable import comparable_build, may_be_renamed
+from winnow.fixes.comparable import comparable_build, lack_telling_sources
 from winnow.fixes.replaying import ReplayOrder, TracesOfBug
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
@@ -223,7 +223,7 @@ def _is_renamed(recorded: Target, build: Target) -> bool:
     names = (re.findall(r"[^\W\d_]+", each.name.lower()) for each in (recorded, build))
     is_one_name = all(word == other for word, other in zip(*names, strict=False))
     is_one_program = (recorded.command, recorded.processes) == (build.command, build.processes)
-    return is_one_name or is_one_program or not may_be_renamed(recorded, build)
+    return is_one_name or is_one_program or not lack_telling_sources(recorded, build)
 
 
 def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:

@@ -42,17 +42,17 @@ class DeclaredInputs:
         whether there is anything left to do.
         """
         testbed = self._testbed
-        try:
-            declared = declaration_of(line, testbed.target)
-        except FlawError as flaw:
-            raise BadInputError(f"{describe_line(line)}: {flaw}") from flaw
+        declared = self._declaration_of(line)
+        if testbed.options.is_handled_as_its_own and not declared.can_carry_out(line):
+            testbed.note_failed_command(f'the input "{line.name}" now takes other values')
+            return
         has_failed = False
         for machine in self._machines(declared, line):
             process = testbed.run_command(machine, declared.command_for(line))
             if process.exit_status != 0:
                 has_failed = True
-                testbed.failed_commands += 1
-                testbed.recording.warn(f'{line.do} "{line.name}" {process.ending_and_last_line}')
+                ending = process.ending_and_last_line
+                testbed.note_failed_command(f'{line.do} "{line.name}" {ending}')
         if rules := declared.rules_for(line):
             self._rules.pop(subject_of(line), None)
             if has_failed:  # perhaps half-way, or after the change was made
@@ -60,6 +60,15 @@ class DeclaredInputs:
             elif line.do != "undo":
                 self._rules[subject_of(line)] = rules
             self._expect()
+
+    def _declaration_of(self, line: Line) -> DeclaredInput:
+        target = self._testbed.target
+        if self._testbed.options.is_handled_as_its_own:  # the line was made for the recorded table
+            return next(each for each in target.inputs if each.name == line.name)
+        try:
+            return declaration_of(line, target)
+        except FlawError as flaw:
+            raise BadInputError(f"{describe_line(line)}: {flaw}") from flaw
 
     def _machines(self, declared: DeclaredInput, line: Line) -> list[int]:
         if isinstance(line.replica, int):

@@ -64,6 +64,14 @@ class DeclaredInput(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         words = self.undo if line.do == "undo" else self.command
         return tuple(fill_in(word, _values(line)) for word in words)
 
+    def can_carry_out(self, line: Line) -> bool:
+        """Whether a line that was recorded with another build gives all that this command needs."""
+        words = self.undo if line.do == "undo" else self.command
+        used = {name for word in words for name in placeholders_in(word)}
+        drawn = used & {*FROM_TOPOLOGY, *self.arguments}
+        has_its_place = ("replica" in self.fields) == (line.replica is not None)
+        return bool(words) and has_its_place and drawn <= _values(line).keys()
+
     def rules_for(self, line: Line) -> tuple[ReachRule, ...]:
         values = _values(line)
         rules = []

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 from msgspec import UNSET, Struct, UnsetType, field
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
@@ -142,6 +142,16 @@ class Settings(Struct, frozen=True):
     seeds: tuple[VariableName, ...] = ()  # environment variables that seed its own randomness
 
 
+class Handling(Struct, frozen=True):
+    """How a build's own target file starts it and gives it its inputs. See fixes/handling.py."""
+
+    inputs: tuple[DeclaredInput, ...]
+    processes: tuple[ProcessSpec, ...]
+    logs: tuple[str, ...]
+    # Commands of recorded `run` inputs, each with the one that has replaced it, if that is known.
+    commands: tuple[tuple[tuple[str, ...], tuple[str, ...]], ...]
+
+
 class Target(Settings, frozen=True):
     """All that is needed to run a controller and to judge it. Every trace carries one."""
 
@@ -163,6 +173,14 @@ class Target(Settings, frozen=True):
     recorded_bundle: Bundle | None = None
     # When a trace is replayed on another build: the build whose own invariants judge this one.
     recorded: "Target | None" = None
+    # In such a replay the fields above have the recorded handling. This is set if its own differs.
+    own_handling: Handling | UnsetType = UNSET
+
+    @property
+    def handled_as_its_own(self) -> "Target":
+        if not (own := self.own_handling):
+            return self
+        return replace(self, inputs=own.inputs, processes=own.processes, logs=own.logs)
 
     @property
     def earlier_builds(self) -> list["Target"]:

@@ -134,6 +134,8 @@ def check_target(target: Target) -> None:
         check_target(target.recorded)
         if Layout(target.recorded).groups != Layout(target).groups:
             raise FlawError(("recorded",), "the recorded build has other machines")
+    if target.own_handling:
+        check_processes(target.handled_as_its_own)
     own = own_placeholders(target)
     for keys, text in texts_with_placeholders(target):
         author = _author_of_text(target, keys)

@@ -1,0 +1,227 @@
+"""A new target file may start a build otherwise, or give it its inputs otherwise. That hides no
+bug, and does not keep a true fix from passing.
+"""
+
+import json
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.fixes.scripted import DOWN, build, record
+from tests.fixes.test_blinded import HARM, ONE_LEADER, judged_by
+from tests.fixes.test_comparable import KESTREL
+from winnow import api
+from winnow.farm.messages import Audit
+from winnow.farm.worker.auditing import check_log
+from winnow.fixes.comparable import comparable_build
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.driver import Replayer
+from winnow.trace.file import read_trace
+from winnow.trace.targets.processes import ProcessSpec, Readiness
+from winnow.trace.targets.target import StatePattern
+from winnow.trace.targets.target_file import load_target
+
+DENY = {"do": "invoke", "name": "deny", "with": {"service": "23"}}
+
+
+def denying(script: str, arguments: str = "service = [22, 23]") -> str:
+    command = json.dumps(["sh", "-c", script])
+    return f'[[input]]\nname = "deny"\narguments = {{ {arguments} }}\ncommand = {command}\n'
+
+
+def watching(folder: Path, file: str, tables: str, react: str = "crash()") -> Path:
+    """It reacts to a port status once its policy file exists."""
+    return build(folder, f"if os.path.exists('{file}'): {react}", tables=tables)
+
+
+def replayed(trace: Path, new: Path) -> Attempt:
+    """A replay that the machine has spoilt is replaced, as it is in the check of a fix."""
+    for _ in range(10):
+        (attempt,) = api.replay(trace, target=new).attempts
+        print(attempt.outcome, attempt.reason)
+        if attempt.outcome != "inconclusive" or attempt.is_controllers_doing:
+            return attempt
+    raise AssertionError(attempt.reason)
+
+
+def outcome(trace: Path, new: Path) -> str:
+    attempt = replayed(trace, new)
+    assert attempt.outcome != "missed" or not attempt.violation
+    return attempt.outcome
+
+
+@pytest.fixture(scope="module")
+def denial(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    old = watching(tmp_path_factory.mktemp("old"), "acl", denying("echo {service} > acl"))
+    return record(old, DENY, DOWN)
+
+
+@pytest.mark.parametrize(
+    ("file", "table", "expected"),
+    [
+        ("policy", denying("echo {service} > policy"), "reproduced"),
+        ("acl", denying("true"), "reproduced"),
+        ("policy", denying("echo {port} > policy", "port = [23]"), "inconclusive"),
+        ("policy", denying("echo {service} > missing/policy"), "inconclusive"),
+    ],
+    ids=["renamed file", "emptied command", "renamed argument", "broken command"],
+)
+def test_changing_an_inputs_command_fixes_nothing(
+    denial: Path, tmp_path: Path, file: str, table: str, expected: str
+) -> None:
+    assert outcome(denial, watching(tmp_path, file, table)) == expected
+
+
+def test_a_fix_may_change_an_inputs_command(denial: Path, tmp_path: Path) -> None:
+    new = watching(tmp_path, "policy", denying("echo {service} > policy"), react="pass")
+    assert outcome(denial, new) == "missed"
+
+
+@pytest.mark.parametrize(("file", "script"), [("policy", "touch policy"), ("acl", "true")])
+def test_the_log_is_of_the_way_that_failed_and_another_worker_accepts_it(
+    denial: Path, tmp_path: Path, file: str, script: str
+) -> None:
+    trace, new = read_trace(denial), watching(tmp_path / "new", file, denying(script))
+    target = comparable_build(trace.header.target, load_target(new))
+    replayer, log = Replayer(trace, target), tmp_path / "log.trace"
+    attempt = replayer.attempt(None, log)
+    audit = Audit("", "", replayed=(Subsequence(()), attempt), is_whole=True)
+    check_log(audit, trace, replayer, target, log.read_bytes())
+    assert attempt.outcome == "reproduced" and api.replay(log).reproduced
+    assert set(tmp_path.iterdir()) == {new, log}
+
+
+def test_nor_does_replacing_one_of_the_fuzzers_commands(tmp_path: Path) -> None:
+    def touching(name: str, *files: str, react: str = "crash()") -> Path:
+        commands = json.dumps([["touch", each] for each in files])
+        return watching(tmp_path / name, files[0], f"[fuzz]\ncommands = {commands}", react)
+
+    touch = {"do": "run", "replica": 0, "command": ["touch", "acl"]}
+    trace = record(touching("old", "acl"), touch, DOWN)
+    assert outcome(trace, touching("renamed", "policy")) == "reproduced"
+    assert outcome(trace, touching("unclear", "policy", "other")) == "inconclusive"
+    assert outcome(trace, touching("mended", "policy", react="pass")) == "missed"
+
+
+def with_a_client(folder: Path, client: str, react: str = "crash()") -> Path:
+    watching(folder, "acl", denying("sh {here}/client.sh {service}"), react)
+    (folder / "client.sh").write_text(client)
+    target = folder / "target.toml"
+    target.write_text(f'files = ["client.sh"]\n{target.read_text()}')
+    return folder
+
+
+_UNANSWERED = '[ $1 = 22 ] && exit; touch acl; echo "no answer from $PWD to $$"; exit 1'
+
+
+@pytest.mark.parametrize(
+    ("client", "expected"),
+    [
+        ("echo no such module; exit 1", "inconclusive"),
+        ("exit 2", "inconclusive"),
+        (_UNANSWERED, "missed"),
+        ("true", "missed"),
+    ],
+)
+def test_a_command_that_failed_in_the_recording_may_not_fail_in_just_any_way(
+    tmp_path: Path, client: str, expected: str
+) -> None:
+    trace = record(with_a_client(tmp_path / "old", _UNANSWERED), DENY, DOWN)
+    react = "pass" if expected == "missed" else "crash()"
+    assert outcome(trace, with_a_client(tmp_path / "new", client, react)) == expected
+
+
+def test_a_fix_may_refuse_that_input_in_new_words_if_the_command_is_seen_to_work(
+    tmp_path: Path,
+) -> None:
+    harmless = DENY | {"with": {"service": "22"}}
+    trace = record(with_a_client(tmp_path / "old", _UNANSWERED), DENY, harmless, DOWN)
+    new = with_a_client(tmp_path / "new", "[ $1 = 22 ] && exit; echo refused; exit 9", "pass")
+    assert outcome(trace, new) == "missed"
+
+
+@pytest.mark.xfail(strict=True, reason="it looks exactly like a fix that refuses the input")
+def test_nor_may_a_broken_command_fail_in_the_recorded_words(tmp_path: Path) -> None:
+    trace = record(with_a_client(tmp_path / "old", "touch acl; exit 1"), DENY, DOWN)
+    assert outcome(trace, with_a_client(tmp_path / "new", "exit 1")) != "missed"
+
+
+_LOADING = "print('listening'); await asyncio.sleep(3); heard.add('table'); print('loaded')"
+_UNTIL_LOADED = "if 'table' not in heard: "
+_LOADED = 'ready = { log = "loaded" }'
+_SIDECAR = f"""
+[[process]]
+name = "sidecar"
+command = ["sh", "-c", "sleep 4; echo loaded; sleep 100000"]
+{_LOADED}
+"""
+
+
+def as_a_process(folder: Path, keys: str = "") -> Path:
+    target = folder / "target.toml"
+    lines = target.read_text().splitlines()
+    command = next(each for each in lines if each.startswith("command"))
+    lines.remove(command)
+    target.write_text("\n".join([*lines, '[[process]]\nname = "controller"', command, keys]))
+    return folder
+
+
+def loading(folder: Path, keys: str = "", react: str = "crash()", start: str = _LOADING) -> Path:
+    return as_a_process(build(folder, _UNTIL_LOADED + react, start), keys)
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [("", _LOADED), ('ready = { log = "listening" }', _LOADED), ("", _SIDECAR)],
+    ids=["new ready", "later ready", "slow sidecar"],
+)
+def test_holding_the_inputs_back_fixes_nothing_and_spoils_no_fix(
+    tmp_path: Path, before: str, after: str
+) -> None:
+    trace = record(loading(tmp_path / "old", before), DOWN)
+    assert outcome(trace, loading(tmp_path / "same", after)) == "reproduced"
+    assert outcome(trace, loading(tmp_path / "mended", after, "pass")) == "missed"
+
+
+def test_a_fix_may_reword_the_line_that_ready_waits_for(tmp_path: Path) -> None:
+    trace = record(loading(tmp_path / "old", 'ready = { log = "listening" }'), DOWN)
+    new = loading(tmp_path / "new", 'ready = { log = "serving" }', "pass", "print('serving')")
+    assert outcome(trace, new) == "missed"
+
+
+def test_a_build_that_only_misbehaves_before_it_is_ready_is_neither_blamed_nor_cleared(
+    tmp_path: Path,
+) -> None:
+    old = judged_by(tmp_path / "old", "[ ! -e harm ]", HARM)
+    new = judged_by(tmp_path / "new", "[ ! -e harm ]", _UNTIL_LOADED + HARM, start=_LOADING)
+    attempt = replayed(record(old, DOWN), as_a_process(new, _LOADED))
+    assert attempt.outcome == "inconclusive" and "shows only with the recorded" in attempt.reason
+
+
+def test_a_new_need_counts_only_if_it_is_of_a_new_process() -> None:
+    store, cache = (ProcessSpec(it, (it,), ready=Readiness("up")) for it in ("store", "cache"))
+    controller = ProcessSpec("controller", KESTREL.command)
+    old = replace(KESTREL, command=(), processes=(controller, store))
+    new = replace(old, processes=(replace(controller, needs=("store", "cache")), store, cache))
+    judged = comparable_build(old, new)
+    assert judged.processes == (replace(controller, needs=("cache",)), store, cache)
+    assert judged.handled_as_its_own.processes == new.processes
+
+
+def test_no_longer_reading_one_of_the_log_files_fixes_nothing(tmp_path: Path) -> None:
+    def logging(name: str, top: str) -> Path:
+        react = "print('leader is', replica, file=open(f'{replica}.log', 'a'), flush=True)"
+        start = "print('leader is 0')"
+        return build(tmp_path / name, react, start, replicas=2, top=top, tables=ONE_LEADER)
+
+    trace = record(logging("old", 'logs = ["{replica}.log"]'), DOWN)
+    assert outcome(trace, logging("new", "")) == "inconclusive"
+
+
+def test_a_role_and_what_counts_as_a_lost_host_stay_as_they_were_recorded() -> None:
+    old = replace(KESTREL, states=(StatePattern("leader", "leads", is_role=True),))
+    new = replace(old, states=(StatePattern("leader", "now leads"),))
+    judged = comparable_build(replace(old, fuzz_finds_silent_hosts=True), new)
+    assert judged.states == (StatePattern("leader", "now leads", is_role=True),)
+    assert judged.fuzz_finds_silent_hosts
