@@ -6,8 +6,8 @@
 
 **Cause.** The trace was copied, and a trace names a bundle only by its hash.
 
-**Fix.** It is exported as a standalone file, which holds the bundle too. If that fails, the plain trace is kept, and the job fails and says so.
+**Fix.** It is exported as a standalone file, which holds the bundle too. If that fails, the plain trace is kept, and the job fails and says so. A fuzzer that dies no longer takes its failures along either: up to 20 of them are kept.
 
-**Test.** `test_the_trace_that_is_kept_replays_once_the_runner_is_gone`.
+**Test.** `test_the_trace_that_is_kept_replays_once_the_runner_is_gone`, `test_what_the_fuzzer_found_before_it_died_is_kept`.
 
 **Cost.** The artifact has one copy of the bundle for each trace.

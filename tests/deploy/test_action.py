@@ -62,6 +62,16 @@ def test_a_sound_change_passes(tmp_path: Path) -> None:
     assert (status, "found nothing" in summary) == (0, True)
 
 
+def test_what_the_fuzzer_found_before_it_died_is_kept(trace: Path, tmp_path: Path) -> None:  # noqa: F811
+    action = action_that_finds(tmp_path)
+    (action / ".venv/bin/winnow").write_text(
+        f'#!/bin/sh\n[ "$1" = fuzz ] || exec {WINNOW} "$@"\nwhile [ "$1" != -o ]; do shift; done\n'
+        f'mkdir -p "$2/failures" && cp {trace} "$2/failures/one.trace"\nexit 2\n'
+    )
+    assert run_action(tmp_path, action, base="v1")[0] == 1
+    assert (tmp_path / "winnow/one.trace").read_bytes() == trace.read_bytes()
+
+
 @pytest.mark.usefixtures("trace")
 @pytest.mark.parametrize("is_in_base", [False, True])
 def test_a_new_bug_fails_only_the_change_that_brought_it(tmp_path: Path, is_in_base: bool) -> None:

@@ -80,6 +80,11 @@ def test_whatever_its_launcher_and_its_settings_are_called(script: str, settings
     assert is_doubted(f"{{python}} {script}", "src/routing/paths.py", *files)
 
 
+@pytest.mark.parametrize("changed", ["requirements.txt", "ci/requirements/run.txt", "uv.lock"])
+def test_and_so_is_a_new_version_of_such_a_package(changed: str) -> None:
+    assert is_doubted("{python} main.py", changed)
+
+
 def test_and_so_is_a_library_that_a_carried_program_loads_in_another_way() -> None:
     launcher = TargetFile("run.py", b"import ctypes; ctypes.CDLL('libpaths.so').serve()")
     assert is_doubted("{python} run.py", "src/routes.c", launcher)

@@ -18,6 +18,10 @@ from winnow.trace.targets.target import Target
 _DOCUMENTS = {".md", ".rst", ".adoc", ".png", ".jpg", ".svg", ".pdf"}
 _SETTINGS = (".conf", ".cfg", ".ini", ".yaml", ".yml")
 _COMPILED = {".c", ".cc", ".cpp", ".cxx", ".h", ".hpp", ".pyx", ".go", ".rs", ".java", ".cs"}
+_OF_DEPENDENCIES = re.compile(
+    r"(^|/)((requirements|constraints)[^/]*(/[^/]+)?\.(txt|in)|pyproject\.toml|setup\.(py|cfg)"
+    r"|Pipfile|(Pipfile|poetry|uv|pdm)\.lock|environment\.ya?ml)$"
+)
 _OF_TESTS = re.compile(r"(^|[/_.-])(tests?|examples?|bench(marks?)?)([/_.-]|$)")
 _INTERPRETER = re.compile(
     r"\{python\}|(.*/)?((python|pypy|lua)[\d.]*|java|node|perl|ruby|php|luajit|dotnet|mono|deno|bun"
@@ -29,7 +33,7 @@ _SHELL_SCRIPT = re.compile(rb"#!.*\b(ba|da|z)?sh\b")
 _WRAPPING = re.compile(r"(.*/)?(env|nice|nohup|setsid|stdbuf|taskset|timeout)|-.*|\d[^/]*|\w+=.*")
 _OPTIONS_VALUE = re.compile(r"-\S+ [A-Z][A-Z\d_]*")  # as in `timeout -s KILL`
 _WORD = re.compile(r"[\w./{}-]+")
-_IMPORT = re.compile(rb"^[ \t]*(?:from|import)[ \t]+(\w+)", re.MULTILINE)
+_IMPORT = re.compile(rb"(?:^|;)[ \t]*(?:from|import)[ \t]+(\w[\w., \t]*)", re.MULTILINE)
 
 
 def doubt_about(
@@ -54,6 +58,7 @@ def doubt_about(
     paths = [*map(PurePosixPath, changed)]
     others = [path for path in paths if path not in harmless and path.suffix not in _DOCUMENTS]
     imported = _modules_from_outside(target)
+    is_self_contained = bool(target.install or target.bundle)
     for path in others:
         if from_outside:
             return f"{path} has changed, and the target takes {from_outside} from outside the clone"
@@ -62,9 +67,12 @@ def doubt_about(
         if names := imported & {*path.parent.parts, path.stem}:
             return f"{path} has changed, and the target imports an installed `{min(names)}`"
         # Nothing has compiled it for the clone, so any library or helper made of it is today's.
-        is_compiled = path.suffix in _COMPILED and not _OF_TESTS.search(str(path))
-        if is_compiled and not (target.install or target.bundle):
+        if path.suffix in _COMPILED and not (_OF_TESTS.search(str(path)) or is_self_contained):
             return f"{path} has changed, and the target may load what was compiled from it"
+    # Even a list that the target carries has not been installed for the clone.
+    for path in paths if imported and not is_self_contained else ():
+        if _OF_DEPENDENCIES.search(str(path)):
+            return f"{path} has changed, and the target imports an installed `{min(imported)}`"
     return ""
 
 
@@ -112,5 +120,11 @@ def _modules_from_outside(target: Target) -> set[str]:
         for path, content in files.items()
         if path.suffix in ("", ".py") or content.startswith(b"#!")
     )
-    named = {name.decode() for source in sources for name in _IMPORT.findall(source)}
+    lists = (names.decode() for source in sources for names in _IMPORT.findall(source))
+    named = {
+        re.split(r"\W", name.strip())[0]
+        for names in lists
+        for name in re.split(r"\simport\b", names)[0].split(",")
+        if name.strip()
+    }
     return named - own - sys.stdlib_module_names

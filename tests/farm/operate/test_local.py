@@ -71,6 +71,18 @@ def test_a_copy_of_a_running_farm_is_not_taken_for_it(
         LocalFarm(copy).stop()
 
 
+def test_a_farm_that_lacks_its_stores_file_keeps_its_other_secrets(folder: Path) -> None:
+    farm = LocalFarm(folder)
+    farm.create_if_new(tls=True)
+    farm.start(farm.plan(0)[:1])
+    farm.stop()
+    (farm.config_folder / "store.json").unlink()
+    before = {path: path.read_bytes() for path in farm.config_folder.glob("*.*")}
+    winnow("configure", "-o", farm.config_folder, "--workers", "w4", status=2)
+    winnow("up", "--dir", folder, "--workers", 0, "--detach", status=2)
+    assert {path: path.read_bytes() for path in farm.config_folder.glob("*.*")} == before
+
+
 def test_the_stores_are_whole_as_soon_as_up_returns(folder: Path) -> None:
     """One store starts late, so the others begin to compare their blobs without it."""
     farm = LocalFarm(folder)

@@ -213,6 +213,7 @@ def configure(
     if bucket_endpoint and not bucket:
         raise BadInputError("--bucket-endpoint needs --bucket")
     if is_new:
+        files.require_no_secrets(out)
         store_hosts = [files.LOOPBACK] * 5 if stores is None else _hosts(stores)
         hosts = [files.LOOPBACK] * 3 if coordinators is None else _hosts(coordinators)
         farm = files.new_farm(store_hosts, hosts, port or files.FIRST_PORT, tls)

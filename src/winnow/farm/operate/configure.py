@@ -175,6 +175,16 @@ class Farm(Struct):
             role.access = structs.replace(role.access, **changes)
 
 
+def require_no_secrets(folder: Path) -> None:
+    """Raises BadInputError if a new farm in this folder would replace the files of another."""
+    for name in (COORDINATOR_FILE, WORKER_FILE, AUTHORITY_KEY_FILE):
+        if (folder / name).exists():
+            raise BadInputError(
+                f"{folder} holds a farm's {name}, but not its {STORE_FILE} (copy that there from "
+                "a store, or choose another folder for a new farm)"
+            )
+
+
 def new_farm(
     store_hosts: Sequence[str] = (LOOPBACK,) * REPLICAS,
     coordinator_hosts: Sequence[str] = (LOOPBACK,) * 3,

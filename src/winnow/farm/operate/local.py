@@ -127,6 +127,8 @@ class LocalFarm:
         with self._locked():
             if self.exists:
                 return
+            if self.nodes():  # otherwise its making was only interrupted
+                configure.require_no_secrets(self.config_folder)
             self.config_folder.mkdir(mode=0o700, exist_ok=True)
             hosts, port = (
                 (configure.LOOPBACK,) * coordinators,
