@@ -75,10 +75,10 @@ async def test_a_worker_can_tell_whether_three_stores_are_within_its_reach(rig: 
 
 @contextlib.asynccontextmanager
 async def losing_large_packets(
-    store: StoreAddress, way: str, after_bytes: int = 0
+    store: StoreAddress, way: str, after_bytes: int = 0, closes: bool = False
 ) -> AsyncIterator[StoreAddress]:
     """Gives another address of the store, at which a connection stalls at its first full packet
-    once it has carried `after_bytes`.
+    once it has carried `after_bytes`. With `closes`, it is closed instead.
     """
 
     async def pass_on(source: asyncio.StreamReader, sink: asyncio.StreamWriter, at: str) -> None:
@@ -87,6 +87,8 @@ async def losing_large_packets(
             while data := await source.read(2**16):
                 carried_bytes += len(data)
                 is_stalled |= at == way and len(data) > 1400 and carried_bytes > after_bytes
+                if is_stalled and closes:
+                    return
                 sink.write(b"" if is_stalled else data)
 
     async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -154,6 +156,20 @@ async def test_or_if_downloads_stall_only_after_a_whole_chunk(
                 monkeypatch.undo()
                 stalling._stores = sound
                 assert await stalling.are_in_reach()
+
+
+async def test_but_not_if_connections_are_closed_after_a_whole_chunk(rig: BlobRig) -> None:
+    """A download goes on at once over another connection, and loses no time."""
+    access = rig.farm.worker.access
+    async with rig.client(worker=True) as blobs:
+        saved = await blobs.put(LARGE)
+    async with contextlib.AsyncExitStack() as stack:
+        paths = (losing_large_packets(store, "down", 1_200_000, True) for store in access.stores)
+        stores = tuple([await stack.enter_async_context(path) for path in paths])
+        async with connect_blobs(structs.replace(access, stores=stores)) as blobs:
+            assert await blobs.get(saved) == LARGE
+            # It may first use up the connections that the download has left open.
+            assert any([await blobs.are_in_reach() for _ in range(3)])
 
 
 async def test_a_link_that_is_only_slow_is_not_taken_for_one_that_stalls(

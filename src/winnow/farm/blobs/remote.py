@@ -184,9 +184,18 @@ class RemoteStore:
         for SILENCE_S, so a slow link passes, however long it takes.
         """
         # A store sends one chunk at most, and the calls that follow each other share a connection.
-        await self._rehearse_once(up_bytes, min(down_bytes, CHUNK_BYTES))
+        await self._rehearse_a_chunk(up_bytes, min(down_bytes, CHUNK_BYTES))
         for start in range(CHUNK_BYTES, down_bytes, CHUNK_BYTES):
-            await self._rehearse_once(0, min(down_bytes - start, CHUNK_BYTES))
+            await self._rehearse_a_chunk(0, min(down_bytes - start, CHUNK_BYTES))
+
+    async def _rehearse_a_chunk(self, up_bytes: int, down_bytes: int) -> None:
+        """If the connection is closed, it goes on over another one, as a download does at once."""
+        try:
+            await self._rehearse_once(up_bytes, down_bytes)
+        except CallFailedError as failure:
+            if failure.__cause__ is None or isinstance(failure.__cause__, TimeoutError):
+                raise
+            await self._rehearse_once(up_bytes, down_bytes)
 
     async def _rehearse_once(self, up_bytes: int, down_bytes: int) -> None:
         async def zeros() -> AsyncIterator[bytes]:
