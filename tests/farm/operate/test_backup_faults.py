@@ -611,6 +611,28 @@ async def test_a_restored_ledger_does_not_take_a_fresh_trace_for_an_old_one(
     await expire(rig, trace)
 
 
+async def test_nor_does_a_ledger_that_went_on_without_its_last_writes(rig: Rig) -> None:
+    """The trace was submitted again, and only three disks that are then lost know of that."""
+    trace = (await submit(rig, a_trace(0), "first", minimize=False)).trace
+    await rig.whole(*STORES)
+    await rig.kill("store4", "store5")
+    between_unix_s = time.time()
+    await asyncio.sleep(1)  # a decree is dated in whole seconds
+    await submit(rig, a_trace(0), "again", minimize=False)
+    await rig.kill(*STORES[:3])
+    for name in STORES[:3]:
+        shutil.rmtree(rig.farm.folder_of(name) / "ledger")
+    rig.start(*STORES)
+    await rig.wait_for(lambda report: "waiting for an operator" in report.detail, *STORES)
+    await winnow(rig, "stores", "--go-on")
+    await rig.whole(*STORES)
+    async with rig.client("sweeper") as storage:
+        registry = Frontend(storage, Catalog(storage.ledger)).registry
+        assert await patiently(lambda: registry.sweep(between_unix_s)) == 0
+        assert await patiently(lambda: storage.blobs.get(trace)) == a_trace(0)
+    await expire(rig, trace)
+
+
 async def test_the_retention_frees_a_trace_after_a_restore_was_undone(
     rig: Rig, tmp_path: Path
 ) -> None:

@@ -10,7 +10,7 @@ from bench.storage.rig import STORES, Rig, patiently, running_stores
 from tests.farm.operate.test_backup_faults import a_trace, copies_of, submit, winnow
 from tests.farm.records.test_earlier_farms import farm_of
 from winnow.farm.frontend import Frontend
-from winnow.farm.operate import lost_blobs
+from winnow.farm.operate import lost_blobs, named_blobs
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
@@ -144,3 +144,22 @@ async def test_a_backup_and_its_restore_report_a_new_loss_but_not_one_that_was_g
     await remove_while_stopped(rig, new)
     assert (await back_up(access, tmp_path / "backup")).missing == [new]
     assert (await restore(access, tmp_path / "backup", may_replace=True)).missing == [new]
+
+
+async def test_a_blob_that_was_given_up_is_looked_for_again_once_a_restore_has_put_it_back(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(named_blobs, "MOST_IN_AN_APPEND", 2)
+    access, saved = rig.farm.config().store.access, tmp_path / "backup"
+    traces = sorted([(await submit(rig, a_trace(at), f"key{at}")).trace for at in range(3)])
+    await back_up(access, saved)
+    for_good = (await submit(rig, a_trace(3), "in no backup")).trace
+    await remove_while_stopped(rig, *traces, for_good)
+    await find_lost_blobs(access, give_up=True)
+    await back_up(access, saved)
+    assert not (await restore(access, saved, may_replace=True)).missing
+    await rig.whole(*STORES)
+    await remove_while_stopped(rig, *traces)
+    assert await find_lost_blobs(access) == traces
+    assert await find_lost_blobs(access, give_up=True) == traces
+    assert await find_lost_blobs(access) == []

@@ -298,26 +298,28 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
             await patiently(partial(_require_unused, access))
         base = restores.draw_base()
         async with connect_blobs(access) as blobs:
-            inherited = await _put_back(blobs, source, named, transfer, base)
+            restored, inherited = await _put_back(blobs, source, named, transfer, base)
         if not may_replace:
             await patiently(partial(_require_unused, access))
         await backup.open()
         with contextlib.closing(backup):
-            backup.apply([[restores.record_of(base, inherited)]])
+            wanted_again = named.wanted_again(restored, transfer.version)
+            backup.apply([[*wanted_again, restores.record_of(base, inherited)]])
             await epochs.decree(access, backup)
     return transfer
 
 
 async def _put_back(
     blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer, base: int
-) -> list[int]:
+) -> tuple[set[str], list[int]]:
     """Uploads a backup's blobs, and notes those that neither it nor the farm has a good copy of.
 
     They are saved as the generation `base`, which nothing but the restored ledger can delete. The
     folder also has every trace that the retention has deleted since the first backup. Those are
     left out, since nothing would delete them again.
 
-    Returns the bases of the farm's own copies of the blobs that are named and were not uploaded.
+    Returns the blobs that it has uploaded, and the bases of the farm's own copies of the others
+    that are named.
     """
     earlier = await _keys_on_the_farm(blobs)
     restored: set[str] = set()
@@ -350,7 +352,7 @@ async def _put_back(
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing = _still_wanted(transfer.missing, named)
     kept = (key for blob_id in named.all() - restored for key in earlier.get(blob_id, ()))
-    return restores.bases_among(key.generation for key in kept)
+    return restored, restores.bases_among(key.generation for key in kept)
 
 
 async def _keys_on_the_farm(blobs: StoredBlobs) -> dict[str, list[Key]]:

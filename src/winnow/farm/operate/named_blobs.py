@@ -7,6 +7,7 @@ that names a blob must be added to these shapes.
 
 import contextlib
 import sqlite3
+import uuid
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -17,12 +18,16 @@ from msgspec import Struct
 from winnow.farm.jobs import OPEN_STATES
 from winnow.farm.store.calls import Write
 from winnow.farm.store.interface import EMPTY, Append
+from winnow.farm.store.ledger import RECORD_FORMAT
 from winnow.trace.hashing import is_blob_id
 
 NAMING_LOGS = ("trace.*", "bundle.*", "job.*", "search.*", "triage")
 # Each entry of this log has a blob that an operator has given up, and the version of the ledger
 # that had last named it. One that is named again later has been saved again, and counts as ever.
 GIVEN_UP_LOG = "given-up"
+# A restore that puts such a blob back writes this in place of a version.
+_NEVER = -1
+MOST_IN_AN_APPEND = 2000
 
 
 class _TraceMark(Struct):
@@ -89,6 +94,7 @@ class NamedBlobs:
         self._saved: dict[str, int] = {}  # with the version of each trace's mark
         self._deleted: set[str] = set()
         self._given_up: dict[str, int] = {}
+        self._given_up_version = EMPTY
         self._nights: dict[str, _NightBlobs] = {}
         self._lessons: dict[str, dict[str, int]] = {}  # of open nights, with their versions
         self._read_up_to = EMPTY
@@ -118,7 +124,20 @@ class NamedBlobs:
         return max(self._for_good.get(blob, EMPTY), self.marked_at(blob))
 
     def is_given_up(self, blob: str) -> bool:
-        return self._given_up.get(blob, -1) >= self.named_at(blob)
+        return self._given_up.get(blob, _NEVER) >= self.named_at(blob)
+
+    def wanted_again(self, blobs: Iterable[str], version: int) -> list[Write]:
+        """The writes after which those of these blobs that were given up count as ever.
+
+        They must be the next writes of a ledger that is at this version.
+        """
+        entries = [msgspec.json.encode((blob, _NEVER)) for blob in blobs if self.is_given_up(blob)]
+        writes, after = [], self._given_up_version
+        for start in range(0, len(entries), MOST_IN_AN_APPEND):
+            some = tuple(entries[start : start + MOST_IN_AN_APPEND])
+            writes.append(Write(GIVEN_UP_LOG, after, uuid.uuid4().hex, some, RECORD_FORMAT))
+            after = version + len(writes)
+        return writes
 
     def read_ledger(self, path: Path) -> None:
         """Takes in the rows that have been added since the last call. It blocks."""
@@ -132,6 +151,8 @@ class NamedBlobs:
     def take(self, append: Append) -> None:
         """The appends that match one of NAMING_LOGS must come in the order of their versions."""
         self._version = append.version
+        if append.log == GIVEN_UP_LOG:
+            self._given_up_version = append.version
         for entry in append.entries:
             # The farm can make nothing of a record of another shape either.
             with contextlib.suppress(msgspec.DecodeError, RecursionError):
