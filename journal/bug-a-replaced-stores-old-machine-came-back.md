@@ -18,18 +18,39 @@ An independent check of that fix found three flaws, which are mended:
 - While one store was lost, a store that was to move left as soon as two others had been restarted, which stopped the farm. Now one that is confirming writes leaves only if its successor answers, or all four others are confirming writes. If it loses touch or restarts meanwhile, it still stays out, so the guide says to start the new store first.
 - Two old machines counted in each other's favour, came in while two stores were lost, and stopped the farm. Now a store's favour does not count if one of those against has retired its address too.
 
+Three ways to lose data were left after that, and are mended too:
+
+- **The store was replaced before the upgrade,** so no store remembered the old address. Its old machine, of an earlier release, started an epoch without 30 acknowledged writes. Now a heartbeat or a cold start of an earlier release is taken only if the machine that is listed under that name has itself shown such a release, whether or not the store is known to have moved.
+- **That old machine was upgraded too,** and then looked like a new one that nobody lists yet. But a new machine has an empty disk. So a store whose disk has data and no `addresses.json` stays out while more of the others list another machine than list it.
+- **An old machine that had heard from nobody took uploads,** from the moment that its cut healed until it had asked again. So did the old machine of a sixth store, for as long as it ran, since only the first five asked. Now every store asks. It takes uploads only for 10 s after it has heard, with no objection, from two of the first five or from one that is confirming writes (`blobs/leave.py`). That costs a rightful store next to nothing, since no blob can be saved without two other stores anyway. It gives out its blobs all the while.
+
+Three more faults came to light, the first in an independent check of the fix:
+
+- A store that moved back to a host that it had before waited until most of the others listed it. While another store was lost, those could not be restarted without its vote, so the guide's steps stopped the farm. Now a store that has retired any address reads its configuration's file again, and does not call an address retired that the file lists.
+- A store that was to move counted as needed only while it was confirming writes. So it left during an election, and stopped the farm if two others were away. Now it is enough that it stays in touch with two others. That also keeps in two stores that have moved, if the only other one that runs has an old configuration.
+- `winnow stores --go-on` and a restore stopped all the other stores before one that stays out refused to take part, so a farm that worked was left waiting. Now they refuse before they stop any, and name the store. To leave it out unasked would drop its last writes, should it be the rightful machine.
+
 **Test.** `tests/farm/launcher/test_replaced.py` has real stores, and `test_addresses.py` beside it has the rule. See also `test_a_store_does_not_answer_the_greetings_of_a_replaced_machine`.
 
-**Cost.** Each store asks the other four for their reports twice a second. A new store waits until most of the others list it if the old one is still at work, or if it moves back to a host that it had before. A blob server starts up to 3 s later if other machines are silent.
+**Cost.** Each store asks the first five for their reports twice a second. A new store waits until most of the others list it if the old one is still at work, or if it brings along a disk that only an earlier release has used. A store of an earlier release that moves is not heard by an upgraded one until that lists it. A blob server starts up to 3 s later if other machines are silent. A store that is cut off from the others, or whose launcher hangs, refuses uploads after 10 s.
 
 ## What is left
 
-**This part is open.** NATS takes any server that has the secret. An old machine whose cut heals is therefore part of NATS's cluster until it has asked the others, which took under a second when it was measured. One that runs an earlier release never asks, so it still knocks out its replacement, though it confirms no write.
+**These parts are open,** and their tests are expected to fail.
 
-If the store was also replaced before the others were upgraded, none of them remembers the old address. The old machine can then stand in while its replacement is down, and counts as a bad disk. So can one that answers at the very address that the others list.
+**An old machine of an earlier release knocks out its replacement,** though it confirms no write and starts no epoch. NATS takes any server that has the secret, and such a release never asks whether it has been replaced. (One of this release is part of NATS's cluster until it has asked, which took under a second when it was measured.) Three ways to shut it out were weighed, and none was built:
 
-An old machine that hears from no other store cannot be told from a rightful one, which must serve its blobs while the others are away. So it runs its blob server, and when a cut heals it takes uploads from nodes with the old configuration until it has asked again, a few seconds later. Those blobs have two copies on the farm's stores until they are repaired. `test_an_old_machine_that_has_heard_from_nobody_takes_no_blobs` shows this, and is expected to fail. An earlier release takes such uploads for as long as it runs.
+- A password for the routes that changes with the addresses would cut the routes of the stores that are restarted in turn.
+- It could be refused the ledger with which it catches up. But it asks just as `winnow backup` of its release does, and one that was only cut off need not ask at all.
+- The replacement could tell it to stop voting, over and over. But then it would send the ledger's secret, for ever, to an address that may by now be a stranger's.
 
-A password for the routes that changes with the addresses would shut any release out. It was not built, since the stores that are restarted in turn would lose their routes to the others.
+`winnow configure --rotate-secrets` does shut it out. The test is `test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replacement`.
 
-`test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replacement` shows the disturbance, and `test_a_machine_that_was_replaced_before_the_upgrade_loses_no_writes` shows the loss of 30 acknowledged writes. Both are expected to fail.
+**It also takes uploads from nodes that have the old configuration,** such as the coordinator on that same machine. Those blobs have two copies on the farm's stores until they are repaired, which takes seconds if the replacement is up, and two minutes if not. No store can prevent that. The other two stores get the very same requests as from a rightful coordinator that has not been upgraded yet, which they must serve, and the third request goes from one old program to another. An upgraded coordinator with the old configuration could learn from the stores' reports not to count that copy. That was not built, since it would help neither workers nor the coordinator on the old machine. The test is `test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob`.
+
+**An old machine of this release can stand in while its replacement is down, if it has an empty disk and no store remembers its address.** It then counts as a bad disk. No rule can tell it from a new machine: both have an empty disk and a configuration that lists them, and the others list a machine that does not answer. And a new machine must vote at once, or two lost stores could never be replaced. The same goes for one that answers at the very address that the others list. The test is `test_an_old_machine_that_nobody_remembers_stays_out_with_an_empty_disk_too`.
+
+**A rightful store stays out in two cases, in which it looks like an old machine.** Nothing is lost, but the farm stops if fewer than three are left, until all five have one configuration.
+
+- The others have been restarted with a new address for it before the new machine was started, and it then restarts or loses touch. It gets the same answers as an old machine whose replacement is down. The test is `test_a_store_that_is_to_move_may_restart_while_the_others_need_it`.
+- Two stores have moved, a third has been given its old configuration again, the other two are lost, and one of the pair restarts or loses touch. The pair gets the same answers as the old machines of two stores that have moved back to their first hosts. `winnow stores` now names a store that lists another at the wrong address, and it is enough to give that one the right file. The test is `test_one_old_configuration_does_not_keep_out_two_stores_that_have_moved`.

@@ -159,14 +159,27 @@
   serial: 1
   any_errors_fatal: true
   tasks:
+    # After a store has moved, no other is whole until it has been restarted with the new address.
+    # Until then it is enough that all of them serve.
     - name: Restart it once all are whole, and wait until they are whole again
       ansible.builtin.shell:
         removes: "/run/{{ item }}.outdated"
         cmd: |
           set -e
-          /opt/winnow/bin/winnow stores --config /etc/winnow/store.json --wait 3600
+          await_the_stores() {
+            deadline=$(($(date +%s) + 3600))
+            until said=$(/opt/winnow/bin/winnow stores --config /etc/winnow/store.json --wait 10); do
+              case "$said" in
+                *"no store has blob"* | *"cannot work with this one"* | "") deadline=0 ;;
+                *"at another address"*)
+                  echo "$said" | grep -Eq '^[^ ]+ +(unreachable|waiting|catching-up)' || return 0 ;;
+              esac
+              [ "$(date +%s)" -lt "$deadline" ] || { echo "$said"; return 1; }
+            done
+          }
+          await_the_stores
           systemctl restart {{ item }}
-          /opt/winnow/bin/winnow stores --config /etc/winnow/store.json --wait 3600
+          await_the_stores
           rm /run/{{ item }}.outdated
       loop: "{{ store_units }}"
 

@@ -1,5 +1,6 @@
 """What is shipped for operators, each checked by its own tool."""
 
+import asyncio
 import json
 import os
 import re
@@ -11,9 +12,11 @@ from pathlib import Path
 
 import pytest
 
+from bench.storage.rig import STORES, running_stores
 from tests.docs.guides import mistakes_in
+from tests.farm.launcher.test_replaced import give_a_new_host, restart_in_turn
 from winnow.cli.demo import _sample
-from winnow.farm.operate.configure import new_farm
+from winnow.farm.operate.configure import STORE_FILE, new_farm
 
 TOP = Path(__file__).parents[2]
 DEPLOY = TOP / "deploy"
@@ -129,3 +132,41 @@ def test_a_playbook_that_was_interrupted_still_restarts_the_nodes_when_it_is_run
     assert not is_marked_after("new", switching)
     assert is_marked_after("new", switching + marking)
     assert not is_marked_after("new", switching + marking)
+
+
+@pytest.mark.anyio
+async def test_the_playbook_restarts_the_stores_after_one_has_moved(tmp_path: Path) -> None:
+    """The task that restarts a store is run on real stores. Its `systemctl` asks this test."""
+    text = (DEPLOY / "ansible/farm.yml").read_text()
+    (task,) = re.findall(r"^    - name: Restart it once all.*?\n\n", text, re.MULTILINE | re.DOTALL)
+    asked = tmp_path / "asked"
+    async with running_stores(tmp_path / "farm") as rig:
+        for there, here in {
+            "/opt/winnow/bin": Path(sys.executable).parent,
+            "/etc/winnow/store.json": rig.farm.config_folder / STORE_FILE,
+            "/run": tmp_path,
+            "3600": 90,
+            "systemctl restart {{ item }}": f"touch {asked}; while ls {asked}; do sleep 1; done",
+        }.items():
+            task = task.replace(there, str(here))
+        play = tmp_path / "play.yml"
+        play.write_text(f"- hosts: localhost\n  gather_facts: false\n  tasks:\n{task}")
+        await rig.kill("store1")
+        rig.wipe("store1")
+        give_a_new_host(rig, "store1")
+        rig.start("store1")
+        await rig.serving("store1")
+        await restart_in_turn(rig, "store2", "store3")
+        for name in ("store4", "store5"):
+            (mark := tmp_path / f"{name}.outdated").touch()
+            command = ("ansible-playbook", "-e", json.dumps({"store_units": [name]}), play)
+            playing = asyncio.create_task(asyncio.to_thread(_run, *command))
+            while not playing.done():
+                if asked.exists():
+                    await rig.stop(name)
+                    rig.start(name)
+                    asked.unlink()
+                await asyncio.sleep(0.1)
+            await playing
+            assert not mark.exists()
+        await rig.whole(*STORES)

@@ -28,7 +28,7 @@ def addresses_of(
     caller = AsyncMock(access=Access("farm", stores, "store", "password"))
     caller.report.side_effect = lambda address: (hosts or {}).get(address.host)
     own = address_of(name, host_of_store2)
-    return StoreAddresses(own, caller, folder / f"{own.host}.json")
+    return StoreAddresses(own, caller, folder / f"{own.host}.json", folder / "no-such-file")
 
 
 async def reports_after(folder: Path, *histories: str) -> dict[str, Report]:
@@ -105,10 +105,52 @@ async def test_a_store_may_move_back_to_a_host_that_was_retired(tmp_path: Path) 
 async def test_a_store_that_has_moved_may_run_an_earlier_release(tmp_path: Path) -> None:
     await reports_after(tmp_path, "ab")
     store = addresses_of(tmp_path, "store1", "b")
+    await store.judge({"store3": Report("store3", "serving")})
     assert store.may_be_of_an_earlier_release("store3")
     assert not store.may_be_of_an_earlier_release("store2")
     await store.judge({"store2": Report("store2", "serving")})
     assert store.may_be_of_an_earlier_release("store2")
+
+
+@pytest.mark.parametrize(("is_used", "stays"), [(False, True), (True, False)])
+async def test_a_disk_of_an_earlier_release_waits_until_it_is_listed(
+    tmp_path: Path, is_used: bool, stays: bool
+) -> None:
+    """No store has retired its address, and the machine that they list does not answer."""
+    reports = await reports_after(tmp_path, "b", "b", "b", "b")
+    if is_used:
+        (tmp_path / "ledger").mkdir()
+    assert bool(await addresses_of(tmp_path, "store2", "a").judge(reports)) != stays
+    assert not await addresses_of(tmp_path, "store2", "b").judge(reports)
+
+
+@pytest.mark.xfail(reason="it looks like an old machine whose replacement is down", strict=True)
+async def test_a_store_that_is_to_move_may_restart_while_the_others_need_it(tmp_path: Path) -> None:
+    """store5 is lost, and the others were restarted before the new store2 had been started."""
+    reports = await reports_after(tmp_path, "ab", "ab", "ab")
+    assert not await addresses_of(tmp_path, "store2", "a").judge(reports)
+
+
+@pytest.mark.xfail(reason="they look like two old machines that list each other", strict=True)
+async def test_one_old_configuration_does_not_keep_out_two_stores_that_have_moved(
+    tmp_path: Path,
+) -> None:
+    """store1 and store2 have moved to where they are. store3 was then given its old file again."""
+    moved = tuple(map(address_of, STORES))
+    old = (*(structs.replace(each, host="old") for each in moved[:2]), *moved[2:])
+    reports = {
+        "store1": Report("store1", "serving", listed=moved, retired=frozenset(old[:2])),
+        "store3": Report("store3", "serving", listed=old, retired=frozenset(moved[:2])),
+    }
+    assert not await addresses_of(tmp_path, "store2").judge(reports)
+
+
+@pytest.mark.xfail(reason="it is just like a new machine that nobody lists yet", strict=True)
+async def test_an_old_machine_that_nobody_remembers_stays_out_with_an_empty_disk_too(
+    tmp_path: Path,
+) -> None:
+    reports = await reports_after(tmp_path, "b", "b", "b", "b")
+    assert await addresses_of(tmp_path, "store2", "a").judge(reports)
 
 
 async def test_a_store_with_an_empty_disk_learns_what_was_retired(tmp_path: Path) -> None:

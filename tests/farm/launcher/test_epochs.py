@@ -242,8 +242,9 @@ async def _outlive_a_failed_start(rig: Rig, failed: Epoch) -> None:
             async for frame in caller.snapshot(access.stores[1], EMPTY):
                 yield frame
 
+        fence = Fence(failed.token, False, heeds_addresses=True)
         for store in access.stores[1:]:
-            await caller.ask(store, "fence", Fence(failed.token, False), Fenced, 60)
+            await caller.ask(store, "fence", fence, Fenced, 60)
             await caller.ask(store, "reserve", failed, bool, 60)
         await caller.ask(access.stores[1], "adopt", frames(), bool, 60)
     await rig.kill(*STORES)

@@ -188,7 +188,7 @@ async def test_a_blob_server_that_hangs_before_its_first_answer_is_replaced(
     monkeypatch.setattr(sys, "executable", str(hanging))
     monkeypatch.setattr(blob_supervisor, "STUCK_S", 1)
     supervisor = blob_supervisor.BlobSupervisor(Mock(), tmp_path, "store1", tmp_path)
-    running = asyncio.create_task(supervisor.keep_running())
+    running = asyncio.create_task(supervisor.keep_running(Mock(objection="", sure_until_s=0.0)))
     try:
         await until(lambda: count_lines(tmp_path / "starts") > 1, 30)
     finally:

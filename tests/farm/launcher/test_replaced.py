@@ -7,17 +7,26 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 import pytest
 
-from bench.storage.rig import STORES, Rig, running_stores
+from bench.storage.rig import STORES, Rig, patiently, running_stores
 from tests.farm.launcher.saving import ENTRIES, entries_of, save_things
+from winnow.farm.blobs.client import connect_blobs
 from winnow.farm.blobs.remote import CallFailedError, remote_stores
+from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.config import COPIES
+from winnow.farm.launcher.addresses import SURE_FOR_S
+from winnow.farm.launcher.epochs import decree
 from winnow.farm.operate.configure import COORDINATOR_FILE, LOOPBACK, STORE_FILE, WORKER_FILE
 from winnow.farm.store.calls import Caller, Report
+from winnow.farm.store.client import connect
+from winnow.farm.store.interface import EMPTY, UnavailableError
+from winnow.trace.hashing import blob_id, manifest_of
 
 pytestmark = pytest.mark.anyio
 
@@ -41,7 +50,8 @@ runpy.run_module("winnow.farm.launcher", run_name="__main__")
 def give_a_new_host(rig: Rig, name: str, host: str = "127.0.0.2") -> None:
     for file in (STORE_FILE, COORDINATOR_FILE, WORKER_FILE):
         settings = msgspec.json.decode((rig.farm.config_folder / file).read_bytes())
-        settings["access"]["stores"][STORES.index(name)]["host"] = host
+        (store,) = (each for each in settings["access"]["stores"] if each["name"] == name)
+        store["host"] = host
         (rig.farm.config_folder / file).write_bytes(msgspec.json.encode(settings))
 
 
@@ -58,6 +68,7 @@ class OldMachine:
     def __init__(self, rig: Rig, name: str) -> None:
         self._name, self.folder = name, rig.farm.folder / "old"
         self._access = rig.farm.config().store.access
+        self._index = [store.name for store in self._access.stores].index(name)
         self.log = self.folder / "log"
         self.folder.mkdir()
         shutil.copy(rig.farm.config_folder / STORE_FILE, self.folder)
@@ -79,14 +90,23 @@ class OldMachine:
     async def takes_blobs(self) -> bool:
         async with remote_stores(self._access) as stores:
             try:
-                await stores[STORES.index(self._name)].stock()
+                await stores[self._index].stock()
+            except CallFailedError:
+                return False
+            return True
+
+    async def saves_an_upload(self) -> bool:
+        data = os.urandom(100)
+        async with remote_stores(self._access) as stores:
+            try:
+                await stores[self._index].save(Key(blob_id(data), 0), seal(data, manifest_of(data)))
             except CallFailedError:
                 return False
             return True
 
     async def settled(self, words: str = "has its place") -> Report:
         """Its report, once it either serves or says these words."""
-        address = self._access.stores[STORES.index(self._name)]
+        address = self._access.stores[self._index]
         async with asyncio.timeout(120), contextlib.aclosing(Caller(self._access)) as caller:
             while True:
                 report = await caller.report(address)
@@ -181,18 +201,71 @@ async def test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replace
         await assert_undisturbed(rig, old)
 
 
-@pytest.mark.xfail(reason="it cannot be told from a rightful store that is alone", strict=False)
+@pytest.mark.xfail(reason="the other stores get the same requests as ever", strict=False)
+async def test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob(rig: Rig) -> None:
+    """Its blob server asks nobody, like one that has no launcher. The replacement is down."""
+    access = rig.farm.config().coordinator.access
+    old = await replace_store1(rig)
+    await rig.kill("store1")
+    command = [sys.executable, "-m", "winnow.farm.blobs", "--name", "store1"]
+    command += ["--config", str(old.folder / STORE_FILE), "--dir", str(old.folder / "disk")]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
+        try:
+            async with asyncio.timeout(120), connect_blobs(access) as blobs:
+                while not await old.takes_blobs():
+                    await asyncio.sleep(0.1)
+                for number in range(20):
+                    saved = await blobs.put(b"trace %d" % number)
+                    assert len([*rig.farm.folder.glob(f"nodes/*/blobs/*/{saved}.0")]) >= COPIES
+        finally:
+            server.kill()
+
+
 async def test_an_old_machine_that_has_heard_from_nobody_takes_no_blobs(rig: Rig) -> None:
     old = await replace_store1(rig)
     await rig.kill(*STORES)
     with old.running():
         await old.settled("waiting for")
+        async with asyncio.timeout(120):
+            while not await old.takes_blobs():  # it must give out what it has, as any store does
+                await asyncio.sleep(0.1)
+        until_s = time.monotonic() + 5
+        while time.monotonic() < until_s:
+            assert not await old.saves_an_upload()
+
+
+async def test_a_store_takes_uploads_only_while_it_hears_two_others(rig: Rig) -> None:
+    """It could be replaced during a cut, and not know that when the cut heals."""
+    store1 = OldMachine(rig, "store1")  # which is only a client of that store here
+    await rig.kill("store4", "store5")
+    await asyncio.sleep(SURE_FOR_S + 1)
+    assert await store1.saves_an_upload()
+    await rig.kill("store3")
+    async with asyncio.timeout(60):
+        while await store1.saves_an_upload():
+            await asyncio.sleep(0.5)
+    rig.start("store3")  # the ledger waits for all five now, but three can save a blob
+    async with rig.client() as storage:
+        await patiently(lambda: storage.blobs.put(b"a trace"))
+
+
+async def test_the_old_machine_of_a_store_that_holds_only_blobs_takes_none(rig: Rig) -> None:
+    await rig.add_store()
+    await rig.whole("store6")
+    await rig.kill("store6")
+    old = OldMachine(rig, "store6")
+    shutil.move(rig.farm.folder_of("store6"), old.folder / "disk")
+    give_a_new_host(rig, "store6")
+    rig.start("store6")
+    await restart_in_turn(rig, *STORES)
+    await rig.whole("store6")
+    with old.running():
+        await old.settled()
         for _ in range(50):
-            assert not await old.takes_blobs()
+            assert not await old.saves_an_upload()
             await asyncio.sleep(0.1)
 
 
-@pytest.mark.xfail(reason="no store remembers the old address", strict=False)
 async def test_a_machine_that_was_replaced_before_the_upgrade_loses_no_writes(rig: Rig) -> None:
     """Only two disks are lost. The third that has the writes is that of the replacement."""
     old = await replace_store1(rig)
@@ -208,6 +281,62 @@ async def test_a_machine_that_was_replaced_before_the_upgrade_loses_no_writes(ri
     with old.running(is_earlier=True), contextlib.suppress(TimeoutError):
         await rig.serving(*STORES[1:], timeout_s=30)
     rig.start("store1")
+    assert await entries_of(rig) == ENTRIES
+
+
+async def test_nor_does_it_stand_in_if_it_was_upgraded_too(rig: Rig) -> None:
+    old = await replace_store1(rig)
+    await rig.kill(*STORES)
+    for folder in (old.folder / "disk", *map(rig.farm.folder_of, STORES)):
+        (folder / "addresses.json").unlink()
+    await rig.up()
+    await rig.kill("store1")
+    for _ in range(2):  # nor may its first start make its disk look like one of this release
+        with old.running():
+            assert (await old.settled()).state == "waiting"
+
+
+async def test_a_store_that_is_to_move_stays_through_an_election_while_it_is_needed(
+    rig: Rig,
+) -> None:
+    """The others are restarted with its new address before the new machine has been started."""
+    while (leader := await rig.leader()) in ("store1", "store5"):
+        await restart_in_turn(rig, leader)
+    await rig.kill("store5")
+    access = rig.farm.config().coordinator.access
+    give_a_new_host(rig, "store1")
+    await restart_in_turn(rig, *(name for name in STORES[1:4] if name != leader))
+    await rig.kill(leader)
+    async with connect(access, rig.farm.folder_of("client")) as storage:
+        await patiently(lambda: storage.ledger.append("job", ENTRIES, EMPTY, write_id="once"))
+    assert "has its place" not in rig.farm.log_of("store1").read_text()
+
+
+async def test_a_store_moves_back_to_its_first_host_while_another_is_lost(rig: Rig) -> None:
+    """The other three have retired that address, and cannot be restarted without its vote."""
+    await replace_store1(rig)
+    await rig.kill("store1", "store5")
+    rig.wipe("store1")
+    give_a_new_host(rig, "store1", LOOPBACK)
+    rig.start("store1")
+    await rig.serving("store1")
+    await restart_in_turn(rig, *STORES[1:4])
+
+
+async def test_an_operators_word_does_not_stop_the_farm_for_a_store_that_stays_out(
+    rig: Rig,
+) -> None:
+    """The operator's file still lists the old machine."""
+    access = rig.farm.config().store.access
+    old = await replace_store1(rig)
+    await rig.kill("store1")
+    with old.running():
+        await old.settled()
+        with pytest.raises(UnavailableError, match="store1 takes no part"):
+            await decree(access)
+        assert not any(report.is_fenced for report in (await rig.reports()).values())
+        await save_things(rig)
+    await decree(access)
     assert await entries_of(rig) == ENTRIES
 
 

@@ -8,11 +8,12 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from bench.storage.rig import STORES
 from tests.farm.launcher.test_addresses import address_of, addresses_of, reports_after
 from tests.farm.launcher.test_copy import opened
 from winnow.farm.launcher.replica import MisledError, Replica
 from winnow.farm.launcher.witnesses import Greeting, Stamp
-from winnow.farm.store.calls import Write
+from winnow.farm.store.calls import Report, Write
 from winnow.farm.store.interface import EMPTY
 
 pytestmark = pytest.mark.anyio
@@ -24,7 +25,10 @@ async def test_a_write_is_applied_only_once_two_others_are_sure_of_themselves(
 ) -> None:
     copy, client = await opened(tmp_path), AsyncMock()
     client.request.side_effect = TimeoutError
-    replica = Replica(addresses_of(tmp_path, "store1"), copy, client, Mock())
+    addresses = addresses_of(tmp_path, "store1")
+    # The heartbeats below are those of an earlier release, as these reports are.
+    await addresses.judge({name: Report(name, "serving") for name in STORES})
+    replica = Replica(addresses, copy, client, Mock())
 
     async def deliver(subject: str, record: object) -> None:
         (call,) = [each for each in client.subscribe.call_args_list if each.args == (subject,)]

@@ -82,12 +82,30 @@ def stores(
         )
     if give_up and not is_each_whole:
         lines.append("Nothing was given up, since not every store is whole.")
+    lines += _outdated_lists(reports)
     if access.crowded_host is not None and not access.has_bucket:
         lines.append(
             f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"
             " move one to another machine (docs/operations.md, Replacing a machine)."
         )
     finish("\n".join(lines), result, status)
+
+
+def _outdated_lists(reports: "dict[str, Report]") -> list[str]:
+    """A line for each store that looks for another where that one is not. The playbook reads it."""
+    places = {
+        name: address
+        for name, report in reports.items()
+        for address in report.listed
+        if address.name == name
+    }
+    return [
+        f"{name} lists {address.name} at another address than {address.name} does: restart the one"
+        " that has the old store.json (docs/operations.md, Replacing a machine)."
+        for name, report in reports.items()
+        for address in report.listed
+        if places.get(address.name, address) != address
+    ]
 
 
 def _access(folder: Path | None, config: Path | None) -> Access:

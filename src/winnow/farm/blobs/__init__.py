@@ -7,6 +7,7 @@ never take one back. Start reading at `client.py`.
     remote.py   the calls that one store's blob server answers
     client.py   saves on three stores, and reads from any
     server.py   one store's blob server
+    leave.py    when it may take uploads
     folder.py   keeps its copies on its own disk
     watching.py notices when someone else removes them
     bucket.py   keeps them in an S3 bucket instead

@@ -22,6 +22,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
+from winnow.farm.blobs.leave import require_leave
 from winnow.farm.blobs.remote import ECHO_BYTES, READ_BUFFER_BYTES, SILENCE_S, remote_stores
 from winnow.farm.blobs.repair import Repairer
 from winnow.farm.blobs.sealed import Key, WrongBytesError, checked, joined
@@ -145,6 +146,8 @@ class BlobServer:
 
     async def _save(self, request: web.Request) -> web.Response:
         key, machine = _key_in(request), self._machine_of(request)
+        if self._config.bucket is None:
+            await require_leave()
         async with self._saves.taken_by(machine):
             pieces = checked(key.blob_id, self._while_admitted(request))
             if machine is None:

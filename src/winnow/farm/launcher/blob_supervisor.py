@@ -6,13 +6,16 @@ replicated log, but not on a machine that was replaced, where nobody would look 
 
 import asyncio
 import logging
+import os
 import sys
 from asyncio.subprocess import Process
 from collections.abc import Callable
 from pathlib import Path
 
+from winnow.farm.blobs import leave
 from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.config import Access
+from winnow.farm.launcher.addresses import StoreAddresses
 from winnow.farm.launcher.watchdog import STUCK_S, child, work_of
 
 ASK_EVERY_S = 0.5
@@ -63,15 +66,26 @@ class BlobSupervisor:
             return ""
         return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
 
-    async def keep_running(self, may_run: Callable[[], bool] = lambda: True) -> None:
-        while True:
-            self.stock = None
-            while not may_run():
-                await asyncio.sleep(ASK_EVERY_S / 10)
-            async with child(self._command) as process:
-                await self._outlast(process, may_run)
-            logger.warning("the blob server ended with status %s", process.returncode)
-            await asyncio.sleep(RESTART_S)
+    async def keep_running(self, addresses: StoreAddresses) -> None:
+        descriptor = os.memfd_create("leave")
+        environment = os.environ | {leave.VARIABLE: str(descriptor)}
+
+        def may_run() -> bool:
+            """It also renews the blob server's leave to take uploads."""
+            leave.give_leave(descriptor, addresses.sure_until_s)
+            return addresses.is_judged and not addresses.objection
+
+        try:
+            while True:
+                self.stock = None
+                while not may_run():
+                    await asyncio.sleep(ASK_EVERY_S / 10)
+                async with child(self._command, [descriptor], environment=environment) as process:
+                    await self._outlast(process, may_run)
+                logger.warning("the blob server ended with status %s", process.returncode)
+                await asyncio.sleep(RESTART_S)
+        finally:
+            os.close(descriptor)
 
     async def _outlast(self, process: Process, may_run: Callable[[], bool]) -> None:
         """Returns once the blob server has exited, must stop, or has not answered for STUCK_S.

@@ -201,6 +201,13 @@ async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
         reports = await caller.reports(access.voters)
         require_this_release(reports)
         fit = [name for name, report in reports.items() if not report.is_unfit]
+        # It would refuse its fence, by which time the others had stopped. And to leave it out would
+        # drop its last writes, should it be the rightful machine after all.
+        if name := next((name for name in fit if reports[name].stays_out), None):
+            raise UnavailableError(
+                f"{name} takes no part, since {reports[name].detail}: give every store the same"
+                f" list of stores as this command has, or stop {name} to go on without it"
+            )
         present = [store for store in access.voters if store.name in fit]
         return await start_epoch(caller, present, is_decreed=True, backup=backup)
 

@@ -87,6 +87,11 @@ class ServerRun:
     def is_confirmed(self) -> bool:
         return self.replica is not None and self.replica.is_confirmed
 
+    @property
+    def is_in_touch(self) -> bool:
+        """Whether two others answer it. Unlike `is_confirmed`, that holds during elections too."""
+        return self.is_confirmed or (self.replica is not None and self.replica.reach >= QUORUM)
+
     def is_unbroken_in(self, epoch: Epoch) -> bool:
         """Whether the store has run in that epoch without a break, so that it has all that it has
         ever vouched for.
@@ -267,7 +272,7 @@ class ServerRun:
         while True:
             await self._addresses.save()
             reports = await self._caller.reports(self._others)
-            if objection := await self._addresses.judge(reports, self.is_confirmed):
+            if objection := await self._addresses.judge(reports, self.is_in_touch):
                 raise LeaveError(objection)
             await asyncio.sleep(ADDRESSES_EVERY_S)
 

@@ -17,10 +17,12 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from winnow.farm.config import StoreAddress, StoreConfig, load_config
+from winnow.farm.config import StoreConfig, load_config
 from winnow.farm.launcher import server
+from winnow.farm.launcher.addresses import StoreAddresses
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.launcher.epochs import Fence, Start
+from winnow.farm.launcher.run import ADDRESSES_EVERY_S
 from winnow.farm.launcher.voter import Voter, free_bytes
 from winnow.farm.launcher.watchdog import Watchdog, pulse
 from winnow.farm.operate.ports import require_free
@@ -45,10 +47,10 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, StoreConfig)
-    addresses = {store.name: store for store in config.access.stores}
-    if name not in addresses:
-        raise BadInputError(f"{config_path}: no store is named {name} ({', '.join(addresses)} are)")
-    address, folder = addresses[name], folder.absolute()
+    stores = {store.name: store for store in config.access.stores}
+    if name not in stores:
+        raise BadInputError(f"{config_path}: no store is named {name} ({', '.join(stores)} are)")
+    address, folder = stores[name], folder.absolute()
     host = config.listen or address.host
     server.find_binary(config)
     # This check also keeps a second launcher from running on the same store.
@@ -57,23 +59,29 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     async with contextlib.AsyncExitStack() as stack:
         caller = await stack.enter_async_context(contextlib.aclosing(Caller(config.access)))
         is_voter = address in config.access.voters
-        voter = Voter(config, address, folder, caller) if is_voter else None
+        addresses = StoreAddresses(address, caller, folder / "addresses.json", config_path)
+        await addresses.save()  # before anything else is on an empty disk
+        voter = Voter(config, addresses, folder, caller) if is_voter else None
         blobs = BlobSupervisor(config.access, config_path, name, folder)
-        application = _application(config, address, folder, blobs, voter)
+        application = _application(config, addresses, folder, blobs, voter)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         tls = tls_context(config.identity)
         await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
         if voter is None:
-            await keep_running(blobs.keep_running(), blobs.keep_asking(), _keep_pulsing())
+            duties = [_keep_pulsing(), _keep_checking_its_place(addresses, caller)]
         else:
-            await keep_running(
-                blobs.keep_running(voter.has_its_place),
-                blobs.keep_asking(),
-                voter.run(),
-                voter.keep_checking_its_place(),
-            )
+            duties = [voter.run(), voter.keep_checking_its_place()]
+        await keep_running(blobs.keep_running(addresses), blobs.keep_asking(), *duties)
+
+
+async def _keep_checking_its_place(addresses: StoreAddresses, caller: Caller) -> None:
+    """It is for a store that holds only files, which can be replaced like any other."""
+    while True:
+        await addresses.judge(await caller.reports(caller.access.voters))
+        await addresses.save()
+        await asyncio.sleep(ADDRESSES_EVERY_S)
 
 
 async def _keep_pulsing() -> None:
@@ -89,11 +97,12 @@ async def _keep_pulsing() -> None:
 
 def _application(
     config: StoreConfig,
-    address: StoreAddress,
+    addresses: StoreAddresses,
     folder: Path,
     blobs: BlobSupervisor,
     voter: Voter | None,
 ) -> web.Application:
+    address = addresses.own
     expected = f"Bearer {config.access.ledger_secret}".encode()
 
     @web.middleware
@@ -119,6 +128,7 @@ def _application(
             unix_s=time.time(),
             protocol=PROTOCOL,
         )
+        own = addresses.describe(own)
         return _answer(voter.describe(own) if voter else own)
 
     application = web.Application(middlewares=[guard], client_max_size=2 * MAX_APPEND_BYTES)

@@ -83,10 +83,10 @@ class Voter:
     """Decides when a store may safely vote on writes to the replicated log, and runs NATS then."""
 
     def __init__(
-        self, config: StoreConfig, address: StoreAddress, folder: Path, caller: Caller
+        self, config: StoreConfig, addresses: StoreAddresses, folder: Path, caller: Caller
     ) -> None:
         self._config = config
-        self._address = address
+        self._address = addresses.own
         self._folder = folder
         self._caller = caller
         self._voters = config.access.voters
@@ -100,7 +100,7 @@ class Voter:
         self._fence: Fence | None = None
         self._fenced_until_s = 0.0
         self._step = asyncio.Lock()
-        self._addresses = StoreAddresses(address, caller, folder / "addresses.json")
+        self._addresses = addresses
         self._new_run = partial(
             ServerRun, config, self._addresses, self.copy, caller, patience=Patience()
         )
@@ -112,10 +112,6 @@ class Voter:
         finally:
             await stop(self._life)
             self.copy.close()
-
-    def has_its_place(self) -> bool:
-        """Whether it has asked the others, and not found that another machine has its place."""
-        return self._addresses.is_judged and not self._addresses.objection
 
     async def keep_checking_its_place(self) -> None:
         """Asks the others while the ledger is not running, which may be for want of a good disk."""
@@ -131,7 +127,6 @@ class Voter:
         """
         is_fenced = self._step.locked() or time.monotonic() < self._fenced_until_s
         report = structs.replace(report, head=self.copy.head, is_fenced=is_fenced)
-        report = self._addresses.describe(report)
         if not report.detail and (names := self.copy.set_aside_names()):
             detail = f"SET ASIDE: ledger/{names[-1]} has writes that the other stores lack"
             report = structs.replace(report, detail=detail)
@@ -342,7 +337,8 @@ class Voter:
                 stalled_since_s = time.monotonic()
             is_due = time.monotonic() - stalled_since_s >= patience_s
             if is_due and stalled[:1] == [self._address.name]:
-                if not await self._addresses.judge(reports):
+                is_in_touch = self._run is not None and self._run.is_in_touch
+                if not await self._addresses.judge(reports, is_in_touch):
                     await self._convene(stalled, reports[self._address.name].head)
                 stalled = []
 

@@ -23,7 +23,7 @@ import sys
 import threading
 import time
 from asyncio.subprocess import Process
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -106,7 +106,10 @@ def die_with_parent() -> None:
 
 @contextlib.asynccontextmanager
 async def child(
-    command: Sequence[str], descriptors: Sequence[int] = (), stop_s: float = 2.0
+    command: Sequence[str],
+    descriptors: Sequence[int] = (),
+    stop_s: float = 2.0,
+    environment: Mapping[str, str] | None = None,
 ) -> AsyncIterator[Process]:
     """Runs a program until the block ends. It then gets SIGTERM, and SIGKILL after `stop_s`.
 
@@ -114,7 +117,7 @@ async def child(
     on voting on writes, unwatched.
     """
     process = await asyncio.create_subprocess_exec(
-        *command, pass_fds=descriptors, preexec_fn=die_with_parent
+        *command, pass_fds=descriptors, env=environment, preexec_fn=die_with_parent
     )
     try:
         yield process

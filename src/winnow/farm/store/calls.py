@@ -119,9 +119,10 @@ class Report(Struct, frozen=True):
     is_unfit: bool = False  # it cannot write its copy, so it has no vote
     is_unread: bool = False  # nor can it read it, though the copy may be sound
     # See launcher/addresses.py. Earlier releases do not say.
-    listed: tuple[StoreAddress, ...] = ()  # the first five stores of its configuration
+    listed: tuple[StoreAddress, ...] = ()  # the stores of its configuration
     retired: frozenset[StoreAddress] = frozenset()  # those that it used to list
     instance: str = ""  # random, and new with each start
+    stays_out: bool = False  # another machine has its place
 
     @property
     def nearly_full(self) -> bool:
