@@ -4,8 +4,8 @@
 
 **Found by.** An independent check of the running farm.
 
-**Cause.** Once a bug is merged, only Winnow's label leads to its issue, and a person's issue did not get that. And nothing at all was done for a bug in another tracker.
+**Cause.** Once a bug is merged, only Winnow's label led to its issue, and a person's issue does not have that. And nothing at all was done for a bug in another tracker.
 
-**Fix.** The label is added with Winnow's section. The issues of the bugs that were merged into one in another tracker are closed as duplicates of its ticket. A person's issue that got its section from an earlier release needs the label by hand.
+**Fix.** A bug names the tickets of those that were merged into it. The issues of the bugs that were merged into one in another tracker are closed as duplicates of its ticket. At first a person's issue was given the label instead. An independent check showed that this closed an issue which had only been linked by mistake.
 
-**Test.** `test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept`.
+**Test.** `test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept`, `test_but_not_one_that_was_only_linked_by_mistake`.

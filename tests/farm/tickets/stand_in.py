@@ -40,8 +40,6 @@ class StandIn:
             return 422, {"message": "Validation Failed", "errors": [{"field": "assignees"}]}
         if "assignees" in fields:
             fields["assignees"] = [{"login": team[each.lower()]} for each in fields["assignees"]]
-        if "labels" in fields:
-            fields["labels"] = [{"name": each} for each in fields["labels"]]
         if "state" in fields:
             now = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
             fields["closed_at"] = now if fields["state"] == "closed" else None

@@ -164,9 +164,16 @@ def test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept(
     team.set("b", ticket=ticket)
     team.run()
     del team.bugs["a"]
-    team.set("b", merged=("a",))
+    team.set("b", merged=("a",), merged_tickets=(issue["html_url"],))
     assert (team.run(), team.run()) == (["closed #1 as its duplicate"], [])
-    assert {"name": "routing"} in issue["labels"]
+
+
+def test_but_not_one_that_was_only_linked_by_mistake(team: Team) -> None:
+    mistaken, right = (team.github.file(title, "", labels=[]) for title in ("Other", "Routes"))
+    for ticket in (mistaken["html_url"], right["html_url"], ""):
+        team.set("a", ticket=ticket)
+        team.run()
+    assert [each["state"] for each in team.github.issues] == ["open"] * 3
 
 
 def test_it_is_reopened_when_the_merge_is_undone(team: Team) -> None:

@@ -295,3 +295,10 @@ def test_one_more_failure_costs_no_more_for_a_bug_that_has_thousands(
     duplicate = failure("last", None, state="duplicate", duplicate_of=like)
     sorter.take_job(failure("last", shape) if shape else duplicate)
     assert sorter.bugs(0)[0].failures == 2002 and len(looked_at) < 100
+
+
+def test_a_bug_names_the_tickets_of_those_that_were_merged_into_it() -> None:
+    one, other = digest("dead-link", "flap"), digest("dead-link", "reboot")
+    links = Edited(one, BugEdit(ticket="ours")), Edited(other, BugEdit(ticket="theirs"))
+    sorter = sorted_from(failure("a", "flap"), failure("b", "reboot"), *links, Merged(other, one))
+    assert (sorter.bug(one, 0).ticket, sorter.bug(one, 0).merged_tickets) == ("ours", ("theirs",))

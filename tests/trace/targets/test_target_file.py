@@ -95,6 +95,20 @@ def test_and_a_glob_with_two_stars_goes_into_it(tmp_path: Path, pattern: str) ->
     assert carried == {"plugins/own.py", "plugins/acl/rules.py", "plugins/acl/more/deep.py"}
 
 
+@pytest.mark.timeout(60)
+def test_but_not_into_a_hidden_one_nor_down_every_path_among_packages(tmp_path: Path) -> None:
+    for name in ("target", "venv"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / f"{name}.py").touch()
+    (tmp_path / "target/.venv").symlink_to("../venv")
+    for number in range(20):
+        (package := tmp_path / f"target/package{number}").mkdir()
+        for needed in range(number):
+            (package / f"needs{needed}").symlink_to(f"../package{needed}")
+    (tmp_path / "target/target.toml").write_text('command = ["true"]\nfiles = ["**/*.py"]')
+    assert [file.path for file in load_target(tmp_path / "target").files] == ["target.py"]
+
+
 def test_a_file_is_never_unpacked_outside_its_folder(tmp_path: Path) -> None:
     target = Target("evil", ("true",), files=(TargetFile("../escaped", b""),))
     with pytest.raises(BadInputError, match="not inside"):

@@ -32,10 +32,6 @@ class GitHubUser(Struct, frozen=True):
     login: str
 
 
-class Label(Struct, frozen=True):
-    name: str
-
-
 class Issue(Struct, frozen=True):
     """The fields of a GitHub issue that Winnow reads, under GitHub's own names."""
 
@@ -47,7 +43,6 @@ class Issue(Struct, frozen=True):
     state_reason: str | None = None
     closed_at: datetime | None = None
     assignees: tuple[GitHubUser, ...] = ()
-    labels: tuple[Label, ...] = ()
 
 
 class GitHub:

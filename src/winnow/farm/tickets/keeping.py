@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from winnow.farm.tickets.github import LABEL, EditedError, GitHub, Issue, MissingError
+from winnow.farm.tickets.github import EditedError, GitHub, Issue, MissingError
 from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.words import counted
 
@@ -62,11 +62,7 @@ class TicketKeeper:
         """
         self._github, self._farm_url = github, farm_url
         self._story_of, self._edit_bug = story_of, edit_bug
-        self._filed = [
-            (section[1], issue.number)
-            for issue in github.labelled_issues()
-            if (section := _SECTION.search(issue.body or ""))
-        ]
+        self._filed = [(_filed_for(issue), issue.number) for issue in github.labelled_issues()]
 
     def keep(self, bug: Bug, may_file: bool) -> tuple[Bug, list[str]]:
         """Brings one bug's GitHub issue up to date, and files one if it has none and `may_file` is
@@ -76,14 +72,16 @@ class TicketKeeper:
         """
         # People go on writing while the command runs, so each issue is read just before its change.
         issues = [self._github.issue(at) for it, at in self._filed if it in (bug.bug, *bug.merged)]
-        issue, done = self._linked_issue(bug, issues), list[str]()
-        section = _SECTION.search(issue.body or "") if issue else None
-        if section and section[1] not in (bug.bug, *bug.merged):
+        for ticket in bug.merged_tickets:  # an issue that a person wrote has no label
+            linked = self._linked_issue(bug, ticket, issues)
+            if linked and linked not in issues and _filed_for(linked) in bug.merged:
+                issues.append(linked)
+        issue, done = self._linked_issue(bug, bug.ticket, issues), list[str]()
+        if issue and _filed_for(issue) not in (None, bug.bug, *bug.merged):
             return bug, done  # the issue was filed for another bug, and follows only that one
         if issue is None:
             if bug.ticket:  # which is in some other tracker
-                of_merged = {at for it, at in self._filed if it in bug.merged}
-                duplicates = (each for each in issues if each.number in of_merged)
+                duplicates = (each for each in issues if _filed_for(each) in bug.merged)
                 return bug, self._close_as_duplicates(duplicates, bug.ticket)
             if not (issues or may_file):
                 return bug, done
@@ -103,15 +101,13 @@ class TicketKeeper:
         turn = _Turn("closed", "not_planned", f"{_SAME_BUG} {of}.")
         return [f"closed #{it.number} as its duplicate" for it in issues if self._turn(it, turn)]
 
-    def _linked_issue(self, bug: Bug, issues: list[Issue]) -> Issue | None:
-        """Finds the issue that the bug's ticket names, which a person may have filed by hand.
+    def _linked_issue(self, bug: Bug, ticket: str, issues: list[Issue]) -> Issue | None:
+        """Finds the issue that a ticket of the bug names, which a person may have filed by hand.
 
         A repository that is renamed or moved keeps its issues and their numbers. So a ticket under
         another name is this repository's issue of that number, if that has the bug's own marker.
         """
-        link = re.fullmatch(
-            r"https?://[^/]+/([^/]+/[^/]+)/issues/(\d+)/?", bug.ticket, re.IGNORECASE
-        )
+        link = re.fullmatch(r"https?://[^/]+/([^/]+/[^/]+)/issues/(\d+)/?", ticket, re.IGNORECASE)
         if link is None:
             return None
         is_of_this_name = link[1].casefold() == self._github.repository.casefold()
@@ -119,13 +115,12 @@ class TicketKeeper:
         try:
             issue = next(known, None) or self._github.issue(int(link[2]))
         except MissingError:
-            if is_of_this_name:
+            if is_of_this_name and ticket == bug.ticket:
                 raise
             return None
-        section = _SECTION.search(issue.body or "")
-        if not (is_of_this_name or (section and section[1] in (bug.bug, *bug.merged))):
+        if not (is_of_this_name or _filed_for(issue) in (bug.bug, *bug.merged)):
             return None
-        return issue if _host_of(issue.html_url) == _host_of(bug.ticket) else None
+        return issue if _host_of(issue.html_url) == _host_of(ticket) else None
 
     def _file(self, bug: Bug) -> Issue:
         """Creates a GitHub issue for the bug.
@@ -172,8 +167,6 @@ class TicketKeeper:
         ours = self._section_for(bug, story, section[1] if section else bug.bug, bug.owner)
         if not section:
             fields["body"] = f"{body}\n\n{ours}"
-            # Once its bug has been merged into another, only the label leads to this issue.
-            fields["labels"] = sorted({LABEL, *(each.name for each in issue.labels)})
         elif section[0].splitlines() != ours.splitlines():  # GitHub's editor changes line endings
             fields["body"] = body.replace(section[0], ours)
         if bug.title and issue.title != _title_of(bug):
@@ -215,6 +208,12 @@ class TicketKeeper:
                 "<!-- /winnow -->",
             ]
         )
+
+
+def _filed_for(issue: Issue) -> str | None:
+    """The id of the bug that Winnow's section of the issue names, if it has such a section."""
+    section = _SECTION.search(issue.body or "")
+    return section[1] if section else None
 
 
 def _last_turn_of(issue: Issue) -> str:

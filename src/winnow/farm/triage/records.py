@@ -98,6 +98,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     checked_unix_s: float | None = None
     title: str = ""  # the title that a user gave it, if any
     ticket: str = ""
+    merged_tickets: tuple[str, ...] = ()  # those of the bugs that were merged into it
     owner: str = ""  # who is to fix it; for `winnow tickets`, their login on GitHub
     muted: str = ""  # why it is muted; empty if it is not
     first_build: Build | None = None  # the oldest build in which it was seen

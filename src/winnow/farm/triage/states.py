@@ -193,6 +193,9 @@ class BugStates:
         completed = replace(
             bug,
             state="fixed" if is_fixed else state,
+            merged_tickets=tuple(
+                filter(None, (self._notes[it].edits.get("ticket") for it in bug.merged))
+            ),
             **notes.edits,
             first_build=builds[0] if builds else None,
             last_build=builds[-1] if builds else None,

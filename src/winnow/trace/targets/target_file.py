@@ -342,15 +342,24 @@ def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
 
 
 def _matches(folder: Path, pattern: str) -> Iterator[Path]:
-    """Like `glob`, but `**` goes into linked folders too."""
+    """Like `glob`, but `**` goes into linked folders too, unless they are hidden like `.venv`."""
     yield from folder.glob(pattern)
     parts = PurePosixPath(pattern).parts
-    if "**" in parts:
-        at = parts.index("**")
-        for top in folder.glob("/".join(parts[:at])) if at else [folder]:
-            for path in _all_under(top):
-                if _is_link_to_enter(path, (top.resolve(),)):
+    if "**" not in parts:
+        return
+    at = parts.index("**")
+    for top in folder.glob("/".join(parts[:at])) if at else [folder]:
+        # Packages that link to each other make countless paths to a few folders. So each folder is
+        # searched for further links only once.
+        waiting, searched = [top], {top.resolve()}
+        for place in waiting:
+            for path in sorted(place.rglob("*")):
+                is_hidden = any(part.startswith(".") for part in path.relative_to(top).parts)
+                if not is_hidden and _is_link_to_enter(path, (top.resolve(),)):
                     yield from path.glob("/".join(parts[at:]))
+                    if path.resolve() not in searched:
+                        searched.add(path.resolve())
+                        waiting.append(path)
 
 
 def _is_link_to_enter(path: Path, above: tuple[Path, ...]) -> bool:
