@@ -382,6 +382,32 @@ def test_a_run_is_not_held_against_the_controller_if_somebody_has_killed_the_chi
     assert (counts.unjudged, counts.unfinished) == (1, unfinished)
 
 
+@pytest.mark.parametrize(("ending", "is_excused"), [("kill -9 $$", True), ("exit 1", False)])
+def test_nor_is_a_replay_that_checks_a_build(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str, is_excused: bool
+) -> None:
+    async def load(*_: object) -> None:
+        dying = ["sh", "-c", f"head -c 1 > /dev/null; {ending}"]
+        await (await ChildHandle.open(Sandbox("none", (), tmp_path), dying)).ask(NextRun(), 120)
+
+    async def replay() -> Outcome:
+        performer = _performer(MemoryStorage().blobs, tmp_path)
+        work = Replay("0" * 64, 0, Subsequence(()), keep_log=True, is_whole=True)
+        try:
+            return await performer.perform(Task("task", "job", work, 120), _permit)
+        finally:
+            await performer.close()
+
+    monkeypatch.setattr(MemoryWatch, "has_run_out", False)
+    monkeypatch.setattr(SandboxedPerformer, "_load", load)
+    outcome = asyncio.run(replay())
+    if is_excused:
+        assert isinstance(outcome, Replayed) and outcome.attempt.outcome == "inconclusive"
+        assert outcome.attempt.has_run and not outcome.attempt.is_controllers_doing
+    else:
+        assert isinstance(outcome, Failed) and outcome.blame == "task"
+
+
 def test_a_restart_that_fails_in_the_middle_of_a_run_is_not_tried_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

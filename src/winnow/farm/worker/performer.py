@@ -59,6 +59,7 @@ from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
 from winnow.night.book import pack
 from winnow.night.shift import ShiftCounts
+from winnow.replay.attempt import Attempt
 from winnow.testbed.settling.settle import STARVED
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
@@ -146,7 +147,10 @@ class SandboxedPerformer:
                     return await self._fuzz_with_a_sound_bundle(task, task.work)
         except (BadInputError, ChildFailedError) as error:
             self._sandbox.require_room()
-            reason = str(error)
+            reason, work = str(error), task.work
+            if isinstance(error, ChildKilledError) and isinstance(work, Replay) and work.is_whole:
+                # The check of a build would take a failed task for a build that does not start.
+                return Replayed(Attempt("inconclusive", "", reason=reason[-MAX_REASON_LENGTH:]))
             if self._sandbox.kind in TIGHT and "No such file or directory" in reason:
                 reason += f"\n{_HIDDEN_FILES_ADVICE}"
             may_be_a_bug = isinstance(error, ChildFailedError) and error.may_be_a_bug
