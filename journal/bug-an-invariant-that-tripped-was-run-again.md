@@ -8,7 +8,7 @@ So it was with status 126, and with a function that raised an exception in a bad
 **Cause.** Those errors were taken for the user's or the machine's, and so to say nothing about the controller.
 
 **Fix.** Once the start-up has ended, such an error may be the controller's doing, as a flood is. So may a fuzzing run that reaches its time limit or its watchdog's, unless somebody has stopped its process with a signal.
-The coordinator [holds such an answer](bug-one-sick-machine-failed-campaigns.md), and the check of a fix is inconclusive unless the old build goes wrong so too. An error during the start-up is still [a failed start](bug-a-greedy-run-was-made-again-until-it-passed.md).
+The coordinator [holds such an answer](bug-one-sick-machine-failed-campaigns.md), and the check of a fix is inconclusive unless the old build goes wrong so too. An error during the start-up was at first still only a failed task, as an independent check found. It now counts as [a failed start](bug-a-greedy-run-was-made-again-until-it-passed.md).
 
 **Test.** `test_an_invariant_that_trips_may_have_met_a_bug` and `test_so_may_one_that_never_returns` in `tests/farm/worker/test_endless_loops.py`, and `test_nor_is_one_that_once_keeps_an_invariant_from_being_run` in `tests/fixes/test_broken_builds.py`.
 

@@ -433,11 +433,10 @@ def open_run(
         try:
             yield run
         except InvariantError as error:
-            if not testbed.has_started:
-                raise  # a machine that lacks a program gives this too
             # It may have tripped over the very mistake that it looks for. So the run must not
-            # just be made again, until one passes.
-            raise ControllerError(str(error)) from error
+            # just be made again, until one passes. But a machine that lacks a program fails so at
+            # every start.
+            raise (ControllerError if testbed.has_started else StartError)(str(error)) from error
         except FloodError as error:
             logs = (
                 f"The end of replica {each.number}'s log:\n{each.log_tail}"

@@ -138,13 +138,14 @@ def _tripping(folder: Path, how: str, load: str = "pass") -> child_requests.RunF
 
 
 @pytest.mark.parametrize("how", ["exits with 127", "exits with 126", "raises"])
-@pytest.mark.parametrize("load", ["pass", "harm"], ids=["in mid-run", "but not from the start"])
+@pytest.mark.parametrize("load", ["pass", "harm"], ids=["in mid-run", "or the start has failed"])
 def test_an_invariant_that_trips_may_have_met_a_bug(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str, load: str
 ) -> None:
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     answer = child.Child(tmp_path)._answer(_tripping(tmp_path, how, load))
     assert "invariant" in (answer.complaint or "") and answer.may_be_a_bug == (load == "pass")
+    assert answer.is_failed_start == (load == "harm")
 
 
 @pytest.mark.parametrize("end", ["its limit", "its watchdog", "but not if it was paused"])
