@@ -90,6 +90,7 @@ class HeldRun(Struct, frozen=True):
     lesson: str | None = None  # as in Job
     unjudged_runs: int = 0
     retries: int = 0  # on that machine, none of which came to a verdict
+    worker: str = ""  # which makes the retries while it is there, since it alone may be sick
 
 
 class Night(Struct, frozen=True, kw_only=True):

@@ -340,3 +340,61 @@ def test_a_clean_runs_trace_comes_under_the_retention_though_its_coordinator_die
     monkeypatch.setattr(Frontend, "take_clean_run", take_clean_run)
     world.run(story())
     assert noted == checked
+
+
+@pytest.mark.parametrize("outcome", [DEAF, GREEDY], ids=["no switch", "lower limits"])
+def test_a_sick_worker_beside_a_sound_one_fails_no_campaign(
+    monkeypatch: pytest.MonkeyPatch, outcome: Outcome
+) -> None:
+    world, workers = World(seed=1), list[object]()
+    world.trusts_one_machine = False
+
+    def spoilt(_work: Fuzz) -> Outcome | None:
+        workers.append(current_machine())
+        return outcome if workers[-1] is workers[0] else None
+
+    async def story() -> list[Job]:
+        world.workers += map(world.new_worker, "aaabbbccc")
+        await world.start(coordinators=1, workers=0)
+        await asyncio.sleep(3)
+        return await _ended(world, await _start(world, range(9)))
+
+    _spoil(monkeypatch, spoilt)
+    assert {job.state for job in world.run(story())} == {"done"}
+
+
+@pytest.mark.parametrize("outages", [3, 1000])
+def test_a_retry_that_its_worker_could_not_make_excuses_no_machine(
+    monkeypatch: pytest.MonkeyPatch, outages: int
+) -> None:
+    world = World(seed=1)
+    outcomes = iter([GREEDY, *[Failed("the stores have no room", "worker")] * outages])
+
+    async def story() -> list[Job]:
+        world.workers += map(world.new_worker, "abc")
+        await world.start(coordinators=1, workers=0)
+        await asyncio.sleep(3)
+        return await _ended(world, await _start(world, range(1)), within_s=200)
+
+    _spoil(monkeypatch, lambda _work: next(outcomes, None))
+    (job,) = world.run(story())
+    assert (job.state, job.reason) == ("failed", f"no verdict: {GREEDY.reason}")
+
+
+def test_a_greedy_run_counts_though_its_worker_has_just_failed_another_task(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, outcomes = World(seed=1), iter([UNSTARTED, GREEDY])
+
+    async def story() -> list[Job]:
+        world.campaign_s = 1000  # so that a sound worker is there, and stays busy
+        world.workers.append(world.new_worker("a"))
+        await world.start(coordinators=1, workers=0)
+        await _start(world, range(1))
+        await asyncio.sleep(5)
+        world.campaign_s = 5
+        world.workers.append(world.new_worker("b"))
+        return await _ended(world, await _start(world, range(1, 2)))
+
+    _spoil(monkeypatch, lambda work: next(outcomes, None) if work.campaign.seed else None)
+    assert [job.state for job in world.run(story())] == ["failed"]

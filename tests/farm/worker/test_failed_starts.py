@@ -17,6 +17,8 @@ from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker import child
 from winnow.farm.worker.child_handle import ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer
+from winnow.farm.worker.sandbox import Sandbox
+from winnow.farm.worker.spare import Spare
 from winnow.night.book import unpack
 from winnow.night.shift import ShiftCounts
 from winnow.testbed.errors import StartError
@@ -137,3 +139,35 @@ def test_four_failed_starts_in_a_row_count_against_a_build_too(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assert "?" in _endings("xxxx+", [ONE] * 2, tmp_path, monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, reason="a build that never starts, and a bad one, give the same")
+def test_a_worker_that_recovers_just_as_a_new_build_comes_blames_no_build(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert "?" not in _endings("xxxx" + "x+", [ONE, OTHER], tmp_path, monkeypatch)
+
+
+def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replaced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("winnow.farm.worker.performer._FRESH_FOR_S", 0, raising=False)
+    runtime, folder = tmp_path / "runtime", tmp_path / "worker"
+    runtime.mkdir()
+    folder.mkdir()
+    sandbox = Sandbox("bubblewrap", (), folder, readable=(runtime,))
+    monkeypatch.setattr("tests.farm.worker.test_performer.Sandbox", lambda *_: sandbox)
+    target = Target("test", ("sh", "-c", f"cat {runtime}/library; exit 2"))
+    take = Spare.take
+
+    async def take_after_an_upgrade(spare: Spare) -> ChildHandle:
+        taken = await take(spare)
+        if not (runtime / "library").exists():
+            runtime.rmdir()
+            runtime.mkdir()
+            (runtime / "library").write_text("it is there\n")
+        return taken
+
+    monkeypatch.setattr(Spare, "take", take_after_an_upgrade)
+    (outcome,) = _outcomes([target], folder)
+    assert isinstance(outcome, Failed) and "it is there" in outcome.reason

@@ -30,7 +30,7 @@ from winnow.farm.messages import (
 )
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker import child
-from winnow.farm.worker.child_handle import ChildHandle
+from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, NextRun, RunFuzzer
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
@@ -438,3 +438,22 @@ def test_a_run_that_a_damaged_bundle_has_spoilt_is_the_workers_failure(
     monkeypatch.setattr(Installer, "require_undamaged", find_damage)
     with pytest.raises(OSError, match="damaged"):
         asyncio.run(_fuzz("true", tmp_path))
+
+
+@pytest.mark.parametrize("error", [OSError("its disk is nearly full"), ChildFailedError("it died")])
+def test_a_shift_reports_a_hang_though_its_disk_fills_up_later(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, error: Exception
+) -> None:
+    def no_room(*_given: object) -> int:
+        raise OSError("its disk is nearly full")
+
+    async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
+        if not isinstance(request, NextRun):
+            return ChildAnswer(lesson=ShiftCounts.of_unjudged(1, "it hung"), has_more_runs=True)
+        monkeypatch.setattr(Sandbox, "require_room", no_room)
+        raise error
+
+    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
+    outcome = asyncio.run(_fuzz("true", tmp_path, book="", seconds=60, is_one_run=False))
+    assert isinstance(outcome, Fuzzed)
+    assert (outcome.unjudged, outcome.unjudged_runs) == ("it hung", 1)

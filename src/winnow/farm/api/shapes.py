@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from winnow.farm.config import Right
 from winnow.farm.jobs import Job
@@ -73,6 +73,7 @@ class NightRequest(Struct, frozen=True, forbid_unknown_fields=True):
     seed: Annotated[int, Meta(ge=-(2**62), le=2**62)]
     events: Annotated[int, Meta(ge=0, le=10**9)] = 200_000  # of one run, at most
     count: Annotated[int, Meta(ge=1, le=10**9)] | None = None  # of runs, at most
+    runs_per_core: int | UnsetType = UNSET  # ignored; earlier clients send it
 
 
 class NightReport(Struct, frozen=True):

@@ -45,7 +45,7 @@ class Census:
         self._hangs_in_a_row: Counter[str] = Counter()
         self._now_s = 0.0
         self._callers: Sequence[Sequence[str]] = ()
-        self._calling: set[str] | None = None  # their machines, once somebody has asked
+        self._calling: set[str] | None = None  # with their machines, once somebody has asked
 
     def is_trusted(self, place: Place) -> bool:
         return self._now_s - self._passed_s.get(place, -math.inf) < TRUSTED_FOR_S
@@ -91,10 +91,11 @@ class Census:
         """Notes the names of all the workers that call each coordinator, sound or not."""
         self._callers, self._calling = callers, None
 
-    def is_calling(self, machine: str) -> bool:
+    def is_calling(self, machine_or_worker: str) -> bool:
         if self._calling is None:
-            self._calling = {machine_of(name) for names in self._callers for name in names}
-        return machine in self._calling
+            workers = {name for names in self._callers for name in names}
+            self._calling = workers | set(map(machine_of, workers))
+        return machine_or_worker in self._calling
 
     def full(
         self, used: Sequence[Place], most_each: int, needed: int, shunned: Collection[str]

@@ -327,7 +327,8 @@ class Dispatcher:
             held_job = self._release(assignment, now_s)
             # A broken worker fails every task, so while sound ones exist, it takes the blame.
             is_suspect = call.is_suspect and self.scheduler.sound
-            if isinstance(outcome, Failed) and outcome.blame == "task" and is_suspect:
+            is_excused = is_suspect and not assignment.run.retries_a_worker
+            if isinstance(outcome, Failed) and outcome.blame == "task" and is_excused:
                 outcome = Failed(outcome.reason, "worker")
             if held_job is not None:
                 if isinstance(outcome, Failed) and outcome.blame == "worker":

@@ -8,6 +8,7 @@ import secrets
 import shutil
 import signal
 import sys
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -76,6 +77,7 @@ class ChildHandle:
         self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path, installs: str
     ) -> None:
         self.is_alive = True
+        self.opened_s = time.monotonic()
         self._installs = installs
         self._process = process
         self._scratch = scratch

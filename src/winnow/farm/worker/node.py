@@ -107,6 +107,7 @@ class Worker:
         self._held: _HeldTask | None = None
         self._begun: deque[str] = deque(maxlen=64)
         self._failures = 0
+        self._may_have_met_a_bug = False  # in its latest task
         self._giving_way_s = 0.0
         self._rest_until_s = 0.0
         self._has_news = asyncio.Event()
@@ -290,12 +291,22 @@ class Worker:
             logger.warning("task %s failed: %s", held.task.id, outcome.reason)
         # A worker rests after a failed task. A broken one fails fast, and would otherwise get more
         # tasks than any other.
-        self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
+        self._count_failures(outcome)
         rest_s = min(REST_S * self._failures**2, LONGEST_REST_S)
         if isinstance(outcome, Replayed):
             rest_s = self._give_way(outcome.attempt)
         self._rest_until_s = max(self._rest_until_s, _now_s() + rest_s)
         held.outcome = outcome
+
+    def _count_failures(self, outcome: Outcome) -> None:
+        """Only the first failure of a row is blamed on a job. So one that may be a controller's bug
+        begins a new row, unless the one before was of that kind too.
+        """
+        may_be_a_bug = isinstance(outcome, Failed) and outcome.may_be_a_bug
+        if may_be_a_bug and not self._may_have_met_a_bug:
+            self._failures = 0
+        self._may_have_met_a_bug = may_be_a_bug
+        self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
 
     def _give_way(self, attempt: Attempt) -> float:
         """How long to rest after this replay, so that other workers on the machine get its cores.

@@ -75,6 +75,8 @@ SAVE_PATIENCE_S = 20.0
 HAND_IN_PATIENCE_S = 3.0
 # A worker is taken to be sick if a build fails to start on it once, and then so often again.
 _FURTHER_STARTS = 3
+# A sandbox goes on showing a folder that has been replaced, so fuzzing begins only in a new one.
+_FRESH_FOR_S = 3.0
 _UNDELIVERED = "it found a failure, whose trace the farm has not yet taken from its worker"
 _HIDDEN_FILES_ADVICE = (
     "(Workers show a controller only its own files and the system's. "
@@ -293,6 +295,8 @@ class SandboxedPerformer:
         """
         assert isinstance(task.work, Fuzz)
         campaign = task.work.campaign
+        if self._child and time.monotonic() - self._child.opened_s > _FRESH_FOR_S:
+            await self._enter_anew(task)
         try:
             answer = await self._ask(task, request)
         except FailedStartError as error:
@@ -314,8 +318,7 @@ class SandboxedPerformer:
         """The first of a few runs with no input that comes to a verdict, if any does."""
         start = child_requests.RunFuzzer(plan, seed, events=0)
         for _ in range(_FURTHER_STARTS):
-            self._job = None  # for a new sandbox, since the failed start may have spoilt this one
-            await self._enter(task)
+            await self._enter_anew(task)  # since the failed start may have spoilt the sandbox
             try:
                 answer = await self._ask(task, start)
             except ChildFailedError as error:
@@ -364,13 +367,16 @@ class SandboxedPerformer:
                         break
                 if not answer.has_more_runs:
                     break
-                answer = await self._ask(task, child_requests.NextRun())
+                answer = await self._next_run(task)
         except asyncio.CancelledError:
             if work.is_one_run or not (answer.lesson and answer.lesson.is_worth_telling):
                 raise
             was_stopped = True
+        except OSError:
+            # The shift is made again, unless that would hide a run such as a hang.
+            if not (answer.lesson and answer.lesson.unfinished):
+                raise
         except ChildFailedError as error:
-            self._sandbox.require_room()
             if answer.lesson is not None:  # the run that was under way must not vanish
                 is_its_own = not isinstance(error, ChildKilledError)
                 answer.lesson.add(ShiftCounts.of_unjudged(1, str(error), is_unfinished=is_its_own))
@@ -391,6 +397,13 @@ class SandboxedPerformer:
             async with asyncio.timeout(HAND_IN_PATIENCE_S if was_stopped else None):
                 return replace(outcome, lesson=await self._save(pack(counts)))
         return outcome
+
+    async def _next_run(self, task: Task) -> ChildAnswer:
+        try:
+            return await self._ask(task, child_requests.NextRun())
+        except ChildFailedError:
+            self._sandbox.require_room()
+            raise
 
     async def _hand_in(self, task: Task, trace: bytes | None, events: int, unjudged: str) -> Fuzzed:
         if trace is None:
@@ -432,6 +445,11 @@ class SandboxedPerformer:
             self._job, self._subject, self._loaded = task.job, None, None
             self._child = await self._spare.take()
         self._subject = subject or self._subject
+
+    async def _enter_anew(self, task: Task) -> None:
+        await self._spare.close()
+        self._job = None
+        await self._enter(task)
 
     async def _load(
         self, task: Task, trace: str, study: str | None, build: str | None = None

@@ -294,6 +294,13 @@ class JobRun(ABC):
         """
         return False
 
+    @property
+    def retries_a_worker(self) -> bool:
+        """Whether the job is finding out for itself if a worker is sick, and so needs its failures
+        as they were reported.
+        """
+        return False
+
     def note_blocked(self, is_blocked: bool) -> bool:
         """Notes whether the job stands still because no worker that is there may do its tasks.
 

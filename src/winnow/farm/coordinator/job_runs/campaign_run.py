@@ -13,7 +13,7 @@ get every fuzzing job.
 
 A single run that has no verdict even before its first input may have met a sick machine. To make it
 again until it passes would hide a build that fails now and then. So its answer is *held*, as in
-replay_run.py, and the same machine is retried. The answer is dropped only if each retry ends in the
+replay_run.py, and the same worker is retried. The answer is dropped only if each retry ends in the
 same way, and a run on another machine then does not. Two machines may be excused so. Held answers
 are in the job's record, so that the next coordinator knows of them. So it is with a run whose
 controller floods, or takes more than its machine has or allows.
@@ -99,6 +99,7 @@ class CampaignRun(JobRun):
         self._held = {run.machine: run for run in job.held_runs}
         # When the job last had a task, and when the machine that it waits for was last there.
         self._worked_s = self._seen_s = math.inf
+        self._unable_since_s = math.inf  # since when that machine could not make a retry
 
     @property
     def is_over(self) -> bool:
@@ -118,7 +119,15 @@ class CampaignRun(JobRun):
         if self._audits.waiting:
             return False
         retrial = self._retrial
-        return place.machine != retrial.machine if retrial else place.machine in self._held
+        if retrial is None:
+            return place.machine in self._held
+        if self._census.is_calling(retrial.worker):
+            return place.worker != retrial.worker
+        return place.machine != retrial.machine
+
+    @property
+    def retries_a_worker(self) -> bool:
+        return self._retrial is not None
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
         shunned = self._audits.shunned | self._benched
@@ -156,9 +165,21 @@ class CampaignRun(JobRun):
         self._now_s = self._worked_s = self._seen_s = now_s
         if isinstance(work, Fuzz) and isinstance(outcome, Failed) and outcome.may_be_a_bug:
             outcome = self._ended_early = Fuzzed(0, unjudged=outcome.reason, unjudged_runs=1)
-        if self._retrial and isinstance(outcome, Failed) and outcome.blame != "blob":
-            self._count_retry(self._retrial)
+        if self._retrial and isinstance(outcome, Failed):
+            self._note_failed_retry(self._retrial, outcome)
         super().finish(task, outcome, began_s, now_s)
+
+    def _note_failed_retry(self, held: HeldRun, failure: Failed) -> None:
+        """A full disk or an outage of the stores says nothing of how the controller fares there.
+
+        If only that is heard for long, the machine is as good as gone.
+        """
+        if failure.blame == "task":
+            self._count_retry(held)
+        elif failure.blame == "worker":
+            self._unable_since_s = min(self._unable_since_s, self._now_s)
+            if self._now_s - self._unable_since_s > RETRY_WITHIN_S:
+                self._count(held)
 
     def _of_a_worker_that_leaves(self, work: Fuzz, answer: Fuzzed) -> Outcome:
         """A worker ends its shift early if it is shut down, or cut off from the stores.
@@ -213,14 +234,14 @@ class CampaignRun(JobRun):
             self._count_retry(self._held[machine])
         elif has_others and len(self._held) < MOST_SICK_MACHINES:
             why = shortened(answer.unjudged)
-            self._held[machine] = HeldRun(
-                machine, why, answer.events, answer.lesson, answer.unjudged_runs
-            )
+            held = HeldRun(machine, why, answer.events, answer.lesson, answer.unjudged_runs)
+            self._held[machine] = replace(held, worker=self._maker.worker)
         else:
             self._outcome = answer
 
     def _count_retry(self, held: HeldRun) -> None:
         self._held[held.machine] = replace(held, retries=held.retries + 1)
+        self._unable_since_s = math.inf
 
     def _count(self, held: HeldRun) -> None:
         answer = Fuzzed(held.events, lesson=held.lesson, unjudged=held.why)
