@@ -44,6 +44,10 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
     if job.night.events:
         idle = coverage.idle_invariants
         complaints += [f'The invariant "{name}" had nothing to judge in any run.' for name in idle]
+    complaints += [
+        f"The command of {name} could not be run, so that input was never tried."
+        for name in coverage.unrunnable_inputs
+    ]
     if report.missing_failures:
         complaints.append(f"The farm lacks {counted(report.missing_failures, 'failing trace')}.")
     # A failure that Winnow's own clock may have caused is no bug, and yet its run was not clean.

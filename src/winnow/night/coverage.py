@@ -65,6 +65,9 @@ class Coverage(Struct, frozen=True, kw_only=True):
     idle_invariants: tuple[str, ...] = ()  # the target's own that had nothing to judge in any run
     is_full: bool = False  # it reached more situations than can be counted
     sick_machines: tuple[str, ...] = ()  # on which alone the controller kept failing to start
+    # The inputs whose commands never worked: those that could not even be run, and the others.
+    unrunnable_inputs: tuple[str, ...] = ()
+    failing_inputs: tuple[str, ...] = ()
 
     @property
     def duplicates_share(self) -> float:
@@ -91,6 +94,7 @@ class Coverage(Struct, frozen=True, kw_only=True):
                 f"their start on {' and '.join(self.sick_machines)}, and none on another machine. "
                 "They are not held against the controller."
             )
+        doubts += [f"The command of {name} failed every time." for name in self.failing_inputs]
         if not self.runs:
             return ["No run came to a verdict, so nothing is known of the controller.", *doubts]
         places = ", ".join(f"{each.runs:,} on {each.topology}" for each in self.topologies)
@@ -135,6 +139,7 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
     excused = Counter(
         {name: sum(it.failed for it in each.values()) for name, each in book.starts.items() if sick}
     )
+    fates = sorted(total.commands.items())
     return Coverage(
         runs=total.runs,
         unjudged=total.unjudged,
@@ -166,6 +171,8 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
         idle_invariants=total.idle_invariants,
         is_full=is_full,
         sick_machines=tuple(sick),
+        unrunnable_inputs=tuple(it for it, fate in fates if fate == "could not be run"),
+        failing_inputs=tuple(it for it, fate in fates if fate == "failed"),
     )
 
 

@@ -23,6 +23,7 @@ from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Amount, Count, Knowledge, Name
 from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.options import Options
+from winnow.trace.commands import CommandFate, add_fates
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import AT_THE_START, Summary
 from winnow.trace.file import parse_cover
@@ -53,6 +54,7 @@ class ShiftCounts(Struct):
     unfinished_at_start: Count = 0  # of those: the ones that were so before their first input
     without_input: Count = 0  # runs that came to a verdict before their first input
     idle_invariants: tuple[Name, ...] = ()  # the target's own that judged nothing in any of `runs`
+    commands: dict[Name, CommandFate] = {}  # by the name of the input
 
     @classmethod
     def of_unjudged(cls, runs: int, why: str, *, is_unfinished: bool = True) -> "ShiftCounts":
@@ -67,6 +69,7 @@ class ShiftCounts(Struct):
 
     def add(self, other: "ShiftCounts") -> None:
         self.knowledge.absorb(other.knowledge)
+        add_fates(self.commands, other.commands.items())
         self.why_unjudged = other.why_unjudged or self.why_unjudged
         # A run that got past its start is the better example, since no sick machine explains it.
         if (
@@ -160,6 +163,7 @@ def _counts_of(summary: Summary, fuzzer: Fuzzer, is_at_start: bool) -> ShiftCoun
             without_input=int(not summary.inputs),
             idle_invariants=tuple(name[:_LONGEST_NAME] for name in summary.idle_invariants),
         )
+    outcome.commands = dict(summary.commands)
     steered_round = fuzzer.steering.left_out
     return replace(
         outcome, knowledge=fuzzer.learned, events=summary.events, steered_round=steered_round

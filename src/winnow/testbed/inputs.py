@@ -65,7 +65,7 @@ def _run(testbed: Testbed, machine: int, command: tuple[str, ...]) -> None:
         command = dict(own.commands).get(command, command)
     if not command:
         testbed.note_failed_command(f"it is not clear which command has replaced `{words}`")
-    elif (process := testbed.run_command(machine, command)).exit_status != 0:
+    elif (process := testbed.run_command_of(f"`{words}`", machine, command)).exit_status != 0:
         testbed.note_failed_command(f"`{words}` {process.ending_and_last_line}")
 
 

@@ -354,6 +354,7 @@ class Run:
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
             idle_invariants=self._idle_invariants(),
             crash_rules=crashes.RULES,
+            commands=tuple(testbed.commands.items()),
             follows_probe=follows_probe,
             probed_before=self._probed_before if follows_probe else None,
             frozen_s=(self._strain.stalls if self._strain else testbed.upsetting_stalls).frozen_s,

@@ -29,6 +29,7 @@ from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import CommandContext, Member
 from winnow.testbed.processes.process import Process
 from winnow.testbed.settling.spinning import SpinWatch
+from winnow.trace.commands import CommandFate, add_fates, fate_of
 from winnow.trace.violation import Violation
 
 # How long to wait before looking whether the controller is idle: at first, and at most.
@@ -56,6 +57,7 @@ class Testbed(Deployment):
         self.has_started = False
         self._started_s = inf  # when the start-up ended
         self.has_probed = False  # with a probe that no recorded input would bring about again
+        self.commands: dict[str, CommandFate] = {}  # of inputs
         self.inputs = 0
         self.command: Process | None = None  # the one that the loop is waiting for
         self.failed_commands: list[str] = []  # how each of the inputs' commands failed
@@ -450,6 +452,12 @@ class Testbed(Deployment):
         if wants_pid and (number >= len(self.replicas) or self.await_listening(number)):
             pid = next(iter(main.pids()), None)
         return self._await_command(main.run(command, pid, context=context), is_overdue)
+
+    def run_command_of(self, input_name: str, number: int, command: tuple[str, ...]) -> Process:
+        """Runs an input's command as `run_command` does, and notes how it has fared."""
+        process = self.run_command(number, command)
+        add_fates(self.commands, [(input_name, fate_of(process.exit_status))])
+        return process
 
     def _await_command(
         self, process: Process, is_overdue: Callable[[], bool] | None = None

@@ -11,6 +11,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.trace.commands import CommandFate
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
@@ -167,6 +168,7 @@ class Summary(Struct, frozen=True):
     follows_probe: bool = False
     # In the second case, the number of the first input of that fault's group, which followed it.
     probed_before: int | None = None
+    commands: tuple[tuple[str, CommandFate], ...] = ()  # by the name of the input
 
     @property
     def clock(self) -> Clock:

@@ -21,7 +21,7 @@ from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
 from winnow.farm.worker import child_handle
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
-from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, NextRun
+from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, NextRun, RunFuzzer
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -255,3 +255,27 @@ def test_what_a_controller_writes_in_a_shared_folder_counts_too(tmp_path: Path) 
     hoard = f"head -c 4000000 /dev/zero > {shared}/hoard; timeout 3 sh -c '{STAY_AWAKE}'"
     (greedy,) = _fuzz_each([hoard], sandbox)
     assert _blames_the_job(greedy, "`disk_bytes`")
+
+
+@pytest.mark.parametrize("free_bytes", [0, 2**30])
+def test_a_run_on_a_worker_leaves_the_files_that_have_filled_its_disk(
+    tmp_path: Path, free_bytes: int
+) -> None:
+    """They could otherwise be gone before the worker has measured them."""
+    script = (
+        "import shutil, types; from winnow.farm.worker import child; "
+        f"shutil.disk_usage = lambda _: types.SimpleNamespace(free={free_bytes}); child.main()"
+    )
+    plan = CampaignPlan(Target("test", ("sh", "-c", _GIVE_UP)), load_topology("ring:4"))
+
+    async def run() -> list[Path]:
+        sandbox = Sandbox("none", (), tmp_path)
+        child = await ChildHandle.open(sandbox, [sys.executable, "-c", script])
+        try:
+            await child.ask(RunFuzzer(plan, 1, 100), 120)
+            return list(tmp_path.glob("scratch/*/winnow-run-*"))
+        finally:
+            await child.close()
+
+    assert len(asyncio.run(run())) == (free_bytes == 0)
+    assert not list((tmp_path / "scratch").iterdir())

@@ -39,6 +39,7 @@ from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.options import Options
+from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_trace, skim_trace
@@ -164,6 +165,9 @@ class Child:
             return replace(answer, file=self._file.read_bytes())
         if summary.unjudged:
             return replace(answer, is_machines_doing=summary.was_held_up)
+        for name, fate in summary.commands:
+            if fate == "could not be run":  # another worker may have its program
+                return ChildAnswer(complaint=f"the command of {name} could not be run")
         return replace(answer, clean_trace=self._file.read_bytes())
 
     def _load(self, data: bytes, packed_study: bytes | None, target: Target | None) -> None:
@@ -251,6 +255,7 @@ def main() -> None:
     # When memory runs out, the kernel should take the replay and leave the worker.
     with suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text("1000")
+    Workspace.stays_on_a_full_disk = True
     # A user's invariant may print, and that must not end up among the answers.
     sink = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     source = os.fdopen(os.dup(sys.stdin.fileno()), "rb")

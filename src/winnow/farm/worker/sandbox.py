@@ -57,8 +57,10 @@ class Sandbox:
         for folder in (self.folder, Path(tempfile.gettempdir())):
             free_bytes[folder] = shutil.disk_usage(folder).free
             is_for_scratch = folder == self._scratch_disk
-            if free_bytes[folder] < (wanted_bytes if is_for_scratch else LEAST_FREE_BYTES):
-                raise OSError(errno.ENOSPC, "its disk is nearly full", str(folder))
+            needed_bytes = wanted_bytes if is_for_scratch else LEAST_FREE_BYTES
+            if free_bytes[folder] < needed_bytes:
+                why = f"its disk is nearly full, and it needs {needed_bytes >> 20} MiB free"
+                raise OSError(errno.ENOSPC, why, str(folder))
         return free_bytes[self._scratch_disk]
 
     def room_for_fuzzing_bytes(self) -> int:

@@ -48,7 +48,8 @@ class DeclaredInputs:
             return
         has_failed = False
         for machine in self._machines(declared, line):
-            process = testbed.run_command(machine, declared.command_for(line))
+            name, command = f'{line.do} "{line.name}"', declared.command_for(line)
+            process = testbed.run_command_of(name, machine, command)
             if process.exit_status != 0:
                 has_failed = True
                 ending = process.ending_and_last_line

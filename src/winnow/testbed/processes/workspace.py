@@ -5,6 +5,7 @@ the state folder of each replica.
 import fcntl
 import importlib.util
 import os
+import shutil
 import sys
 import tempfile
 import time
@@ -32,6 +33,10 @@ _STDOUT, _STDERR = 1, 2
 
 
 class Workspace:
+    # Whether a run leaves its folder behind if the disk is full. It is off, since nobody would
+    # clear that away. A worker's child turns it on: its worker must see who has filled the disk.
+    stays_on_a_full_disk = False
+
     def __init__(self, target: Target, topology: Topology, resources: ExitStack) -> None:
         """Makes the run's temporary folder and fills it. Closing `resources` removes it again."""
         _remove_abandoned()
@@ -40,7 +45,7 @@ class Workspace:
         # the process id keeps the random name from making one fault look like many.
         self.folder = Path(tempfile.mkdtemp(prefix=f"{_PREFIX}{os.getpid()}_"))
         resources.enter_context(locked(self.folder, fcntl.LOCK_EX))
-        resources.callback(remove_folder, self.folder)
+        resources.callback(self._clear_away)
         self.here = self.folder / "target"
         for bundle in target.bundles:
             resources.enter_context(bundles.hold(bundle))
@@ -88,6 +93,15 @@ class Workspace:
 
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")
+
+    def _clear_away(self) -> None:
+        with suppress(OSError):
+            if (
+                self.stays_on_a_full_disk
+                and shutil.disk_usage(self.folder).free < _LEAST_FREE_BYTES
+            ):
+                return
+        remove_folder(self.folder)
 
     def is_disk_full(self) -> bool:
         disk = os.statvfs(self.folder)

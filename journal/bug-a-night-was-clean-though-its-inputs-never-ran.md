@@ -1,0 +1,15 @@
+# A night was clean although the command of its input could never be run
+
+**How it showed.** The program that an `[[input]]` calls was not installed on the workers. Every such input exited with 127, and the controller crashed at the first that worked. Nights and campaigns passed, and said nothing of it.
+
+**Found by.** An independent check of the clients.
+
+**Cause.** A failed command is only a warning, since a sound controller may refuse an input. Nights and campaigns dropped the warnings.
+
+**Fix.** A run notes how the command of each kind of input has fared. A night complains of one that exited with 126 or 127 and never worked. A campaign's run with such a command fails its task, so that a worker which has the program can make it.
+
+**Still open.** A command that always fails with another status, as a script may if it lacks a program, looks like an input that the controller refuses. A night remarks on it, and passes. A campaign says nothing.
+
+**Test.** `tests/night/test_unrunnable_inputs.py`, whose last test is expected to fail.
+
+**Cost.** A campaign whose command can be run nowhere is made six times before it fails.
