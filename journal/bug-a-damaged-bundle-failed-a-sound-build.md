@@ -9,6 +9,7 @@
 **Fix.** Unpacking lists the hash of each file, and whether it is executable. A worker reads the files back before a task, and before it hands in a failing trace or reports a run with no verdict. If one differs, it fetches the archive and puts that file back, and no worker of that machine hands in a failure from a task that had begun by then. Such a task fails as the worker's, and is made again.
 
 What an `install` command has made is now read back in the same way. The command need not give the same files twice, and other runs may be using them, so it is not run again. A compressed copy is made as it ends, and single files are put back from that. Added files are left alone, and so is a file in `__pycache__` that has been written since. A file that is replaced is kept in a folder beside the install, in case somebody had changed it on purpose.
+A check of that fix found that a sound install was refused if its copy could not be written, or had a damaged checksum. Both were mended (`test_a_sound_install_is_used_whatever_is_wrong_with_its_copy`).
 
 **Still open.** A worker spends at most 2% of its time on reading back, so after reading for a second it trusts the files for fifty. It may spend a minute of that in advance on fuzzing runs that fail or have no verdict, so only replays and a build that keeps failing are affected. Nothing reads back the files of a worker with no sandbox, those of runs on a user's own machine, or an install that is `writable`. A controller may write in its files there, and that looks like damage. Nor are an install's links read back. An install of an earlier release is trusted as a worker first finds it.
 

@@ -11,12 +11,12 @@ A first fix had the coordinator hold such a run and retry its machine. One broke
 If none does, the task fails as before, and no failed start of that target and topology counts on that worker until the target has started there. So a sick worker blames no build as it recovers. A start that load, a stall or a taken port explains is made again as before.
 
 A check of this fix found that the starts were not alike. The first was made in a sandbox that had waited since the worker's last task, and still showed a folder that an operator had replaced. So a sound build failed once on every worker. Fuzzing now begins only in a sandbox that is at most 3 s old.
+It also found that a worker which had long been sick blamed a new build as it recovered. So before it blames one, a worker tries the last build that did not start on it, if nothing has started since. If that starts too, the worker was sick.
 
 On a farm of two workers, a controller that exited in a quarter of its starts left 5 of 20 campaigns without a verdict. A sound one passed 12 campaigns and two nights while one worker was sick, and 20 campaigns during which it recovered.
 
 **Still open.** A build that fails by chance four times in a row looks just like a sick worker. That is one run in 256 if a quarter of its starts fail, and the campaigns beside it then fail. And a failed start is forgotten if its task is stopped or lost before the worker has started the build again.
-The other way round, a worker that has long been sick costs one run its verdict if it recovers during its first four starts of a new build. To excuse that would excuse the first failed start of any build that follows one which never starts.
 
-**Test.** `tests/farm/worker/test_failed_starts.py`. There `test_four_failed_starts_in_a_row_count_against_a_build_too` and `test_a_worker_that_recovers_just_as_a_new_build_comes_blames_no_build` are expected to fail.
+**Test.** `tests/farm/worker/test_failed_starts.py`. There `test_four_failed_starts_in_a_row_count_against_a_build_too` is expected to fail.
 
-**Cost.** A worker that has been idle takes 0.3 s longer to begin fuzzing. A controller that never starts is tried three more times on each worker, once for each topology. A worker whose trouble lasts for fewer than four starts cannot be told from such a build, and costs a sound campaign its verdict.
+**Cost.** A worker that has been idle takes 0.3 s longer to begin fuzzing. A controller that never starts is tried three more times on each worker, once for each topology. A worker whose trouble lasts for fewer than four starts of one build cannot be told from such a build, and costs a sound campaign its verdict.

@@ -10,7 +10,7 @@
 
 That first fix had two flaws. It blamed a sound controller that needed the last 64 MB of a disk which another program was filling. Nothing can tell that from a controller that writes without end, so a worker now fuzzes only with ample room, and blames no child that holds under half of that. And it missed a controller that died of the full disk, whose files were gone before they were measured. So they are now measured as soon as half of the room has gone, and again as the child answers.
 
-A later check found that a fast writer could still fill the disk and be cleared away between two looks. So a worker's child now leaves a run's folder in place while the disk is full, and the worker clears it away once it has measured it.
+A later check found that a fast writer could still fill the disk and be cleared away between two looks. So a worker's child now leaves a run's folder in place while the disk is full, and the worker clears it away once it has measured it. And a disk that is still full a moment after that no longer turns the blame back on the worker (`test_a_controller_stays_blamed_while_its_files_are_still_going`).
 
 **Test.** `test_a_run_on_a_worker_leaves_the_files_that_have_filled_its_disk`, `tests/farm/worker/test_limits.py::test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug`, `test_a_controller_that_needs_the_little_room_that_others_have_left_is_not_blamed` and `test_a_child_that_fills_the_disk_may_have_a_bug_however_soon_it_ends`.
 

@@ -110,7 +110,8 @@ def _endings(
         ("xd+", [ONE], "?"),
         ("xxxx" + "x" + "+", [ONE] * 3, "FF+"),
         ("xxxx" + "+" + "x+", [ONE] * 3, "F+?"),
-        ("xxxx" + "x+", [ONE, OTHER], "F?"),
+        ("xxxx" + "x+x", [ONE, OTHER], "F?"),
+        ("xxxx" + "x++" + "+", [ONE, OTHER, OTHER], "FF+"),
         ("xddd" + "+", [ONE] * 2, "F+"),
         ("l" + "+", [ONE] * 2, "F+"),
     ],
@@ -120,6 +121,7 @@ def _endings(
         "a sick worker that recovers",
         "a bad build on a worker that has recovered",
         "a bad build after one that never starts",
+        "a worker that recovers just as a new build comes",
         "a worker that is sick in two ways",
         "an overloaded machine",
     ],
@@ -139,13 +141,6 @@ def test_four_failed_starts_in_a_row_count_against_a_build_too(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assert "?" in _endings("xxxx+", [ONE] * 2, tmp_path, monkeypatch)
-
-
-@pytest.mark.xfail(strict=True, reason="a build that never starts, and a bad one, give the same")
-def test_a_worker_that_recovers_just_as_a_new_build_comes_blames_no_build(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    assert "?" not in _endings("xxxx" + "x+", [ONE, OTHER], tmp_path, monkeypatch)
 
 
 def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replaced(

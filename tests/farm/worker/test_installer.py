@@ -214,6 +214,24 @@ def test_but_an_install_may_change_in_ways_that_are_no_damage(
     assert changed.read_text() == "new" and (folder / "added").exists()
 
 
+@pytest.mark.parametrize("trouble", ["cannot be made", "has a bad checksum"])
+def test_a_sound_install_is_used_whatever_is_wrong_with_its_copy(
+    installed: tuple[Target, Path], tmp_path: Path, trouble: str
+) -> None:
+    target, folder = installed
+    copy = folder.with_suffix(".zip")
+    if trouble == "cannot be made":  # as in a read-only folder, which would not stop root
+        copy.unlink()
+        copy.mkdir()
+    else:
+        data = bytearray(copy.read_bytes())
+        data[data.rindex(b"PK\1\2") + 16] ^= 1
+        copy.write_bytes(data)
+    worker = new_installer(MemoryStorage(), tmp_path)
+    asyncio.run(worker.provide(target))
+    asyncio.run(worker.require_undamaged())
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-damaged-bundle-failed-a-sound-build.md")
 def test_a_damaged_install_is_mended_where_there_is_no_sandbox_too(
     installed: tuple[Target, Path], tmp_path: Path

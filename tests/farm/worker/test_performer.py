@@ -457,3 +457,14 @@ def test_a_shift_reports_a_hang_though_its_disk_fills_up_later(
     outcome = asyncio.run(_fuzz("true", tmp_path, book="", seconds=60, is_one_run=False))
     assert isinstance(outcome, Fuzzed)
     assert (outcome.unjudged, outcome.unjudged_runs) == ("it hung", 1)
+
+
+def test_a_controller_stays_blamed_while_its_files_are_still_going(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def ask(*_given: object) -> ChildAnswer:
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+        raise ChildFailedError("it filled the disk", may_be_a_bug=True)
+
+    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
+    assert asyncio.run(_fuzz("true", tmp_path)) == Failed("it filled the disk", "task", True)

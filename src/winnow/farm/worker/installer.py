@@ -163,9 +163,16 @@ def _folder_of(part: _Part) -> Path:
 
 
 def _mend_install(folder: Path) -> None:
+    """An install with no copy, as an earlier release leaves it, is trusted and copied now."""
+    done = folder.with_suffix(".done")  # unless an operator has removed the install
+    if not install_copies.has_copy(folder):
+        with suppress(OSError), bundles.install_lock(folder.name):  # the folder may be read-only
+            if done.exists() and not install_copies.has_copy(folder):
+                install_copies.keep_copy(folder)
+        return
     with bundles.install_lock(folder.name):
         before_ns = bundles.last_mended_ns(folder)
-        if folder.with_suffix(".done").exists():  # or else an operator has removed it
+        if done.exists():
             install_copies.mend(folder)
         if bundles.last_mended_ns(folder) != before_ns:
             logger.error("files in %s had changed since the install, and were put back", folder)

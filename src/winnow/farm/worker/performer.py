@@ -118,6 +118,7 @@ class SandboxedPerformer:
         self._loaded: Target | None = None  # the build of the trace that the child has loaded
         # The plans whose controllers have not started here since they failed to in a row.
         self._unstartable: deque[str] = deque(maxlen=256)
+        self._last_unstartable: CampaignPlan | None = None  # if nothing has started here since
 
     @property
     def warm_job(self) -> str | None:
@@ -148,7 +149,7 @@ class SandboxedPerformer:
                     self._sandbox.require_room(self._sandbox.room_for_fuzzing_bytes())
                     return await self._fuzz_with_a_sound_bundle(task, task.work)
         except (BadInputError, ChildFailedError) as error:
-            self._sandbox.require_room()
+            self._require_room_for(error)
             reason, work = str(error), task.work
             if isinstance(error, ChildKilledError) and isinstance(work, Replay) and work.is_whole:
                 # The check of a build would take a failed task for a build that does not start.
@@ -305,14 +306,30 @@ class SandboxedPerformer:
             started = await self._start_again(task, plan, campaign.seed)
             if started is None:
                 self._unstartable.append(campaign.plan)
+                self._last_unstartable = plan
+                raise
+            if not started.file and await self._has_just_recovered(task):
                 raise
             why = f"{error}\n(It then started on the same worker, so it fails only now and then.)"
             counts = replace(ShiftCounts.of_unjudged(1, why), unfinished_at_start=1)
             why = why[-MAX_REASON_LENGTH:]
             return replace(started, unjudged=why, lesson=counts, clean_trace=None)
+        self._last_unstartable = None
         with suppress(ValueError):
             self._unstartable.remove(campaign.plan)
         return answer
+
+    async def _has_just_recovered(self, task: Task) -> bool:
+        """Whether the last build that did not start here now does, so that this worker was sick."""
+        plan, self._last_unstartable = self._last_unstartable, None
+        if plan is None:
+            return False
+        await self._enter_anew(task)
+        self._job = None  # this child runs another job's code, and so must serve no job
+        with suppress(ChildFailedError):
+            answer = await self._ask(task, child_requests.RunFuzzer(plan, seed=0, events=0))
+            return not (answer.file or answer.unjudged)
+        return False
 
     async def _start_again(self, task: Task, plan: CampaignPlan, seed: int) -> ChildAnswer | None:
         """The first of a few runs with no input that comes to a verdict, if any does."""
@@ -401,9 +418,17 @@ class SandboxedPerformer:
     async def _next_run(self, task: Task) -> ChildAnswer:
         try:
             return await self._ask(task, child_requests.NextRun())
-        except ChildFailedError:
-            self._sandbox.require_room()
+        except ChildFailedError as error:
+            self._require_room_for(error)
             raise
+
+    def _require_room_for(self, error: Exception) -> None:
+        """Raises OSError if a full disk may explain the error.
+
+        It does not explain a controller that took too much, whose files may not yet have gone.
+        """
+        if not (isinstance(error, ChildFailedError) and error.may_be_a_bug):
+            self._sandbox.require_room()
 
     async def _hand_in(self, task: Task, trace: bytes | None, events: int, unjudged: str) -> Fuzzed:
         if trace is None:

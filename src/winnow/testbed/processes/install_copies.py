@@ -22,6 +22,7 @@ from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile, ZipInfo
 
 from winnow.trace.targets.bundles import SPARE_BYTES, draft_file, files_in
 
+_CHUNK_BYTES = 2**20
 _UNREADABLE = (OSError, BadZipFile, zlib.error, EOFError, ValueError, RuntimeError)
 
 
@@ -53,20 +54,18 @@ def is_undamaged(folder: Path) -> bool:
     return False
 
 
-def mend(folder: Path) -> None:
-    """Puts back the damaged files, or raises OSError. The caller must hold the folder's lock.
+def has_copy(folder: Path) -> bool:
+    with suppress(*_UNREADABLE), ZipFile(folder.with_suffix(".zip")):
+        return True
+    return False
 
-    An install with no readable copy, as an earlier release leaves it, is trusted and copied now.
-    """
+
+def mend(folder: Path) -> None:
+    """Puts back the damaged files, or raises OSError. The caller must hold the folder's lock."""
     try:
-        copy = ZipFile(folder.with_suffix(".zip"))
-    except _UNREADABLE:
-        keep_copy(folder)
-        return
-    try:
-        with copy:
+        with ZipFile(folder.with_suffix(".zip")) as copy:
             for entry in copy.infolist():
-                if not _is_sound(folder, entry):
+                if not (_is_sound(folder, entry) or _has_only_a_bad_checksum(folder, copy, entry)):
                     _put_back(folder, copy, entry)
     except _UNREADABLE as error:
         raise OSError(
@@ -83,18 +82,38 @@ def _is_sound(folder: Path, entry: ZipInfo) -> bool:
     path = _path_of(folder, entry)
     is_cached = path.parent.name == "__pycache__"
     try:
-        status, checksum = path.lstat(), 0
+        status = path.lstat()
         if is_cached and status.st_mtime_ns != int(entry.comment):
             return True  # Python has compiled it anew, in a run with no sandbox
-        if not stat.S_ISREG(status.st_mode):
-            return False
-        with path.open("rb") as stream:
-            while chunk := stream.read(2**20):
-                checksum = zlib.crc32(chunk, checksum)
+        checksum = _checksum_of(path)
     except OSError as error:
         return is_cached and isinstance(error, FileNotFoundError)
     has_lost_its_bit = entry.external_attr >> 16 & ~status.st_mode & stat.S_IXUSR
     return checksum == entry.CRC and not has_lost_its_bit
+
+
+def _has_only_a_bad_checksum(folder: Path, copy: ZipFile, entry: ZipInfo) -> bool:
+    """Whether the file and its copy agree with each other, and it is the list that is damaged."""
+    listed = entry.CRC
+    with suppress(*_UNREADABLE):
+        entry.CRC = _checksum_of(_path_of(folder, entry))
+        with copy.open(entry) as source:
+            while source.read(_CHUNK_BYTES):  # this raises at the end, unless the checksum fits
+                pass
+        if _is_sound(folder, entry):
+            return True
+    entry.CRC = listed
+    return False
+
+
+def _checksum_of(path: Path) -> int:
+    if not stat.S_ISREG(path.lstat().st_mode):
+        raise OSError(f"{path} is no plain file")
+    checksum = 0
+    with path.open("rb") as stream:
+        while chunk := stream.read(_CHUNK_BYTES):
+            checksum = zlib.crc32(chunk, checksum)
+    return checksum
 
 
 def _put_back(folder: Path, copy: ZipFile, entry: ZipInfo) -> None:
