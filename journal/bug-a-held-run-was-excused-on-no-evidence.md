@@ -12,4 +12,4 @@ And one worker with lower limits than the others of its machine failed a sound c
 
 **Test.** `test_a_retry_that_its_worker_could_not_make_excuses_no_machine`, `test_a_greedy_run_counts_though_its_worker_has_just_failed_another_task` and `test_a_sick_worker_beside_a_sound_one_fails_no_campaign`, in `tests/farm/simulation/test_sick_campaigns.py`.
 
-**Cost.** A sick machine that spoils a run, and then has a full disk for two minutes, costs that campaign its verdict. Each of a campaign's `held_runs` has the new key `worker`. A farm of one machine still holds no run, so there a worker with lower limits costs a verdict.
+**Cost.** A sick machine that spoils a run, and then has a full disk for two minutes, costs that campaign its verdict. Each of a campaign's `held_runs` has the new key `worker`. A farm of one machine still holds no run, so there a worker with lower limits than the others costs a verdict each time that it begins to fail.

@@ -279,3 +279,20 @@ def test_a_run_on_a_worker_leaves_the_files_that_have_filled_its_disk(
 
     assert len(asyncio.run(run())) == (free_bytes == 0)
     assert not list((tmp_path / "scratch").iterdir())
+
+
+@pytest.mark.xfail(strict=True, reason="that looks like a disk which others filled for a moment")
+def test_a_controller_whose_files_go_just_as_the_disk_is_found_full_is_blamed_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def disk_usage(_: object) -> SimpleNamespace:
+        logs = list(tmp_path.glob("scratch/*/log"))
+        for log in logs:
+            log.unlink()
+        return SimpleNamespace(free=0 if logs else 50 * 10**6)
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    command = f"head -c 40000000 /dev/urandom > /tmp/new; mv /tmp/new /tmp/log; {STAY_AWAKE}"
+    sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
+    (outcome,) = _fuzz_each([command], sandbox)
+    assert isinstance(outcome, Failed) and outcome.may_be_a_bug
