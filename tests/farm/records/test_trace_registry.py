@@ -37,6 +37,29 @@ def test_an_old_trace_goes_only_once_its_job_has_ended() -> None:
     asyncio.run(story())
 
 
+def test_nor_before_that_end_has_been_sorted_into_a_bug() -> None:
+    """The job ends while the sweep is busy with an earlier trace."""
+
+    async def story() -> None:
+        storage, sorted_traces = MemoryStorage(), set[str | None]()
+        catalog = Catalog(storage.ledger)
+        catalog.on_read.append(lambda job: None if job.is_open else sorted_traces.add(job.trace))
+        frontend, delete = Frontend(storage, catalog), storage.blobs.delete
+        earlier = standin_trace(Planted(Bug(5, ()), 1.0), "look", "another run")
+        await frontend.submit(earlier, "earlier", False, "me")
+        receipt = await frontend.submit(TRACE, "key", True, "me")
+
+        async def end_the_job_and_delete(blob_id: str, generation: int = 0) -> None:
+            await catalog.update(str(receipt.job), lambda job: replace(job, state="done"))
+            await delete(blob_id, generation)
+
+        storage.blobs.delete = end_the_job_and_delete  # type: ignore[method-assign]
+        await frontend.registry.sweep(time.time() + 1, sorted_traces.__contains__)
+        assert [*storage.contents.blobs] == [receipt.trace]
+
+    asyncio.run(story())
+
+
 def test_submitting_a_trace_again_makes_it_young() -> None:
     async def story() -> None:
         frontend, storage = _frontend()

@@ -211,8 +211,15 @@ class Catalog:
         return dict(self._database.execute("SELECT state, count(*) FROM jobs GROUP BY state"))
 
     def is_in_use(self, trace: str) -> bool:
-        """Whether some job still needs this trace, so that it must not be deleted."""
-        return any(job.is_open or job.owner is not None for job in self.jobs(trace=trace))
+        """Whether some job still needs this trace, so that it must not be deleted.
+
+        So does one whose end we have written and not yet read back, since only then is it sorted
+        into a bug, which may keep the trace as its original.
+        """
+        return any(
+            job.is_open or job.owner is not None or self._look_up(job.job)[1] > self.read_up_to
+            for job in self.jobs(trace=trace)
+        )
 
     async def create(self, job: Job) -> Job:
         """Saves a new job and gives it back. If its id is taken, gives the existing job instead."""
