@@ -6,6 +6,6 @@
 
 **Cause.** A copy has the same ports and secrets, and whoever answered on them was taken for the folder's own nodes.
 
-**Fix.** `winnow up`, and every command that reaches the stores through `--dir`, first looks for a running store of another folder with the same addresses. If there is one, it refuses, and names that folder.
+**Fix.** `winnow up`, `winnow down`, and every command that reaches the stores through `--dir`, first looks for a running store of another folder with the same addresses. If there is one, it refuses, and names that folder.
 
 **Test.** `test_a_copy_of_a_running_farm_is_not_taken_for_it`.

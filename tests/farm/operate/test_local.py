@@ -65,7 +65,7 @@ def test_a_copy_of_a_running_farm_is_not_taken_for_it(
     copy = shutil.copytree(folder, tmp_path_factory.mktemp("rehearsal") / "copy")
     winnow("up", "--dir", folder, "--workers", 0, "--detach")
     try:
-        for command in (["stores"], ["up", "--workers", "0", "--detach"]):
+        for command in (["stores"], ["up", "--workers", "0", "--detach"], ["down"]):
             assert f"{folder} is running" in winnow(*command, "--dir", copy, status=2)["error"]
     finally:
         LocalFarm(copy).stop()

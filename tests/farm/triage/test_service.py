@@ -268,6 +268,21 @@ def test_no_split_takes_a_bugs_last_failure_along(named: tuple[str, ...], with_r
     asyncio.run(story())
 
 
+def test_nor_that_of_another_bug_from_which_a_failure_was_moved() -> None:
+    async def story() -> None:
+        contents = Contents()
+        jobs = failure("one", "flap"), failure("moved", "flap"), failure("other", "reboot")
+        await save(MemoryStorage(contents).ledger, *jobs)
+        triage = new_triage(contents)
+        made = await triage.split("one", ("moved",), "by hand", "test")
+        await triage.merge(made.bug, "other", "by hand", "test")
+        bug = triage.sorter.bug_of("one")
+        await triage.split("other", ("moved",), "by a fix", "test", with_roads=True)
+        assert triage.sorter.bug_of("one") == bug
+
+    asyncio.run(story())
+
+
 def test_the_retention_spares_the_originals_of_the_bugs_that_a_split_would_make() -> None:
     """A merge can be undone, and a fix splits off each road that still fails."""
     jobs = [

@@ -113,6 +113,8 @@ def down(folder: FarmFolder) -> None:
 
     farm = LocalFarm(folder)
     farm.config()
+    if not farm.has_a_store_running():  # a copy lists the nodes of its original
+        farm.require_no_running_twin()
     running = sum(node.alive for node in farm.nodes())
     farm.stop()
     finish(f"Stopped {counted(running, 'node')}.", _describe(farm))

@@ -117,6 +117,10 @@ class LocalFarm:
                     f"{self.folder} (`winnow down --dir {twin.folder}` stops it)"
                 )
 
+    def has_a_store_running(self) -> bool:
+        """Unlike the list of nodes, this is not fooled by a copy of a running farm's folder."""
+        return self.folder in _folders_of_running_stores()
+
     def create_if_new(
         self, tls: bool = False, coordinators: int = 3, bucket: BucketConfig | None = None
     ) -> None:

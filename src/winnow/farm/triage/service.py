@@ -84,12 +84,13 @@ class Triage:
                 if self.sorter.bug_of(job) != found.bug:
                     raise BadInputError(f"job {job} is not a failure of bug {bug}")
             is_sorted = found.state != "unsorted"
-            if jobs and is_sorted and not self.sorter.keeps_a_failure(found.bug, whole, with_roads):
+            roads_go = with_roads and self.sorter.has_the_roads_of(found.bug, whole)
+            if jobs and is_sorted and not self.sorter.keeps_a_failure(found.bug, whole, roads_go):
                 raise BadInputError(
                     f"bug {bug} would have no failure of its own (leave it one that was minimized)"
                 )
             return (
-                records.Split(digest(key), whole, with_roads, found.bug, is_news)
+                records.Split(digest(key), whole, roads_go, found.bug, is_news)
                 if jobs
                 else records.Unmerged(found.bug)
             )

@@ -189,6 +189,12 @@ class Sorter:
         """
         return job in self._members and job in self._summary(self._pile_of[job]).best_of_parts()
 
+    def has_the_roads_of(self, bug: str, jobs: Iterable[str]) -> bool:
+        """Whether these jobs' roads lead to this bug. One that a user has moved here may be of a
+        road that leads to another."""
+        roads = (self._members[job].road for job in jobs)
+        return all(self.resolve(self._roads_split_to.get(it, it[0])) == bug for it in roads)
+
     def keeps_a_failure(self, bug: str, split_off: Collection[str], with_roads: bool) -> bool:
         """Whether a failure is sure to stay in the bug's own pile if these jobs are split off.
 
