@@ -10,11 +10,11 @@ In the others a sender aborted half of a snapshot, and the reader saw a clean en
 **Fix.** A reset waits until the kernel has sent the reader everything. A reset that came in place of the end of a stream is always passed on as one. At a kill, the proxy waits for the process's sockets to close, and passes on whichever end they gave.
 
 An independent check found two bugs in that wait, each of which got a sound controller a certified crash. It held up the heartbeats between the other replicas for up to 0.2 seconds. And the reset that followed threw away what the kernel had yet to deliver.
-Now only the first 10 ms of a death hold Winnow up, and the rest is awaited while the run goes on, for a quarter of `grace`. A socket with unread input is known to reset at once. The end is passed on once the peer has been sent everything, or has written again.
+Now the heartbeats pass during that wait, and during a restart's wait for the old process. The next input still waits for 0.2 seconds, since a second check found that an older trace needed that order. The rest of a death is awaited while the run goes on, for a quarter of `grace`. A socket with unread input is known to reset at once. The end is passed on once the peer has been sent everything, or has written again.
 
 **Still open.** A process that only writes, and leaves more unread than its socket holds, does not learn that its peer has hung up. It looks just like the slow reader. A time limit was weighed, but one within `grace` would rob that reader again.
-And if a killed process that has set `SO_LINGER` to 0 takes over a quarter of `grace` (and over 0.2 seconds) to let go of its sockets, its peers see a clean end. A longer wait would use up the time that they get to mend a violation.
+And if a killed process that has set `SO_LINGER` to 0 takes over a quarter of `grace` (and over 0.2 seconds) to let go of its sockets, its peers see a clean end. A slow reader that writes after the kill loses what the dead process had sent, since it looks like one that only writes. A longer wait for a death would use up the time that they get to mend a violation.
 
-**Test.** `test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived` and `test_and_so_it_does` in `tests/testbed/channels/test_plain_tcp.py`. The kills are in `test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent` and `test_even_from_a_killed_sender_that_is_slow_to_die`. The last case of that is expected to fail, and so is `test_a_writer_that_leaves_much_unread_learns_of_a_hang_up_too`.
+**Test.** `test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived` and `test_and_so_it_does` in `tests/testbed/channels/test_plain_tcp.py`. The kills are in `test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent` and `test_even_from_a_killed_sender_that_is_slow_to_die`. `test_the_next_input_and_a_restart_wait_for_a_death_while_the_heartbeats_pass` has the waits. The last cases of the first two are expected to fail, and so is `test_a_writer_that_leaves_much_unread_learns_of_a_hang_up_too`.
 
-**Cost.** A kill holds Winnow up for 10 ms at most, and no time is skipped until the process has died. The peers of a process that dies with unread input now see a reset, as they would without Winnow.
+**Cost.** A kill holds Winnow up for 0.2 seconds at most, but for the heartbeats, and no time is skipped until the process has died. The peers of a process that dies with unread input now see a reset, as they would without Winnow.

@@ -23,7 +23,6 @@ from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import TALK_OVER_UDP, Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
-from winnow.testbed.testbed import KEPT_UNREADY
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, Trace
 from winnow.trace.scenarios.lines import orders_timers
@@ -75,7 +74,7 @@ class Replayer:
             failures = RecordedFailures(_inputs_without_effect(trace), trace.summary.warnings)
             options = replace(options, may_fail=failures)
             # Nor must a process that does not come back.
-            options = replace(options, may_stay_unready=KEPT_UNREADY in trace.summary.warnings)
+            options = replace(options, known_warnings=frozenset(trace.summary.warnings))
         self._trace = trace
         self._target = target or recorded
         self._options = options

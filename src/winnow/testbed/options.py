@@ -16,8 +16,8 @@ class Options(Struct, frozen=True):
     # Added to the controller's environment, over the target's own.
     env: dict[str, str] = {}
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
-    # Whether a partition of one channel or process excuses a restarted process that is not ready.
-    may_stay_unready: bool = True
+    # On another build, the recording's warnings. They say which processes may stay unready.
+    known_warnings: frozenset[str] | None = None  # None for any
     # The inputs whose commands may fail. If another does, the run gets no verdict.
     may_fail: RecordedFailures | None = None  # None for all
     # Whether to use the target's `own_handling`. It is off because only a replay on another build

@@ -40,8 +40,6 @@ _LOOK_EVERY_S = 0.002
 # limit.
 _SKIP_SHARE, _LONGEST_SKIP_S = 1 / 8, 0.02
 
-KEPT_UNREADY = "a restarted process did not get ready while one channel or process was cut off"
-
 
 class Testbed(Deployment):
     """A running controller and its emulated network, with the event loop that moves their messages,
@@ -313,9 +311,10 @@ class Testbed(Deployment):
             return [each for each in unready if not self._is_hindered(each.id.machine)]
 
         is_in_vain = not (self.run_until(lambda: not awaited(), startup_s) or self.crash)
-        if is_in_vain and self.may_keep_one_unready:
-            self.recording.warn(KEPT_UNREADY)
-        elif is_in_vain:
+        excuses = self.excuses_for_the_unready() if is_in_vain or self.crash else []
+        for excuse in excuses:
+            self.recording.warn(excuse)
+        if is_in_vain and not excuses:
             for member in awaited():
                 member.is_overdue = True
                 why = member.why_unready
@@ -328,13 +327,24 @@ class Testbed(Deployment):
                 self.await_listening(replica.number)
         return True
 
-    @property
-    def may_keep_one_unready(self) -> bool:
-        """Whether a partition of one channel or process cuts some traffic. A restarted process may
-        keep voting for a leader that it hears on one channel, and not on another.
+    def excuses_for_the_unready(self) -> list[str]:
+        """A warning for each restarted process that is not ready, if a partition of one channel or
+        process cuts some traffic, and so may explain them all. Such a process may keep voting for a
+        leader that it hears on one channel, and not on another.
+
+        They are counted and not named, since a replay may give the replicas other parts.
         """
-        cuts = self.exchange.conditions.narrow_cuts if self.options.may_stay_unready else []
-        return any(self.datagrams.are_in_use or self.proxy.is_in_use(each) for each in cuts)
+        cuts = self.exchange.conditions.narrow_cuts
+        if not any(self.datagrams.are_in_use or self.proxy.is_in_use(each) for each in cuts):
+            return []
+        names = [it.id.name for it in self.supervisor.unready() if not it.is_overdue]
+        excuses = [
+            f'restarted process "{name}" ({names[: at + 1].count(name)} of that name) was not '
+            "ready while one channel or process was cut off"
+            for at, name in enumerate(names)
+        ]
+        known = self.options.known_warnings
+        return excuses if known is None or known.issuperset(excuses) else []
 
     @property
     def why_absent(self) -> str:

@@ -231,3 +231,23 @@ def test_but_on_another_build_only_if_it_did_so_in_the_recording(
     trace = run(tmp_path, old, {"do": "partition", "replica": 2, "channel": "peer"}, *RESTART)
     Replayer(trace, ONLY_ONCE).attempt(log=tmp_path / "log")
     assert bool(read_trace(tmp_path / "log").summary.unjudged) != did_so
+
+
+NARROW_CUT = {"do": "partition", "replica": 2, "channel": "peer"}
+
+
+def test_and_no_more_processes_than_then(tmp_path: Path) -> None:
+    old = getting_ready("test {replica} = 0 -o ! -e {data_dir}/began")
+    both = [*RESTART, *(line | {"replica": 0} for line in RESTART)]
+    Replayer(run(tmp_path, old, NARROW_CUT, *both), ONLY_ONCE).attempt(log=tmp_path / "log")
+    assert read_trace(tmp_path / "log").summary.unjudged
+
+
+def test_though_the_recording_crashed_before_the_wait_was_over(tmp_path: Path) -> None:
+    old = getting_ready("(test ! -e {data_dir}/began || ! touch stuck)")
+    once, counter = old.processes
+    impatient = ("sh", "-c", "until test -e stuck; do sleep 0.1; done; sleep 1; exit 3")
+    old = replace(old, processes=(once, replace(counter, command=impatient)))
+    trace = run(tmp_path, old, NARROW_CUT, *RESTART)
+    Replayer(trace, ONLY_ONCE).attempt(log=tmp_path / "log")
+    assert trace.summary.violation and not read_trace(tmp_path / "log").summary.unjudged

@@ -1,13 +1,16 @@
 """With no fault in force, a process sees through Winnow what plain TCP would show it."""
 
 import socket
+import sys
 import textwrap
 from pathlib import Path
+from subprocess import Popen, TimeoutExpired
 
 import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
+from winnow.testbed.channels.poller import Poller, Wire
 from winnow.testbed.channels.proxy import Proxy
 from winnow.testbed.options import Options
 from winnow.trace.events import StateChange
@@ -184,8 +187,14 @@ def test_even_from_a_killed_sender_that_is_slow_to_die(
     [
         ("saw(len(connection.makefile('rb').read(1 << 20))); connection.recv(1)", ["1048576"]),
         ("while True: connection.sendall(b'+'); time.sleep(0.1)", []),
+        pytest.param(
+            "connection.sendall(b'+'); time.sleep(1); "
+            "saw(len(connection.makefile('rb').read(1 << 20))); connection.recv(1)",
+            ["1048576"],
+            marks=pytest.mark.xfail(reason="it looks like one that only writes"),
+        ),
     ],
-    ids=["a slow reader gets it all", "and one that only writes learns of the end"],
+    ids=["a slow reader gets it all", "one that only writes learns of the end", "or both"],
 )
 def test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent(
     tmp_path: Path, then: str, what: list[str]
@@ -205,6 +214,41 @@ def test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent(
     lines = [GO, WAIT, KILL, WAIT, GO | {"command": ["touch", "read"]}, WAIT]
     *got, end = seen(tmp_path, code, *lines, KILL | {"do": "controller-start"}, framing="opaque")
     assert got == what and end in ("ConnectionResetError", "BrokenPipeError")
+
+
+def test_the_next_input_and_a_restart_wait_for_a_death_while_the_heartbeats_pass(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The killed socket and its process each seem to end only once heartbeats have been served."""
+    served: dict[str, bool] = {}
+    keep_up, await_end, wait = Poller.keep_up, Wire.await_end, Popen.wait
+
+    def keeping_up(poller: Poller) -> None:
+        if (caller := sys._getframe(1).f_code.co_name) != "serve":
+            served[caller] = True
+        keep_up(poller)
+
+    def waiting(process: "Popen[bytes]", timeout: float | None = None) -> int:
+        if timeout and timeout < 1 and "wait_keeping_up" not in served:
+            raise TimeoutExpired("it", timeout)
+        return wait(process, timeout)
+
+    monkeypatch.setattr(Poller, "keep_up", keeping_up)
+    monkeypatch.setattr(Popen, "wait", waiting)
+    monkeypatch.setattr(
+        Wire, "await_end", lambda wire, wait_s: bool(wait_s) and await_end(wire, wait_s)
+    )
+    monkeypatch.setattr("winnow.testbed.channels.proxy._SLOW_DEATH_S", 30)
+    code = """
+        def answer():
+            connection = listen().accept()[0]
+            time.sleep(1e6)
+
+        def call():
+            saw(dial().recv(9))
+    """
+    assert seen(tmp_path, code, GO, WAIT, KILL, KILL | {"do": "controller-start"}, WAIT) == ["b''"]
+    assert {"process_ended", "wait_keeping_up"} <= served.keys()
 
 
 def seen_over_tls(folder: Path, code: str) -> list[str]:

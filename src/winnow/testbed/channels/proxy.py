@@ -31,10 +31,10 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, keys_of
 
 _MAX_RELAYS = 2000
-# Most killed processes let go of their sockets within this time, for which all else is held up.
-_QUICK_DEATH_S = 0.01
-# A slower one is waited for while the run goes on, for this long at least.
+# For so long the next input waits until a killed process has let go of its sockets, and only the
+# heartbeats pass. A slower one is waited for while the run goes on.
 _SLOW_DEATH_S = 0.2
+_LOOK_AT_THE_DYING_S = 0.005
 
 
 def wire_opener(
@@ -110,8 +110,13 @@ class Proxy:
         began_s = self._poller.real_s
         for relay in [each for each in self._relays if process in each.ends]:
             hang_up = relay.close_after(process, began_s + max(longest_s, _SLOW_DEATH_S))
-            if hang_up and hang_up.tend(began_s, began_s + _QUICK_DEATH_S - self._poller.real_s):
+            if hang_up and hang_up.tend(began_s):
                 self._hang_ups.append(hang_up)
+        while self.awaits_a_death and self._poller.real_s < began_s + _SLOW_DEATH_S:
+            dying = next(each for each in self._hang_ups if each.awaits_a_death)
+            if not dying.tend(self._poller.real_s, _LOOK_AT_THE_DYING_S):
+                self._hang_ups.remove(dying)
+            self._poller.keep_up()
         self._wire_opener.cache_clear()  # the process may have new TLS keys when it starts again
 
     def close(self) -> None:

@@ -163,7 +163,7 @@ class Member:
 
     def await_end(self) -> None:
         if self.process:
-            self.process.wait()
+            self.process.wait_keeping_up()
 
     def set_paused(self, paused: bool) -> bool:
         """Sends SIGSTOP or SIGCONT, and returns whether that changed anything. A process that is

@@ -24,6 +24,7 @@ _LONGEST_STOPPING_S = 0.1
 _LOG_LINES = 5000  # enough for the longest stack that a crash is likely to print
 _WHOLE_LINES = 100  # the latest of those, which are not shortened
 _READ_BYTES = 1 << 16
+_KEEP_UP_EVERY_S = 0.01
 _REAPER_PATIENCE_S = 30.0
 
 
@@ -123,6 +124,15 @@ class Process:
     def wait(self) -> None:
         with suppress(subprocess.TimeoutExpired):
             self._reaper.wait(_REAPER_PATIENCE_S)
+
+    def wait_keeping_up(self) -> None:
+        """Waits as `wait` does, and passes the other processes' heartbeats on meanwhile."""
+        deadline_s = time.monotonic() + _REAPER_PATIENCE_S
+        while time.monotonic() < deadline_s:
+            with suppress(subprocess.TimeoutExpired):
+                self._reaper.wait(_KEEP_UP_EVERY_S)
+                return
+            self._poller.keep_up()
 
     def end(self) -> None:
         self.kill()
