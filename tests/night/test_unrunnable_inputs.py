@@ -53,7 +53,7 @@ def test_a_campaign_is_not_clean_on_a_worker_that_lacks_the_program(
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     plan = CampaignPlan(_target(tmp_path, "no-such-program"), RING)
     answer = child.Child(tmp_path)._answer(RunFuzzer(plan, 1, 100))
-    assert answer.is_machines_doing or "could not be run" in (answer.complaint or "")
+    assert answer.unjudged or "could not be run" in (answer.complaint or "")
 
 
 @pytest.mark.xfail(strict=True, reason="that looks like an input which the controller refuses")
