@@ -6,8 +6,10 @@
 
 **Cause.** Under unlike names, two builds had to share four fifths of their lines, and anything less was taken as proof of a second controller. The comparison is with the build that first had the bug, so every bug dropped out as the code drifted.
 
-**Fix.** Half the lines are enough if both targets run the same commands. One that shares a fifth, which is enough under one name, may have been renamed, and is [treated as a compiled one is](bug-regress-passed-a-renamed-controller.md): its bugs are inconclusive while the farm has no failure under the new name, and are tried under the old name after that. The refusal says which `name` to give it.
+**Fix.** A target that shares a fifth of its lines, which is enough under one name, may have been renamed. So `regress` [tries each bug under the old name](bug-regress-passed-a-renamed-controller.md), as it does for a compiled controller, and counts a failure that leaves little doubt. The refusal of `fixed` says which `name` to give it.
 
-**Test.** `tests/fixes/test_comparable.py::test_a_controller_whose_source_has_drifted_is_known_in_a_folder_of_another_name`.
+**What is left.** Only the smallest result is tried, and a night leaves those bugs out. A first fix took two targets with the same commands and half their lines for one controller, and called the bugs of any that shared a fifth inconclusive. An independent check showed that this blamed or blocked a sound second controller that carries the same library, so it was undone. Give the target a `name`.
 
-**Cost.** `regress` of a second controller that shares a fifth of its lines with the first exits with 4 until the farm has a failure of it. One that also has the same commands, and half the lines, is held to the first one's bugs.
+**Test.** `tests/fixes/test_comparable.py::test_a_controller_whose_source_has_drifted_may_be_in_a_folder_of_another_name`.
+
+**Cost.** `regress` of a second controller that shares a fifth of its lines with the first takes five replays for each of the first one's fixed bugs, and fails if the second has that very bug too.

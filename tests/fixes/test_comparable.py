@@ -98,10 +98,9 @@ def _drifted(name: str, kept: int, program: str = "ctl.py") -> Target:
     return Target(name, (f"{{here}}/{program}", "{openflow_port}"), files=(source,))
 
 
-def test_a_controller_whose_source_has_drifted_is_known_in_a_folder_of_another_name() -> None:
+def test_a_controller_whose_source_has_drifted_may_be_in_a_folder_of_another_name() -> None:
     old = _drifted("ctl", 100)
-    comparable_build(old, _drifted("workspace", 60))
-    for unsure in (_drifted("workspace", 30), _drifted("falcon", 60, "falcon.py")):
+    for unsure in (_drifted("workspace", 60), _drifted("falcon", 30, "falcon.py")):
         assert may_be_renamed(old, unsure)
         with pytest.raises(BadInputError, match='give it `name = "ctl"`'):
             comparable_build(old, unsure)

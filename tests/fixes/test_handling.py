@@ -18,9 +18,10 @@ from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace
+from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.processes import ProcessSpec, Readiness
-from winnow.trace.targets.target import StatePattern
-from winnow.trace.targets.target_file import load_target
+from winnow.trace.targets.target import StatePattern, Target
+from winnow.trace.targets.target_file import check_target, load_target
 
 DENY = {"do": "invoke", "name": "deny", "with": {"service": "23"}}
 
@@ -39,7 +40,7 @@ def replayed(trace: Path, new: Path) -> Attempt:
     """A replay that the machine has spoilt is replaced, as it is in the check of a fix."""
     for _ in range(10):
         (attempt,) = api.replay(trace, target=new).attempts
-        print(attempt.outcome, attempt.reason)
+        print(attempt.outcome, attempt.reason)  # pytest shows it if the test fails
         if attempt.outcome != "inconclusive" or attempt.is_controllers_doing:
             return attempt
     raise AssertionError(attempt.reason)
@@ -156,6 +157,12 @@ name = "sidecar"
 command = ["sh", "-c", "sleep 4; echo loaded; sleep 100000"]
 {_LOADED}
 """
+_EXPORTER = """
+[[process]]
+name = "exporter"
+command = ["sh", "-c", "test -e up && sleep 100000"]
+needs = ["sidecar"]
+"""
 
 
 def as_a_process(folder: Path, keys: str = "") -> Path:
@@ -173,8 +180,13 @@ def loading(folder: Path, keys: str = "", react: str = "crash()", start: str = _
 
 @pytest.mark.parametrize(
     ("before", "after"),
-    [("", _LOADED), ('ready = { log = "listening" }', _LOADED), ("", _SIDECAR)],
-    ids=["new ready", "later ready", "slow sidecar"],
+    [
+        ("", _LOADED),
+        ('ready = { log = "listening" }', _LOADED),
+        ("", _SIDECAR),
+        ("", _SIDECAR.replace("echo", "touch up; echo") + _EXPORTER),
+    ],
+    ids=["new ready", "later ready", "slow sidecar", "two sidecars"],
 )
 def test_holding_the_inputs_back_fixes_nothing_and_spoils_no_fix(
     tmp_path: Path, before: str, after: str
@@ -184,10 +196,35 @@ def test_holding_the_inputs_back_fixes_nothing_and_spoils_no_fix(
     assert outcome(trace, loading(tmp_path / "mended", after, "pass")) == "missed"
 
 
-def test_a_fix_may_reword_the_line_that_ready_waits_for(tmp_path: Path) -> None:
-    trace = record(loading(tmp_path / "old", 'ready = { log = "listening" }'), DOWN)
-    new = loading(tmp_path / "new", 'ready = { log = "serving" }', "pass", "print('serving')")
-    assert outcome(trace, new) == "missed"
+@pytest.mark.parametrize(
+    "test",
+    ['log = "(?i)(?P<it>WORD)"', 'command = ["sh", "-c", "until [ -e WORD ]; do sleep 0.1; done"]'],
+)
+def test_a_fix_may_rename_what_ready_waits_for(tmp_path: Path, test: str) -> None:
+    def saying(word: str, react: str) -> Path:
+        keys = f"ready = {{ {test.replace('WORD', word)} }}"
+        return loading(tmp_path / word, keys, react, f"print('{word}'); open('{word}', 'w')")
+
+    trace = record(saying("listening", "crash()"), DOWN)
+    assert outcome(trace, saying("serving", "pass")) == "missed"
+
+
+def test_nor_does_a_new_ready_together_with_a_new_command(tmp_path: Path) -> None:
+    def reading(file: str, keys: str) -> Path:
+        react = f"os.path.exists('{file}') and crash()"
+        return loading(tmp_path / file, f"{keys}\n{denying(f'touch {file}')}", react)
+
+    trace = record(reading("acl", ""), DENY, DOWN)
+    assert outcome(trace, reading("policy", _LOADED)) == "reproduced"
+
+
+def test_the_log_is_sound_although_recorded_commands_name_what_the_new_file_lacks() -> None:
+    def naming(*words: str) -> Target:
+        store = ProcessSpec("store", ("store",), ready=Readiness(command=words), logs=words)
+        return replace(KESTREL, processes=(store,), inputs=(DeclaredInput("deny", words),))
+
+    old = replace(naming("{installed}/ask", "{all}"), install=("true",), lists={"all": "{replica}"})
+    check_target(comparable_build(old, replace(naming("{each}"), lists={"each": "{replica}"})))
 
 
 def test_a_build_that_only_misbehaves_before_it_is_ready_is_neither_blamed_nor_cleared(

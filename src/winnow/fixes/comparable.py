@@ -20,8 +20,6 @@ from winnow.trace.targets.target import INVARIANTS, MAX_EARLIER_BUILDS, StatePat
 # though not to nothing, since a target file is often begun as a copy of another controller's.
 _SHARED_UNDER_ONE_NAME = 0.2
 _SHARED_UNDER_TWO_NAMES = 0.8
-# A target with no `name` is called after its folder, which changes from one checkout to the next.
-_SHARED_UNDER_ONE_COMMAND = 0.5
 # Shorter lines, such as "return None", are common to unrelated programs.
 _SHORTEST_TELLING_LINE = 20
 
@@ -188,14 +186,8 @@ def is_one_controller(recorded: Target, build: Target) -> bool:
         # A picture or a table of data says nothing against their sources, if both have it.
         if _binaries(recorded) != _binaries(build):
             return False
-    least = _SHARED_UNDER_TWO_NAMES
-    if _commands(recorded) == _commands(build):
-        least = _SHARED_UNDER_ONE_COMMAND
-    return _shared(recorded, build) >= (_SHARED_UNDER_ONE_NAME if is_kindred else least)
-
-
-def _commands(target: Target) -> set[tuple[str, ...]]:
-    return {each.command for each in Layout(target).processes.values()}
+    least = _SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES
+    return _shared(recorded, build) >= least
 
 
 def _shared(recorded: Target, build: Target) -> float:

@@ -5,48 +5,51 @@ fixes/handling.py says why, and makes such a target.
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Literal
 
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Attempt
+from winnow.testbed.options import Way
 from winnow.trace.events import Input, Trace
 from winnow.trace.targets.target import Target
 
-Way = Literal["only", "own", "recorded"]
-
-_AS_RECORDED = "with the recorded commands of its inputs, `ready`, `needs` and `logs`"
+_AS_RECORDED = "with the recorded commands of its inputs, `ready`, `needs` or `logs`"
 
 
-def differ(target: Target, trace: Trace) -> bool:
-    """Whether the two ways differ in anything that a replay of this trace uses."""
+def ways_to_replay(target: Target, trace: Trace) -> list[Way]:
+    """Lists the ways that differ in anything that a replay of this trace uses."""
     if not (own := target.own_handling):
-        return False
-    if (own.processes, own.logs) != (target.processes, target.logs):
-        return True
+        return ["only"]
     names = {each.name for each in own.inputs if each not in target.inputs}
     lines = (each.line for each in trace.records if type(each) is Input)
-    return any(line.name in names or line.command in dict(own.commands) for line in lines)
+    has_other_commands = any(it.name in names or it.command in dict(own.commands) for it in lines)
+    has_other_start = (own.processes, own.logs) != (target.processes, target.logs)
+    if has_other_commands and has_other_start:  # each change may hide the bug from one of the two
+        return ["own", "own-commands", "recorded"]
+    return ["own", "recorded"] if has_other_commands or has_other_start else ["only"]
 
 
-def worse_of(replay: Callable[[Way, Path | None], Attempt], log: Path | None) -> Attempt:
-    """Returns the worse outcome of the two ways, and leaves the log of that run at `log`."""
-    own = replay("own", log)
-    if own.outcome == "reproduced":
-        return own
-    other_log = log and log.with_name(f"{log.name}.as-recorded")
-    try:
-        recorded = replay("recorded", other_log)
-        if _badness(recorded) <= _badness(own):
-            return own
-        if log and other_log:
-            log.unlink(missing_ok=True)
-            if other_log.exists():  # a run that could not start has none
-                other_log.replace(log)
-        return recorded
-    finally:
-        if other_log:
-            other_log.unlink(missing_ok=True)
+def worst_of(
+    replay: Callable[[Way, Path | None], Attempt], ways: list[Way], log: Path | None
+) -> Attempt:
+    """Returns the worst outcome of the ways, and leaves the log of that run at `log`."""
+    worst = replay(ways[0], log)
+    for way in ways[1:]:
+        if worst.outcome == "reproduced":
+            break
+        other_log = log and log.with_name(f"{log.name}.{way}")
+        try:
+            attempt = replay(way, other_log)
+            if _badness(attempt) > _badness(worst):
+                worst = attempt
+                if log and other_log:
+                    log.unlink(missing_ok=True)
+                    if other_log.exists():  # a run that could not start has none
+                        other_log.replace(log)
+        finally:
+            if other_log:
+                other_log.unlink(missing_ok=True)
+    return worst
 
 
 def _badness(attempt: Attempt) -> tuple[bool, ...]:
@@ -60,7 +63,7 @@ def as_counted(attempt: Attempt, way: Way) -> Attempt:
     may come before it is ready, or never reach it. That neither blames it nor clears it. A crash
     has no such excuse.
     """
-    if way != "recorded":
+    if way in ("only", "own"):
         return attempt
     seen = attempt.violation
     if attempt.outcome == "reproduced" and seen and seen.invariant != "crash":

@@ -20,7 +20,7 @@ from winnow.replay.study import Study, study_of
 from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
-from winnow.testbed.options import Options
+from winnow.testbed.options import Options, Way
 from winnow.testbed.run import TALK_OVER_UDP, Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
@@ -100,16 +100,15 @@ class Replayer:
         both ways, and the worse outcome counts.
         """
 
-        def once(way: both_ways.Way, log: Path | None) -> Attempt:
+        def once(way: Way, log: Path | None) -> Attempt:
             return self._attempt(way, subsequence, log, real_time, has_rival)
 
-        if not both_ways.differ(self._target, self._trace):
-            return once("only", log)
-        return both_ways.worse_of(once, log) if self._may_run_twice else once("own", log)
+        ways = both_ways.ways_to_replay(self._target, self._trace)
+        return both_ways.worst_of(once, ways if self._may_run_twice else ways[:1], log)
 
     def _attempt(
         self,
-        way: both_ways.Way,
+        way: Way,
         subsequence: Subsequence | None,
         log: Path | None,
         real_time: bool,
@@ -121,7 +120,7 @@ class Replayer:
         options = replace(
             self._options,
             watches_out_grace=subsequence is None,
-            is_handled_as_its_own=way == "own",
+            way=way,
             probes=self._trace.summary.follows_probe,
             orders_timers=self._may_trace and orders_timers(cue.line for cue in plan.cues),
         )

@@ -7,6 +7,9 @@ from msgspec import Struct
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.trace.seeds import Seed
 
+# "own-commands" has the build's own commands of inputs, and the recorded start.
+Way = Literal["only", "own", "recorded", "own-commands"]
+
 
 class Options(Struct, frozen=True):
     # Whether the switches share Winnow's process, or have one each.
@@ -20,10 +23,8 @@ class Options(Struct, frozen=True):
     known_warnings: frozenset[str] | None = None  # None for any
     # The inputs whose commands may fail. If another does, the run gets no verdict.
     may_fail: RecordedFailures | None = None  # None for all
-    # Whether to use the target's `own_handling`. It is off because only a replay on another build
-    # has one. Such a replay turns it on for one of its two runs, so that a renamed file cannot hide
-    # a bug. See journal/bug-a-new-target-file-hid-a-bug.md.
-    is_handled_as_its_own: bool = False
+    # How much of the target's `own_handling` to use. Only a replay on another build has one.
+    way: Way = "only"
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a
     # timer may yet break something; how often one does was not measured. It is off because it costs
     # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".
@@ -38,3 +39,7 @@ class Options(Struct, frozen=True):
     real_time: bool = False
     # Whether some line orders the timers. The controller is then traced, even in real time.
     orders_timers: bool = False
+
+    @property
+    def has_own_commands(self) -> bool:
+        return self.way in ("own", "own-commands")

@@ -142,10 +142,10 @@ def _traces_of(
 
     The target's name may have changed since, as from "faucet-1.9" to "faucet-1.10". Under a name
     that the farm has never met, a compiled or packaged controller may be any of those that it
-    knows, and one in source any that it resembles. Their bugs then stay in, and are inconclusive.
+    knows. Their bugs then stay in, and are inconclusive.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
-    from winnow.fixes.comparable import are_kindred, is_one_controller, may_be_renamed
+    from winnow.fixes.comparable import are_kindred, is_one_controller, lack_telling_sources
     from winnow.fixes.replaying import TracesOfBug
 
     is_new_name = not any(are_kindred(bug.target, target.name) for bug in client.bugs().bugs)
@@ -165,7 +165,7 @@ def _traces_of(
         if traces.found:
             recorded = traces.found[0].cover.header.target
             is_own = is_one_controller(recorded, target)
-            is_own |= is_new_name and may_be_renamed(recorded, target)
+            is_own |= is_new_name and lack_telling_sources(recorded, target)
         else:
             is_own = are_kindred(bug.target, target.name)
         # A bug of the same name stays in even if its build cannot be compared: it is inconclusive.
