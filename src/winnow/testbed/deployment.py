@@ -167,16 +167,22 @@ class Deployment:
         """While a process is down, a program that knows nothing of Winnow can take its port. The
         controller must not be blamed for what would follow.
         """
+        if port := self.taken_port_of(member):
+            error = ControllerError(
+                f"{member} cannot be started, because another program has taken its port "
+                f"{port}; run it again"
+            )
+            error.is_controllers_doing = False
+            raise error
+
+    def taken_port_of(self, member: Member) -> int | None:
+        """One of its ports that is held by a program which is no part of the controller."""
         for port in self.addresses.ports_of(member.id):
             if inodes := sockets_on(port):
                 pids = (pid for machine in self.machines for pid in machine.pids())
                 if inodes.isdisjoint(each for pid in pids for each in sockets_of(pid)):
-                    error = ControllerError(
-                        f"{member} cannot be started, because another program has taken its port "
-                        f"{port}; run it again"
-                    )
-                    error.is_controllers_doing = False
-                    raise error
+                    return port
+        return None
 
     def _connect(self, member: Member) -> None:
         self.proxy.process_started(member.id)

@@ -1,6 +1,7 @@
 """A build that fails to start now and then passes no campaign, and a sick worker fails none."""
 
 import asyncio
+import socket
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -19,9 +20,11 @@ from winnow.farm.worker.child_handle import ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.farm.worker.spare import Spare
+from winnow.fuzz.campaign import fuzz
 from winnow.night.book import unpack
 from winnow.night.shift import ShiftCounts
 from winnow.testbed.errors import StartError
+from winnow.testbed.settling import settle
 from winnow.trace.events import AT_THE_START, Summary
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
@@ -166,3 +169,20 @@ def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replac
     monkeypatch.setattr(Spare, "take", take_after_an_upgrade)
     (outcome,) = _outcomes([target], folder)
     assert isinstance(outcome, Failed) and "it is there" in outcome.reason
+
+
+def test_nor_does_a_start_count_during_which_another_program_takes_the_port(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    require_alive, other = settle._require_alive, socket.socket()
+
+    def take_the_port(testbed: Any) -> None:
+        port, *_ = testbed.addresses.ports_of(testbed.machines[0].main.id)
+        other.bind(("127.0.0.1", port))
+        other.listen()
+        require_alive(testbed)
+
+    monkeypatch.setattr(settle, "_require_alive", take_the_port)
+    with other, pytest.raises(StartError, match="another program has taken") as failure:
+        fuzz(Target("test", ("false",)), load_topology("ring:4"), 1, 0, None)
+    assert not failure.value.is_controllers_doing
