@@ -171,15 +171,20 @@ def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replac
     assert isinstance(outcome, Failed) and "it is there" in outcome.reason
 
 
+@pytest.mark.parametrize(
+    "does_listen",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="/proc/net/tcp does not list it"))],
+)
 def test_nor_does_a_start_count_during_which_another_program_takes_the_port(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    monkeypatch: pytest.MonkeyPatch, does_listen: bool
 ) -> None:
     require_alive, other = settle._require_alive, socket.socket()
 
     def take_the_port(testbed: Any) -> None:
         port, *_ = testbed.addresses.ports_of(testbed.machines[0].main.id)
         other.bind(("127.0.0.1", port))
-        other.listen()
+        if does_listen:
+            other.listen()
         require_alive(testbed)
 
     monkeypatch.setattr(settle, "_require_alive", take_the_port)
