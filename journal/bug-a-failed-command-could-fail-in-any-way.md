@@ -6,10 +6,10 @@
 
 **Cause.** A replay on another build has no verdict if an input's command fails, unless that input failed in the recording too. Nothing asked how it failed. A controller that takes a moment to exit makes the very input that crashes it such an input.
 
-**Fix.** The failure is forgiven only if the command ends with the status and the last line of one of its recorded failures, but for numbers and paths, or if it works at some other time in the same replay.
+**Fix.** The failure is forgiven only if the command ends with the status and the last line of one of its recorded failures, but for paths and numbers other than an HTTP status, or if it works at some other time in the same replay.
 
 **What is left.** A broken command that fails in just the recorded words, or that exits with 0 and does nothing, still passes. To forgive no failure at all was weighed. But a sound controller refuses inputs during faults, so that few long recordings would get a verdict. And a fix that refuses the input looks the same from outside: the same status, the same output, and no violation.
 
-**Test.** `tests/fixes/test_handling.py::test_a_command_that_failed_in_the_recording_may_not_fail_in_just_any_way`. `test_nor_may_a_broken_command_fail_in_the_recorded_words` is expected to fail.
+**Test.** `tests/fixes/test_handling.py::test_a_command_that_failed_in_the_recording_may_not_fail_in_just_any_way`, `test_another_http_status_is_another_way_of_failing`. `test_nor_may_a_broken_command_fail_in_the_recorded_words` is expected to fail.
 
 **Cost.** A true fix that refuses the input in new words is inconclusive, if the trace has no other use of that command that works. It already was if the old controller exited at once.

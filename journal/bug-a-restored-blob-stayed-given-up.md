@@ -6,6 +6,6 @@
 
 **Cause.** A blob counted again only once the ledger named it anew, as a submission does. A restore uploads blobs without that.
 
-**Fix.** A restore takes back, in the ledger that it puts in place, the giving up of each blob that it has uploaded. Earlier releases read that record in the same way.
+**Fix.** A restore takes back, in the ledger that it puts in place, the giving up of each blob that it has uploaded, or of which the farm has a copy. Earlier releases read that record in the same way.
 
-**Test.** `test_a_blob_that_was_given_up_is_looked_for_again_once_a_restore_has_put_it_back`.
+**Test.** `test_a_blob_that_was_given_up_is_looked_for_again_once_a_restore_has_put_it_back`, and the test after it.

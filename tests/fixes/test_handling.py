@@ -17,7 +17,9 @@ from winnow.farm.worker.auditing import check_log
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
+from winnow.testbed.failed_inputs import FailedInputs, RecordedFailures
 from winnow.trace.file import read_trace
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.processes import ProcessSpec, Readiness
 from winnow.trace.targets.target import StatePattern, Target
@@ -262,3 +264,11 @@ def test_a_role_and_what_counts_as_a_lost_host_stay_as_they_were_recorded() -> N
     judged = comparable_build(replace(old, fuzz_finds_silent_hosts=True), new)
     assert judged.states == (StatePattern("leader", "now leads", is_role=True),)
     assert judged.fuzz_finds_silent_hosts
+
+
+@pytest.mark.parametrize(("status", "is_doubted"), [(500, False), (404, True)])
+def test_another_http_status_is_another_way_of_failing(status: int, is_doubted: bool) -> None:
+    words = "`curl` exited with status 22: port {} after {} ms returned error: {}"
+    failed = FailedInputs(RecordedFailures(frozenset({0}), (words.format(20001, 412, 500),)))
+    failed.note_failed(0, Line("invoke"), [words.format(20517, 530, status)])
+    assert bool(failed.doubt) == is_doubted

@@ -15,8 +15,8 @@ from msgspec import Struct
 from winnow.trace.scenarios.lines import Line
 
 _ENDING = re.compile(r"(exited with status \d+|was killed by signal \d+|did not end in time): ")
-# Paths, ports, times and ids differ from one run to the next.
-_CHANGEABLE = re.compile(r"\S*[\d/]\S*")
+# Paths, ports, times and ids differ from one run to the next. An HTTP status does not.
+_CHANGEABLE = re.compile(r"(?<!\S)(?![45]\d\d\W?(\s|$)(?!m?s\b))\S*[\d/]\S*")
 
 
 class RecordedFailures(Struct, frozen=True):

@@ -118,8 +118,10 @@ async def test_a_disk_of_an_earlier_release_waits_until_it_is_listed(
 ) -> None:
     """No store has retired its address, and the machine that they list does not answer."""
     reports = await reports_after(tmp_path, "b", "b", "b", "b")
+    for mount_point in ("ledger", "blobs"):
+        (tmp_path / mount_point).mkdir()
     if is_used:
-        (tmp_path / "ledger").mkdir()
+        (tmp_path / "ledger/farm-1.sqlite").touch()
     assert bool(await addresses_of(tmp_path, "store2", "a").judge(reports)) != stays
     assert not await addresses_of(tmp_path, "store2", "b").judge(reports)
 

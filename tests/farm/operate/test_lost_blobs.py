@@ -163,3 +163,18 @@ async def test_a_blob_that_was_given_up_is_looked_for_again_once_a_restore_has_p
     assert await find_lost_blobs(access) == traces
     assert await find_lost_blobs(access, give_up=True) == traces
     assert await find_lost_blobs(access) == []
+
+
+async def test_and_so_is_one_that_the_backup_lacks_but_the_farm_has_again(
+    rig: Rig, tmp_path: Path
+) -> None:
+    access, saved = rig.farm.config().store.access, tmp_path / "backup"
+    trace = (await submit(rig, a_trace(0), "first")).trace
+    await remove_while_stopped(rig, trace)
+    await find_lost_blobs(access, give_up=True)
+    await back_up(access, saved)
+    await submit(rig, a_trace(0), "again")
+    await restore(access, saved, may_replace=True)
+    await rig.whole(*STORES)
+    await remove_while_stopped(rig, trace)
+    assert await find_lost_blobs(access) == [trace]

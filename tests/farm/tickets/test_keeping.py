@@ -168,7 +168,15 @@ def test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept(
     assert (team.run(), team.run()) == (["closed #1 as its duplicate"], [])
 
 
-def test_but_not_one_that_was_only_linked_by_mistake(team: Team) -> None:
+def test_but_not_as_a_duplicate_of_one_of_its_own_comments(team: Team) -> None:
+    team.set("a")
+    team.run()
+    team.set("b", merged=("a",), ticket=f"{team.bugs.pop('a').ticket}#issuecomment-7")
+    team.run()
+    assert team.github.issues[0]["state"] == "open"
+
+
+def test_nor_one_that_was_only_linked_by_mistake(team: Team) -> None:
     mistaken, right = (team.github.file(title, "", labels=[]) for title in ("Other", "Routes"))
     for ticket in (mistaken["html_url"], right["html_url"], ""):
         team.set("a", ticket=ticket)

@@ -72,8 +72,11 @@ class StoreAddresses:
             self._saved = msgspec.json.decode(path.read_bytes(), type=frozenset[StoreAddress])
         self._known = self._saved.union(self._listed)
         self._has_unknown_past = not self._saved
+        # A new machine may have empty folders to mount disks on, or have been given blobs ahead.
+        is_voter = any(each.name == own.name for each in caller.access.voters)
+        data = "ledger/farm-*.sqlite" if is_voter else "blobs/*/*"
         with contextlib.suppress(OSError):
-            self._has_unknown_past &= any(path.with_name(n).exists() for n in ("ledger", "blobs"))
+            self._has_unknown_past &= any(path.parent.glob(data))
 
     @property
     def retired(self) -> frozenset[StoreAddress]:

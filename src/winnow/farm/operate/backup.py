@@ -298,12 +298,12 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
             await patiently(partial(_require_unused, access))
         base = restores.draw_base()
         async with connect_blobs(access) as blobs:
-            restored, inherited = await _put_back(blobs, source, named, transfer, base)
+            present, inherited = await _put_back(blobs, source, named, transfer, base)
         if not may_replace:
             await patiently(partial(_require_unused, access))
         await backup.open()
         with contextlib.closing(backup):
-            wanted_again = named.wanted_again(restored, transfer.version)
+            wanted_again = named.wanted_again(present, transfer.version)
             backup.apply([[*wanted_again, restores.record_of(base, inherited)]])
             await epochs.decree(access, backup)
     return transfer
@@ -318,8 +318,8 @@ async def _put_back(
     folder also has every trace that the retention has deleted since the first backup. Those are
     left out, since nothing would delete them again.
 
-    Returns the blobs that it has uploaded, and the bases of the farm's own copies of the others
-    that are named.
+    Returns the blobs that it has uploaded or found on the farm, and the bases of the farm's own
+    copies of those that it has not uploaded.
     """
     earlier = await _keys_on_the_farm(blobs)
     restored: set[str] = set()
@@ -352,7 +352,9 @@ async def _put_back(
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing = _still_wanted(transfer.missing, named)
     kept = (key for blob_id in named.all() - restored for key in earlier.get(blob_id, ()))
-    return restored, restores.bases_among(key.generation for key in kept)
+    return restored | (named.all() & earlier.keys()), restores.bases_among(
+        key.generation for key in kept
+    )
 
 
 async def _keys_on_the_farm(blobs: StoredBlobs) -> dict[str, list[Key]]:

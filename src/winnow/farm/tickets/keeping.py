@@ -107,7 +107,9 @@ class TicketKeeper:
         A repository that is renamed or moved keeps its issues and their numbers. So a ticket under
         another name is this repository's issue of that number, if that has the bug's own marker.
         """
-        link = re.fullmatch(r"https?://[^/]+/([^/]+/[^/]+)/issues/(\d+)/?", ticket, re.IGNORECASE)
+        link = re.fullmatch(
+            r"https?://[^/]+/([^/]+/[^/]+)/issues/(\d+)/?(#.*)?", ticket, re.IGNORECASE
+        )
         if link is None:
             return None
         is_of_this_name = link[1].casefold() == self._github.repository.casefold()
