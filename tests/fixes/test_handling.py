@@ -8,12 +8,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.fixes.scripted import DOWN, build, record
+from tests.fixes.scripted import DOWN, UP, build, record
 from tests.fixes.test_blinded import HARM, ONE_LEADER, judged_by
 from tests.fixes.test_comparable import KESTREL
 from winnow import api
 from winnow.farm.messages import Audit
+from winnow.farm.rechecks.originals import _amended
 from winnow.farm.worker.auditing import check_log
+from winnow.fixes.checking import FixReport
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
@@ -220,6 +222,27 @@ def test_nor_does_a_new_ready_together_with_a_new_command(tmp_path: Path) -> Non
     assert outcome(trace, reading("policy", _LOADED)) == "reproduced"
 
 
+def test_nor_an_emptied_command_together_with_a_ready_that_the_build_needs(tmp_path: Path) -> None:
+    old = as_a_process(watching(tmp_path / "old", "acl", ""), denying("touch acl"))
+    trace = record(old, DENY, DOWN)
+    react = "if 'table' in heard and os.path.exists('acl'): crash()"
+    new = as_a_process(build(tmp_path / "new", react, _LOADING), f"{_LOADED}\n{denying('true')}")
+    assert outcome(trace, new) == "reproduced"
+
+
+def test_nor_an_added_invariant_for_which_the_inputs_wait(tmp_path: Path) -> None:
+    """The bug needs a link to come back within three seconds, and the invariant takes four."""
+    soon = "if len(changed_at) == 2 and changed_at[1] - changed_at[0] < 3: "
+    slow = '[[invariant]]\nname = "in-sync"\ncommand = ["sleep", "4"]\n'
+
+    def reacting(name: str, react: str, tables: str) -> Path:
+        return build(tmp_path / name, soon + react, tables=tables, grace=8)
+
+    trace = record(reacting("old", "crash()", ""), DOWN, {"do": "settle"}, UP)
+    assert outcome(trace, reacting("same", "crash()", slow)) == "reproduced"
+    assert outcome(trace, reacting("mended", "pass", slow)) == "missed"
+
+
 def test_the_log_is_sound_although_recorded_commands_name_what_the_new_file_lacks() -> None:
     def naming(*words: str) -> Target:
         store = ProcessSpec("store", ("store",), ready=Readiness(command=words), logs=words)
@@ -236,6 +259,7 @@ def test_a_build_that_only_misbehaves_before_it_is_ready_is_neither_blamed_nor_c
     new = judged_by(tmp_path / "new", "[ ! -e harm ]", _UNTIL_LOADED + HARM, start=_LOADING)
     attempt = replayed(record(old, DOWN), as_a_process(new, _LOADED))
     assert attempt.outcome == "inconclusive" and "shows only with the recorded" in attempt.reason
+    assert _amended(FixReport("fixed", "its result passed"), [attempt]).verdict == "inconclusive"
 
 
 def test_a_new_need_counts_only_if_it_is_of_a_new_process() -> None:

@@ -11,22 +11,38 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Attempt
 from winnow.testbed.options import Way
 from winnow.trace.events import Input, Trace
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import INVARIANTS, Target
 
 _AS_RECORDED = "with the recorded commands of its inputs, `ready`, `needs` or `logs`"
+_HIDDEN = f"the bug shows only {_AS_RECORDED}, so the new target file may be what hides it"
 
 
 def ways_to_replay(target: Target, trace: Trace) -> list[Way]:
-    """Lists the ways that differ in anything that a replay of this trace uses."""
-    if not (own := target.own_handling):
-        return ["only"]
-    names = {each.name for each in own.inputs if each not in target.inputs}
-    lines = (each.line for each in trace.records if type(each) is Input)
-    has_other_commands = any(it.name in names or it.command in dict(own.commands) for it in lines)
-    has_other_start = (own.processes, own.logs) != (target.processes, target.logs)
-    if has_other_commands and has_other_start:  # each change may hide the bug from one of the two
-        return ["own", "own-commands", "recorded"]
-    return ["own", "recorded"] if has_other_commands or has_other_start else ["only"]
+    """Lists the ways that differ in anything that a replay of this trace uses, its own first.
+
+    Each difference may hide the bug by itself, so every mix of them is tried. An added invariant
+    that runs code can do so too, since the next input waits for it. Only the first way has those.
+    """
+    has_other_commands = has_other_start = False
+    if own := target.own_handling:
+        names = {each.name for each in own.inputs if each not in target.inputs}
+        lines = (each.line for each in trace.records if type(each) is Input)
+        replaced = dict(own.commands)
+        has_other_commands = any(it.name in names or it.command in replaced for it in lines)
+        has_other_start = (own.processes, own.logs) != (target.processes, target.logs)
+    added = _invariants_that_run_code(target) - _invariants_that_run_code(trace.header.target)
+    first = Way(has_other_commands, has_other_start)
+    mixes = (
+        Way(commands, start, (commands, start) != (has_other_commands, has_other_start), added)
+        for commands in dict.fromkeys((has_other_commands, False))
+        for start in dict.fromkeys((has_other_start, False))
+    )
+    return [first, *(way for way in mixes if way != first)]
+
+
+def _invariants_that_run_code(target: Target) -> frozenset[str]:
+    functions = (name for name in target.check.invariants if name not in INVARIANTS)
+    return frozenset((*functions, *(each.name for each in target.check.declared if each.command)))
 
 
 def worst_of(
@@ -34,10 +50,10 @@ def worst_of(
 ) -> Attempt:
     """Returns the worst outcome of the ways, and leaves the log of that run at `log`."""
     worst = replay(ways[0], log)
-    for way in ways[1:]:
+    for number, way in enumerate(ways[1:]):
         if worst.outcome == "reproduced":
             break
-        other_log = log and log.with_name(f"{log.name}.{way}")
+        other_log = log and log.with_name(f"{log.name}.way{number}")
         try:
             attempt = replay(way, other_log)
             if _badness(attempt) > _badness(worst):
@@ -63,14 +79,18 @@ def as_counted(attempt: Attempt, way: Way) -> Attempt:
     may come before it is ready, or never reach it. That neither blames it nor clears it. A crash
     has no such excuse.
     """
-    if way in ("only", "own"):
+    if not way.is_unlike_its_own:
         return attempt
     seen = attempt.violation
     if attempt.outcome == "reproduced" and seen and seen.invariant != "crash":
-        reason = f"the bug shows only {_AS_RECORDED}, so the new target file may be what hides it"
-        return replace(attempt, outcome="inconclusive", reason=reason, is_controllers_doing=True)
+        return replace(attempt, outcome="inconclusive", reason=_HIDDEN, is_controllers_doing=True)
     if not attempt.has_run:  # its reason ends with the controller's log
         return replace(attempt, reason=f"{_AS_RECORDED}, {attempt.reason}")
     if attempt.outcome == "inconclusive":
         return replace(attempt, reason=f"{attempt.reason}: that was {_AS_RECORDED}")
     return attempt
+
+
+def may_hide_the_bug(attempt: Attempt) -> bool:
+    """Whether the bug came back, but only when the build was handled as the recording did."""
+    return attempt.reason == _HIDDEN

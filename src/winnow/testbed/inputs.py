@@ -61,7 +61,7 @@ def finish(testbed: Testbed, line: Line) -> None:
 
 def _run(testbed: Testbed, machine: int, command: tuple[str, ...]) -> None:
     words, own = " ".join(command), testbed.target.own_handling
-    if own and testbed.options.has_own_commands:
+    if own and testbed.options.way.has_own_commands:
         command = dict(own.commands).get(command, command)
     if not command:
         testbed.note_failed_command(f"it is not clear which command has replaced `{words}`")

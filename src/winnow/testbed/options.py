@@ -3,12 +3,30 @@
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.trace.seeds import Seed
+from winnow.trace.targets.target import Target
 
-# "own-commands" has the build's own commands of inputs, and the recorded start.
-Way = Literal["only", "own", "recorded", "own-commands"]
+
+class Way(Struct, frozen=True):
+    """How much of another build's own target file a replay follows. See replay/both_ways.py."""
+
+    has_own_commands: bool = False  # of its inputs
+    has_own_start: bool = False  # its `ready`, `needs` and `logs`
+    is_unlike_its_own: bool = False  # in one of those two, and in something that the trace uses
+    left_out: frozenset[str] = frozenset()  # invariants that the recording did not have
+
+    def applied_to(self, target: Target) -> Target:
+        own = target.handled_as_its_own
+        check = replace(
+            target.check,
+            invariants=tuple(it for it in target.check.invariants if it not in self.left_out),
+            declared=tuple(it for it in target.check.declared if it.name not in self.left_out),
+        )
+        inputs = (own if self.has_own_commands else target).inputs
+        return replace(own if self.has_own_start else target, inputs=inputs, check=check)
 
 
 class Options(Struct, frozen=True):
@@ -23,8 +41,7 @@ class Options(Struct, frozen=True):
     known_warnings: frozenset[str] | None = None  # None for any
     # The inputs whose commands may fail. If another does, the run gets no verdict.
     may_fail: RecordedFailures | None = None  # None for all
-    # How much of the target's `own_handling` to use. Only a replay on another build has one.
-    way: Way = "only"
+    way: Way = Way()
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a
     # timer may yet break something; how often one does was not measured. It is off because it costs
     # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".
@@ -39,7 +56,3 @@ class Options(Struct, frozen=True):
     real_time: bool = False
     # Whether some line orders the timers. The controller is then traced, even in real time.
     orders_timers: bool = False
-
-    @property
-    def has_own_commands(self) -> bool:
-        return self.way in ("own", "own-commands")

@@ -425,10 +425,7 @@ def open_run(
     with ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
-        own = header.target.handled_as_its_own
-        target = own if options.way == "own" else header.target
-        if options.has_own_commands:
-            target = replace(target, inputs=own.inputs)
+        target = options.way.applied_to(header.target)
         testbed = Testbed(target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())

@@ -18,6 +18,7 @@ from winnow.fixes.checking import FixReport
 from winnow.fixes.counts import count
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
 from winnow.replay.attempt import Attempt
+from winnow.replay.both_ways import may_hide_the_bug
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 
@@ -56,6 +57,9 @@ def after_a_glance_at_originals(
 
 def _amended(report: FixReport, attempts: list[Attempt]) -> FixReport:
     hits = [each for each in attempts if each.outcome == "reproduced"]
+    if not hits and (doubtful := next(filter(may_hide_the_bug, attempts), None)):
+        reason = f"in the original, {doubtful.reason}"
+        return FixReport("inconclusive", reason, counts=count(attempts), seconds=report.seconds)
     if not hits:
         lack = "" if count(attempts).clean else "; it has had no clean replay of the original"
         return replace(report, reason=report.reason + lack)
