@@ -20,7 +20,7 @@ An independent check of that fix found three flaws, which are mended:
 
 Three ways to lose data were left after that, and are mended too:
 
-- **The store was replaced before the upgrade,** so no store remembered the old address. Its old machine, of an earlier release, started an epoch without 30 acknowledged writes. Now a heartbeat or a cold start of an earlier release is taken only if the machine that is listed under that name has itself shown such a release, whether or not the store is known to have moved.
+- **The store was replaced before the upgrade,** so no store remembered the old address. Its old machine, of an earlier release, started an epoch without 30 acknowledged writes. Now a heartbeat or a cold start of an earlier release is taken only if the machine that is listed under that name has itself shown such a release, whether or not the store is known to have moved. Until then that store counts as lost. At first it was waited for, so that a blocked port of one old store kept an upgraded one from serving (`test_an_earlier_store_that_cannot_be_asked_is_not_waited_for`).
 - **That old machine was upgraded too,** and then looked like a new one that nobody lists yet. But a new machine has an empty disk. So a store whose disk has data and no `addresses.json` stays out while more of the others list another machine than list it. At first an empty `ledger` or `blobs` folder counted as data, so that a new machine with a mount point there stayed out. Now only a copy of the ledger does, or a blob on a store that holds only blobs.
 - **An old machine that had heard from nobody took uploads,** from the moment that its cut healed until it had asked again. So did the old machine of a sixth store, for as long as it ran, since only the first five asked. Now every store asks. It takes uploads only for 10 s after it has heard, with no objection, from two of the first five or from one that is confirming writes (`blobs/leave.py`). That costs a rightful store next to nothing, since no blob can be saved without two other stores anyway. It gives out its blobs all the while.
 

@@ -78,3 +78,14 @@ async def test_a_store_does_not_answer_the_greetings_of_a_replaced_machine(
     hello = ("store2", 0, greeting, None, host and address_of("store2", host), overruled)
     await replica._on_hello(Mock(data=msgspec.msgpack.encode(hello), headers=None))
     assert ("store2" in replica._witnesses.greet(time.monotonic()).echoes) == is_heard
+
+
+async def test_an_earlier_store_that_cannot_be_asked_is_not_waited_for(tmp_path: Path) -> None:
+    """Its NATS server works, and its ledger port is out of reach."""
+    addresses = addresses_of(tmp_path, "store1")
+    replica = Replica(addresses, await opened(tmp_path), AsyncMock(), Mock())
+    hello = ("store2", 0, Greeting(Stamp(0, time.monotonic()), True, {}, {}))
+    await replica._on_hello(Mock(data=msgspec.msgpack.encode(hello), headers=None))
+    assert replica.unheeded == {"store2"}
+    await addresses.judge({"store2": Report("store2", "serving")})
+    assert not replica.unheeded

@@ -137,6 +137,10 @@ class StoreAddresses:
                 self.sure_until_s, self._has_unknown_past = time.monotonic() + SURE_FOR_S, False
         return self.objection
 
+    def has_answered(self, name: str) -> bool:
+        """Whether the machine that is listed under this name has ever given its report."""
+        return name in self._instances
+
     def may_be_of_an_earlier_release(self, name: str) -> bool:
         """Whether a message under this name may be taken, though its sender's release is too old to
         stay out by itself.

@@ -148,6 +148,12 @@ class Replica:
         self.echoes = 0
         self._witnesses = Witnesses(name, copy.sequence, time.monotonic(), founding)
         self._reason_to_leave: WentBackError | MisledError | None = None
+        self._of_an_earlier_release: set[str] = set()  # those whose hellos were dropped for it
+
+    @property
+    def unheeded(self) -> set[str]:
+        """The stores that count as lost: it drops their hellos until their machines answer."""
+        return {it for it in self._of_an_earlier_release if not self._addresses.has_answered(it)}
 
     @property
     def reach(self) -> int:
@@ -364,6 +370,8 @@ class Replica:
     async def _on_hello(self, message: Msg) -> None:
         hello = msgspec.msgpack.decode(message.data, type=_Hello)
         if self._is_from_a_replaced_machine(hello):
+            if hello.address is None:
+                self._of_an_earlier_release.add(hello.store)
             return
         if hello.store == self._name:
             self.echoes += 1

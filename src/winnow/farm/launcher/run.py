@@ -204,7 +204,10 @@ class ServerRun:
             standing = await server.standing(system, self._address.name)
             self._leads = standing is not None and standing.leader == self._address.name
             # A store that returns is not yet serving while any other takes it for a stranger.
-            unmet = set(self._routes.running(time.monotonic())) - set(replica.heard)
+            unmet = set(self._routes.running(time.monotonic())) - {
+                *replica.heard,
+                *replica.unheeded,
+            }
             if not replica.is_confirmed or (unmet and self._current_at_s is None):
                 continue
             if standing is not None and standing.sequence >= applied:
