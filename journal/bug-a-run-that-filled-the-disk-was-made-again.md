@@ -13,6 +13,7 @@ That first fix had two flaws. It blamed a sound controller that needed the last 
 A later check found that a fast writer could still fill the disk and be cleared away between two looks. So a worker's child now leaves a run's folder in place while the disk is full, and the worker clears it away once it has measured it. And a disk that is still full a moment after that no longer turns the blame back on the worker (`test_a_controller_stays_blamed_while_its_files_are_still_going`).
 
 **Still open.** With 400 MB free, 32 of 33 nights then blamed a controller that wrote without end in one run. The other passed, and the cause was not found. One gap is known: files that go in the moment between the look at the disk and their measurement are put down to another program. `test_a_controller_whose_files_go_just_as_the_disk_is_found_full_is_blamed_too` is expected to fail.
+And a controller that writes without end is not blamed if another program takes over half of the room during its run, so that run is made again. `test_so_is_one_that_writes_without_end_while_another_program_takes_most_of_the_room` is expected to fail.
 
 **Test.** `test_a_run_on_a_worker_leaves_the_files_that_have_filled_its_disk`, `tests/farm/worker/test_limits.py::test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug`, `test_a_controller_that_needs_the_little_room_that_others_have_left_is_not_blamed` and `test_a_child_that_fills_the_disk_may_have_a_bug_however_soon_it_ends`.
 

@@ -149,3 +149,24 @@ def test_a_hang_before_the_controller_listens_counts_on_a_troubled_machine_too(
     shift.counts.runs = 1  # or else the shift would be made again on another worker
     list(shift.work(1, tmp_path / "trace"))
     assert shift.counts.unfinished
+
+
+@pytest.mark.xfail(reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
+@pytest.mark.usefixtures("troubled")
+@pytest.mark.parametrize(
+    "hang",
+    [
+        HANGS["loop"],
+        "import threading; threading.Thread(target=exec, args=['while True: pass']).start()",
+    ],
+    ids=["until Winnow gives up", "while it goes on reading"],
+)
+def test_an_endless_loop_counts_though_it_gets_next_to_no_cpu(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, hang: str
+) -> None:
+    monkeypatch.setattr(hangs, "used_cpu_s", lambda pids: used_cpu_s(pids) / 100)
+    monkeypatch.setattr(hangs, "_GIVE_UP_AFTER_S", 0)
+    target, options = never_restarted(tmp_path, ONCE % hang), Options(watches_out_grace=True)
+    lines = [Line("link-down", a=1, b=2)]
+    summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
+    assert summary.unjudged and summary.is_controllers_doing

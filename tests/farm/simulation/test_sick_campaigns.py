@@ -363,6 +363,26 @@ def test_a_sick_worker_beside_a_sound_one_fails_no_campaign(
     assert {job.state for job in world.run(story())} == {"done"}
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-held-run-was-excused-on-no-evidence.md")
+def test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, workers = World(seed=1), list[object]()
+
+    def spoilt(_work: Fuzz) -> Outcome | None:
+        workers.append(current_machine())
+        return GREEDY if workers[-1] is workers[0] else None
+
+    async def story() -> list[Job]:
+        world.workers += map(world.new_worker, "aaa")
+        await world.start(coordinators=1, workers=0)
+        await asyncio.sleep(3)
+        return await _ended(world, await _start(world, range(3)))
+
+    _spoil(monkeypatch, spoilt)
+    assert {job.state for job in world.run(story())} == {"done"}
+
+
 @pytest.mark.parametrize("outages", [3, 1000])
 def test_a_retry_that_its_worker_could_not_make_excuses_no_machine(
     monkeypatch: pytest.MonkeyPatch, outages: int

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -18,11 +19,13 @@ from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker import child
 from winnow.farm.worker.child_handle import ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer
+from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.farm.worker.spare import Spare
 from winnow.fuzz.campaign import fuzz
 from winnow.night.book import unpack
 from winnow.night.shift import ShiftCounts
+from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling import settle
 from winnow.trace.events import AT_THE_START, Summary
@@ -78,13 +81,15 @@ def test_a_start_that_fails_counts_if_the_same_worker_then_starts_the_build(
 def _endings(
     starts: str, targets: list[Target], folder: Path, monkeypatch: pytest.MonkeyPatch
 ) -> str:
-    """A start goes well (+), fails (x), fails under load (l), or keeps no switch (d). A task is
-    clean (+), has no verdict (?), or fails, so that its run is made again (F).
+    """A start goes well (+), fails (x), fails under load (l), keeps no switch (d), or is cut off
+    (c). A task is clean (+), has no verdict (?), or fails, so that its run is made again (F).
     """
     left = list(starts)
 
     def start(*given: Any) -> Summary:
         how = left.pop(0)
+        if how == "c":
+            raise asyncio.CancelledError
         if how in "xl":
             error = StartError("it exited")
             error.is_controllers_doing = how == "x"
@@ -146,6 +151,21 @@ def test_four_failed_starts_in_a_row_count_against_a_build_too(
     assert "?" in _endings("xxxx+", [ONE] * 2, tmp_path, monkeypatch)
 
 
+@pytest.mark.xfail(strict=True, reason="nothing is noted until the build has been started again")
+def test_a_failed_start_counts_though_its_task_is_cut_off_before_the_next_start(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    perform = SandboxedPerformer.perform
+
+    async def perform_until_stopped(*given: Any) -> Outcome:
+        with suppress(asyncio.CancelledError):
+            return await perform(*given)
+        return Failed("it was stopped", "worker")
+
+    monkeypatch.setattr(SandboxedPerformer, "perform", perform_until_stopped)
+    assert "?" in _endings("xc+", [ONE] * 2, tmp_path, monkeypatch)
+
+
 def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replaced(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -191,3 +211,29 @@ def test_nor_does_a_start_count_during_which_another_program_takes_the_port(
     with other, pytest.raises(StartError, match="another program has taken") as failure:
         fuzz(Target("test", ("false",)), load_topology("ring:4"), 1, 0, None)
     assert not failure.value.is_controllers_doing
+
+
+@pytest.mark.xfail(reason="the switches reach that program, so the start seems to have gone well")
+def test_nor_is_it_a_crash_if_that_program_listens_in_time_for_the_switches(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The sound controller comes to bind its port only once the switches have connected."""
+    toy, reached = load_target(toy_target(tmp_path / "toy")), tmp_path / "reached"
+    slow = f'until test -e {reached}; do :; done; exec "$@"'
+    target = replace(toy, command=("sh", "-c", slow, "sh", *toy.command))
+    require_free_ports, require_alive = Deployment._require_free_ports, settle._require_alive
+    other = socket.socket()
+
+    def take_the_port(deployment: Deployment, member: Any) -> None:
+        require_free_ports(deployment, member)
+        other.bind(("127.0.0.1", deployment.addresses.openflow_ports[0]))
+        other.listen()
+
+    def let_it_bind(testbed: Any) -> None:
+        require_alive(testbed)
+        reached.touch()
+
+    monkeypatch.setattr(Deployment, "_require_free_ports", take_the_port)
+    monkeypatch.setattr(settle, "_require_alive", let_it_bind)
+    with other, suppress(StartError):
+        assert fuzz(target, load_topology("ring:4"), 1, 0, None).violation is None

@@ -242,3 +242,26 @@ def test_a_damaged_install_is_mended_where_there_is_no_sandbox_too(
         Installer(Sandbox("none", (), tmp_path), MemoryStorage().blobs, True).provide(target)
     )
     assert (folder / "program").read_text() != "aed"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-a-damaged-bundle-failed-a-sound-build.md")
+@pytest.mark.parametrize("case", ["a link", "writable", "of an earlier release", "lately read"])
+def test_a_damaged_install_is_mended_before_any_task_of_a_worker_with_a_sandbox(
+    installed: tuple[Target, Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    target, folder = installed
+    sandbox = Sandbox("bubblewrap", (), tmp_path, writable=(folder,) if case == "writable" else ())
+    worker = Installer(sandbox, MemoryStorage().blobs, may_install=True)
+    if case == "of an earlier release":
+        folder.with_suffix(".zip").unlink()
+    elif case == "lately read":
+        monkeypatch.setattr(installers, "CHECKING_SHARE", 1e-9)
+        asyncio.run(worker.provide(target))
+    if case == "a link":
+        (folder / "link").unlink()
+        (folder / "link").symlink_to("/nowhese")
+    else:
+        (folder / "program").write_text("aed")
+    asyncio.run(worker.provide(target))
+    assert (folder / "program").read_text() != "aed"
+    assert (folder / "link").readlink() == Path("/nowhere")

@@ -296,3 +296,19 @@ def test_a_controller_whose_files_go_just_as_the_disk_is_found_full_is_blamed_to
     sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
     (outcome,) = _fuzz_each([command], sandbox)
     assert isinstance(outcome, Failed) and outcome.may_be_a_bug
+
+
+@pytest.mark.xfail(strict=True, reason="that looks like a sound controller on a disk that fills")
+def test_so_is_one_that_writes_without_end_while_another_program_takes_most_of_the_room(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Of the 100 MB that were free, the controller gets 40."""
+
+    def disk_usage(_: object) -> SimpleNamespace:
+        return SimpleNamespace(free=0 if list(tmp_path.glob("scratch/*/full")) else 100 * 10**6)
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    command = f"head -c 40000000 /dev/urandom > /tmp/log; touch /tmp/full; {STAY_AWAKE}"
+    sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
+    (outcome,) = _fuzz_each([command], sandbox)
+    assert isinstance(outcome, Failed) and outcome.may_be_a_bug

@@ -251,3 +251,25 @@ def test_though_the_recording_crashed_before_the_wait_was_over(tmp_path: Path) -
     trace = run(tmp_path, old, NARROW_CUT, *RESTART)
     Replayer(trace, ONLY_ONCE).attempt(log=tmp_path / "log")
     assert trace.summary.violation and not read_trace(tmp_path / "log").summary.unjudged
+
+
+HALF_A_PARTITION = "journal/bug-half-a-partition-kept-a-process-from-getting-ready.md"
+
+
+@pytest.mark.xfail(strict=True, reason=HALF_A_PARTITION)
+def test_half_a_partition_excuses_a_process_in_the_trace_of_an_earlier_version_too(
+    tmp_path: Path,
+) -> None:
+    """Such a trace does not say which processes the partition kept from getting ready."""
+    trace = run(tmp_path, replace(ONLY_ONCE, label="old"), NARROW_CUT, *RESTART)
+    earlier = replace(trace, summary=replace(trace.summary, warnings=()))
+    Replayer(earlier, ONLY_ONCE).attempt(log=tmp_path / "log")
+    assert not read_trace(tmp_path / "log").summary.unjudged
+
+
+@pytest.mark.xfail(reason=HALF_A_PARTITION)
+def test_a_run_that_ends_under_half_a_partition_passes_no_process_that_hangs_at_every_restart(
+    tmp_path: Path,
+) -> None:
+    """Only healing the partition would show that it is not what the process waits for."""
+    assert run(tmp_path, ONLY_ONCE, NARROW_CUT, *RESTART).summary.unjudged
