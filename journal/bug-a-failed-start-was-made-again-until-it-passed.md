@@ -12,7 +12,7 @@ If none does, the task fails as before, and no failed start of that target and t
 
 A check of this fix found that the starts were not alike. The first was made in a sandbox that had waited since the worker's last task, and still showed a folder that an operator had replaced. So a sound build failed once on every worker. Fuzzing now begins only in a sandbox that is at most 3 s old.
 It also found that a worker which had long been sick blamed a new build as it recovered. So before it blames one, a worker tries the last build that did not start on it, if nothing has started since. If that starts too, the worker was sick.
-And a port that another program took during the start was held against the build, so a start that fails now looks at its ports again.
+And a port that another program took during the start was held against the build, so a start that fails now looks at its ports again. It does so only once the run's own processes have ended, since one that is dying looks like another program (`test_but_its_own_dying_process_is_no_other_program`).
 
 On a farm of two workers, a controller that exited in a quarter of its starts left 5 of 20 campaigns without a verdict. A sound one passed 12 campaigns and two nights while one worker was sick, and 20 campaigns during which it recovered.
 

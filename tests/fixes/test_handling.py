@@ -290,9 +290,9 @@ def test_a_role_and_what_counts_as_a_lost_host_stay_as_they_were_recorded() -> N
     assert judged.fuzz_finds_silent_hosts
 
 
-@pytest.mark.parametrize(("status", "is_doubted"), [(500, False), (404, True)])
+@pytest.mark.parametrize(("status", "is_doubted"), [(500, False), (400, False), (404, True)])
 def test_another_http_status_is_another_way_of_failing(status: int, is_doubted: bool) -> None:
-    words = "`curl` exited with status 22: port {} after {} ms returned error: {}"
+    words = "`curl` exited with status 22: port {}, process {} returned error: {}"
     failed = FailedInputs(RecordedFailures(frozenset({0}), (words.format(20001, 412, 500),)))
-    failed.note_failed(0, Line("invoke"), [words.format(20517, 530, status)])
+    failed.note_failed(0, Line("invoke"), [words.format(20517, 503, status)])
     assert bool(failed.doubt) == is_doubted

@@ -15,8 +15,10 @@ from msgspec import Struct
 from winnow.trace.scenarios.lines import Line
 
 _ENDING = re.compile(r"(exited with status \d+|was killed by signal \d+|did not end in time): ")
-# Paths, ports, times and ids differ from one run to the next. An HTTP status does not.
-_CHANGEABLE = re.compile(r"(?<!\S)(?![45]\d\d\W?(\s|$)(?!m?s\b))\S*[\d/]\S*")
+# Paths, ports, times and ids differ from one run to the next.
+_CHANGEABLE = re.compile(r"\S*[\d/]\S*")
+# These statuses of HTTP say that a request was never carried out. With others it may be refused.
+_UNREACHED = re.compile(r"(?i)\b(?:error|status|code|HTTP\S*)\W{1,3}(40[1345]|410|50[123])\b")
 
 
 class RecordedFailures(Struct, frozen=True):
@@ -59,4 +61,4 @@ def _command_of(line: Line) -> Hashable:
 
 def _way_of_failing(warning: str) -> tuple[str, ...]:
     *command_and_ending, last_line = _ENDING.split(warning, maxsplit=1)
-    return *command_and_ending, _CHANGEABLE.sub("#", last_line)
+    return *command_and_ending, _CHANGEABLE.sub("#", last_line), *_UNREACHED.findall(last_line)

@@ -448,8 +448,8 @@ def open_run(
             # warnings show.
             warnings = [f"Warning: {each}" for each in testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
             # A busy machine explains a slow start, but only a stall or a full disk an exit.
-            taken = next(filter(None, map(testbed.taken_port_of, testbed.supervisor.members)), None)
             strain = run.stop()
+            taken = next(filter(None, map(testbed.taken_port_of, testbed.supervisor.members)), None)
             trouble = strain.doubt(was_odd=False) if error.has_exited else strain.trouble
             if trouble := f"another program has taken the port {taken}" if taken else trouble:
                 warnings.append(f"Warning: {trouble}")

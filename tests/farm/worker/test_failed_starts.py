@@ -237,3 +237,20 @@ def test_nor_is_it_a_crash_if_that_program_listens_in_time_for_the_switches(
     monkeypatch.setattr(settle, "_require_alive", let_it_bind)
     with other, suppress(StartError):
         assert fuzz(target, load_topology("ring:4"), 1, 0, None).violation is None
+
+
+def test_but_its_own_dying_process_is_no_other_program(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A process that is ending shows no descriptors, and may still hold its port."""
+    listens = (
+        "import socket, sys, time; own = socket.create_server(('127.0.0.1', int(sys.argv[1])))"
+    )
+    command = ("{python}", "-c", f"{listens}; time.sleep(1000)", "{openflow_port}")
+
+    def fail_once_it_listens(_testbed: Any) -> None:
+        raise StartError("another replica has exited")
+
+    monkeypatch.setattr(settle, "_require_alive", fail_once_it_listens)
+    monkeypatch.setattr("winnow.testbed.deployment.sockets_of", lambda _pid: ())
+    with pytest.raises(StartError, match="another replica") as failure:
+        fuzz(Target("test", command), load_topology("ring:4"), 1, 0, None)
+    assert "another program" not in str(failure.value)
