@@ -13,6 +13,8 @@ from winnow.farm.worker import child
 from winnow.farm.worker.child_requests import RunFuzzer
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.shift import Shift, ShiftCounts
+from winnow.testbed.recorder import record
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
@@ -45,6 +47,15 @@ def test_an_input_that_is_always_refused_only_gets_a_remark(tmp_path: Path) -> N
     report = report_of(_counts(tmp_path, "false"))
     assert not complaints_about(report)
     assert 'The command of invoke "deny" failed every time.' in remarks_on(report)
+
+
+def test_nothing_is_said_of_one_that_could_not_be_run_while_its_replica_was_down(
+    tmp_path: Path,
+) -> None:
+    lines = Line("controller-crash", replica=0), Line("invoke", name="deny", replica=0)
+    target = _target(tmp_path, "/proc/{pid}/exe", "--version")
+    summary = record(target, RING, lambda _testbed: iter(lines), None)
+    assert summary.failed_inputs and not summary.commands
 
 
 def test_a_campaign_is_not_clean_on_a_worker_that_lacks_the_program(

@@ -465,8 +465,10 @@ class Testbed(Deployment):
 
     def run_command_of(self, input_name: str, number: int, command: tuple[str, ...]) -> Process:
         """Runs an input's command as `run_command` does, and notes how it has fared."""
+        was_running = self.machines[number].is_running
         process = self.run_command(number, command)
-        add_fates(self.commands, [(input_name, fate_of(process.exit_status))])
+        if was_running or process.exit_status == 0:  # it may need a process that a fault has ended
+            add_fates(self.commands, [(input_name, fate_of(process.exit_status))])
         return process
 
     def _await_command(
