@@ -139,6 +139,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A `winnow up` that was killed left nodes that `winnow down` could not see](bug-up-left-nodes-that-down-could-not-see.md)
 - [A backup or a restore that lacked blobs exited with 0](bug-incomplete-backups-exited-with-0.md)
 - [A backup that came before any coordinator had started missed a rotation](bug-a-backup-missed-a-fresh-rotation.md)
+- [A blob that had been given up was never looked for again, though a restore had put it back](bug-a-restored-blob-stayed-given-up.md)
 - [A bug that Winnow could no longer see was called fixed](bug-a-blinded-check-said-fixed.md)
 - [A bug that came back by the same shape was never replayed](bug-a-return-by-the-same-shape-was-never-replayed.md)
 - [A bug that came one time in three was certified as "5 of 5"](bug-five-hits-in-fifteen-were-five-of-five.md)
@@ -151,12 +152,14 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A bundle of 33 kB took 2 GiB of a worker's memory](bug-a-bundle-took-a-workers-memory.md)
 - [A bundle's absolute links led to a later build](bug-a-bundles-links-led-to-a-later-build.md)
 - [A campaign that outgrew its trace had its honest workers taken for liars](bug-a-campaign-outgrew-its-trace.md)
+- [A changed input or a new `ready` in the target file passed for a fix](bug-a-new-target-file-hid-a-bug.md)
 - [A check of an old release closed a bug of the latest night's build](bug-a-former-name-kept-its-build-current.md)
 - [A check stayed with the wrong bug after a split, and was lost when a merge was undone](bug-a-check-stayed-behind-when-its-failure-left.md)
 - [A chosen winner breaks a lease by the time that it lost while it was paused](bug-a-paused-winner-breaks-a-lease.md)
 - [A clean check closed a bug in a build that had it, or that was older than it](bug-a-check-closed-a-bug-that-it-could-not-have-fixed.md)
 - [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
 - [A clean run hid a failure whose trace the farm had not taken](bug-a-clean-run-hid-a-trace-that-was-turned-away.md)
+- [A command that had failed in the recording could fail in any way on a new build](bug-a-failed-command-could-fail-in-any-way.md)
 - [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
 - [A controller could hide files from the limit on its disk](bug-a-controller-hid-files-from-the-disk-limit.md)
 - [A controller could read other machines' keys, and after `winnow configure` the other secrets too](bug-a-replaced-secret-was-no-longer-hidden.md)
@@ -175,6 +178,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A deleted trace blocked a true fix while a store was away](bug-a-deleted-trace-blocked-a-true-fix-while-a-store-was-away.md)
 - [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
 - [A failure was listed under another bug, with no word of doubt](bug-one-bug-hides-another.md)
+- [A file of settings hid an installed package from the Action](bug-settings-hid-an-installed-package.md)
 - [A finalizer swallowed the limit on the time of a check](bug-a-finalizer-swallowed-the-limit-on-a-check.md)
 - [A finding held its worker while the stores were nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
 - [A finding that the farm refused after it had lost its disks was never sent again](bug-a-refused-finding-was-never-sent-again.md)
@@ -203,6 +207,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A merge took a bug of the same shape and build out of the check](bug-a-merged-bug-of-the-same-shape-was-never-replayed.md)
 - [A merge with an open entry took a fixed bug out of `regress`](bug-a-merge-took-a-bug-out-of-regress.md)
 - [A merged bug was recorded as fixed, though one of its failures had just failed on that build](bug-a-fix-was-recorded-though-a-failure-remained.md)
+- [A merged bug's issue stayed open](bug-a-merged-bugs-issue-stayed-open.md)
 - [A move that an election lost by itself counted as the recorded bug](bug-a-move-lost-in-an-election-of-its-own.md)
 - [A new trace was acknowledged without its bundle, once that had been lost](bug-a-new-trace-was-saved-without-its-lost-bundle.md)
 - [A newline that was written after its JSON message was kept back](bug-a-newline-after-json-was-kept-back.md)
@@ -216,6 +221,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A night that ran out of time recorded a fix, and buried a failure that still failed](bug-a-fix-was-recorded-though-a-failure-was-not-judged.md)
 - [A night under a new name passed an open bug, and could take another program's bugs for its own](bug-a-night-under-a-new-name-passed-an-open-bug.md)
 - [A night was called clean though its runs were not made, or could not have failed](bug-a-night-passes-without-its-work.md)
+- [A night was clean although the command of its input could never be run](bug-a-night-was-clean-though-its-inputs-never-ran.md)
 - [A night was clean though the stores had no room for its failure](bug-a-night-was-clean-though-its-failure-was-turned-away.md)
 - [A night's key was accepted for another night, and a revoked token waited for ever](bug-a-nights-key-and-token.md)
 - [A node lost the bus and lived on, or died of one connection or one message](bug-a-node-lived-on-deaf.md)
@@ -247,13 +253,18 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A result stated a rate that only the search's own load gave it](bug-a-rate-that-needed-the-searchs-own-load.md)
 - [A result that was certified after a revocation could rest on the revoked machine's hits](bug-revoked-machine-in-an-open-batch.md)
 - [A result's rate counted starved replays that hit, and not those that missed](bug-a-rate-counted-starved-hits.md)
+- [A retention of -1 days deleted every trace](bug-a-negative-retention-deleted-every-trace.md)
 - [A retention turned "still there" into "fixed", and stopped `regress`](bug-a-retention-closed-a-bug.md)
 - [A revoked token could download for as long as its coordinator was cut off](bug-a-revoked-token-read-from-a-cut-off-coordinator.md)
 - [A revoked token finished an upload, and got a job](bug-a-revoked-token-finished-its-upload.md)
+- [A rival won a replayed election that had been slow in the recording (open)](bug-a-rival-won-a-slow-election.md)
 - [A run in which the controller hung was made again until it passed](bug-a-hang-was-run-again-until-it-passed.md)
+- [A run that took too much was excused on no evidence, or blamed on too little](bug-a-held-run-was-excused-on-no-evidence.md)
 - [A run whose `members` command failed was called clean](bug-a-failed-members-command-passed-for-clean.md)
+- [A run whose controller did not start was made again until it passed](bug-a-failed-start-was-made-again-until-it-passed.md)
 - [A run whose controller filled its worker's disk was made again until it passed](bug-a-run-that-filled-the-disk-was-made-again.md)
 - [A run whose controller ran away with the memory was made again until it passed](bug-a-greedy-run-was-made-again-until-it-passed.md)
+- [A run whose invariant could not judge it was made again until it passed](bug-an-invariant-that-tripped-was-run-again.md)
 - [A sandboxed job outlived its kill](bug-a-job-outlived-its-kill.md)
 - [A search can slip to another bug without saying so](bug-a-search-slips-in-silence.md)
 - [A search could hang at its exit after two interrupts, or lose both](bug-a-second-interrupt-hangs-a-search.md)
@@ -263,8 +274,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
 - [A sender that got 16 MiB ahead of its reader was cut off](bug-a-sender-that-got-ahead-was-cut-off.md)
 - [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
+- [A signal can make a `connect` fail that would not have blocked (open)](bug-a-signal-can-fail-a-diverted-connect.md)
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
 - [A sound controller lost its verdict when a partition of one channel kept a restarted process from getting ready](bug-half-a-partition-kept-a-process-from-getting-ready.md)
+- [A split deleted the bug that it was split from](bug-a-split-deleted-its-bug.md)
 - [A standalone file lacked the bundle of its invariants](bug-a-standalone-file-lacked-the-recorded-bundle.md)
 - [A standby excuses the only serving replica, though that is deadlocked](bug-a-standby-excuses-a-deadlocked-leader.md)
 - [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)
@@ -282,6 +295,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A test of ports counted on a machine with few farms](bug-a-test-of-ports-counted-on-an-empty-machine.md)
 - [A test of reverts no longer noticed a reverted store that went on voting](bug-a-test-of-reverts-had-lost-its-laggards.md)
 - [A test of the fuzzer failed by chance](bug-a-test-of-the-fuzzer-failed-by-chance.md)
+- [A test of the fuzzer failed when that found its toy's other bug first](bug-a-toy-had-a-second-bug-for-the-fuzzer.md)
 - [A test that is expected to fail was printed as failed](bug-an-expected-failure-was-printed-as-failed.md)
 - [A tombstone that a fast clock had dated deleted a restored trace](bug-a-fast-clocks-tombstone-deleted-a-restored-trace.md)
 - [A tombstone that was copied without its date deleted a restored trace](bug-a-copied-tombstone-looked-new.md)
@@ -291,9 +305,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A worker of another release was given tasks](bug-a-worker-of-another-release-was-given-tasks.md)
 - [A worker on which the controller does not start holds a search still for over 30 s](bug-a-sick-worker-holds-a-search.md)
 - [A worker that had lost only the blobs kept taking tasks](bug-a-worker-without-the-blobs-kept-taking-tasks.md)
+- [A worker that had missed an upgrade still got tasks](bug-a-worker-that-missed-an-upgrade-got-tasks.md)
 - [A worker that hangs held up the same job again and again](bug-a-hanging-worker-held-up-a-job-again-and-again.md)
 - [A worker whose disk hung kept its task, and so its job, for ever](bug-a-hung-worker-keeps-its-task.md)
 - [A worker whose transfers all stalled took the stores to be in reach](bug-a-stalled-upload-counted-as-in-reach.md)
+- [A worker's full disk wiped out the hangs of its shift](bug-a-full-disk-wiped-out-a-shifts-hangs.md)
 - [A worker's notes said that a replay was for a certificate whenever its log was kept](bug-a-workers-notes-called-any-logged-replay-a-batch.md)
 - [Added stores could put two of a blob's three copies on one machine](bug-two-copies-on-one-machine.md)
 - [After a loss, jobs with large shares kept the others waiting for over 30 s](bug-large-shares-went-first-after-a-loss.md)
@@ -305,6 +321,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [After an upgrade, the very same campaign or night was refused its key](bug-an-upgrade-made-a-key-another-requests.md)
 - [After the folder of installs was removed to free its room, the next job failed](bug-a-sandbox-kept-showing-removed-installs.md)
 - [After the retention was raised, the farm still deleted a trace by the old one](bug-a-longer-retention-still-deleted.md)
+- [An added invariant passed for a fix](bug-an-added-invariant-hid-a-bug.md)
 - [An earlier build did not fit in a trace's header](bug-an-earlier-build-did-not-fit-in-the-header.md)
 - [An earlier version's result of another crash was kept in place of the true one](bug-an-earlier-versions-false-result-was-kept.md)
 - [An empty entry in PYTHONPATH showed controllers the folder of their worker](bug-pythonpath-showed-the-workers-folder.md)
@@ -320,6 +337,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
 - [An overloaded machine kept upsetting a sound controller, which was blamed for it](bug-an-overloaded-machine-kept-upsetting-a-sound-controller.md)
 - [An overloaded worker made a sound controller's campaign report a violation, or fail](bug-an-overloaded-worker-failed-a-campaign.md)
+- [An upgraded farm refused the nights of an earlier client](bug-an-earlier-clients-night-was-refused.md)
 - [Another crash was certified if a buffer buried the complaint, or a log file lacked its last newline](bug-a-buffer-buried-the-complaint.md)
 - [Another crash was certified if the controller logged JSON, or padded its lines](bug-crashes-in-json-or-padded-logs-were-all-one.md)
 - [Another crash was certified, because unfolding a line of JSON hid a part of it](bug-unfolding-a-log-line-hid-part-of-it.md)
@@ -328,6 +346,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Campaigns starved searches that were each due less than a worker](bug-campaigns-starved-searches-with-small-shares.md)
 - [Choosing the winner of an election made sound controllers fail](bug-a-chosen-winner-broke-a-lease.md)
 - [Commands deleted or overwrote their own input, a smaller result, or other files](bug-commands-destroyed-their-input.md)
+- [Commands for a copy of a farm acted on the original](bug-a-copy-of-a-farm-acted-on-the-original.md)
 - [Deadlocked replicas were taken for standbys once their switches had connected anew](bug-deadlocked-replicas-were-taken-for-standbys.md)
 - [Different crashes were taken for one, and one crash for two](bug-different-crashes-were-taken-for-one.md)
 - [Each night that had ended took workers from all later ones](bug-ended-nights-take-workers.md)
@@ -338,7 +357,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [In a split made of partitions between pairs, the target's own invariants looked at nobody](bug-a-split-left-nobody-to-judge.md)
 - [Junk that a workers' machine has written is never removed](bug-junk-is-never-removed.md)
 - [Later results pushed a bug's return out of the check](bug-later-results-pushed-a-return-out-of-the-check.md)
-- [Log lines were cut at 4,096 bytes before anything read them](bug-long-log-lines-were-cut.md)
+- [Linked plugins were left out of a build](bug-linked-plugins-were-left-out.md)
+- [Log lines were cut at 4,096 bytes before anything read them (open)](bug-long-log-lines-were-cut.md)
 - [Merging an open bug into a fixed one closed both of their issues](bug-a-merge-closed-both-issues.md)
 - [One bug with no result stopped `winnow tickets` for all](bug-a-bug-with-no-result-stopped-all-tickets.md)
 - [One connection with no token wedged a coordinator](bug-one-connection-wedged-a-coordinator.md)
@@ -370,6 +390,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Stores counted as whole though every copy of one of their blobs was damaged](bug-whole-with-a-lost-blob.md)
 - [Summing up a bug with millions of failures holds a coordinator's loop](bug-summing-up-a-bug-holds-a-coordinator.md)
 - [The Action blamed a change for an old bug, once the base had been merged into it](bug-the-action-blamed-a-change-that-had-merged-its-base.md)
+- [The Action kept a trace without its bundle](bug-the-action-kept-a-trace-without-its-bundle.md)
 - [The Action ran one installed program for every commit](bug-the-action-ran-one-installed-program-for-every-commit.md)
 - [The GitHub Action blamed an innocent change if its base had moved on](bug-the-action-blamed-a-change-whose-base-had-moved.md)
 - [The GitHub Action passed a new bug that hid behind a common one](bug-the-action-passes-a-hidden-bug.md)
@@ -381,12 +402,16 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The check of a flood that decrements the TTL ran out of its budget](bug-a-flood-that-loses-ttl-ran-out-of-budget.md)
 - [The clock that skips idle time made sound controllers fail](bug-the-skipping-clock-crashed-sound-controllers.md)
 - [The coordinators' TLS key outlived a rotation](bug-a-tls-key-outlived-a-rotation.md)
+- [The issues of a renamed repository were no longer kept](bug-a-renamed-repository-lost-its-issues.md)
 - [The ordering of the first election lapsed before the replicas were up](bug-the-first-election-lapsed-before-the-replicas-were-up.md)
+- [The playbook restarted no store after one had moved](bug-the-playbook-waited-for-ever-after-a-store-had-moved.md)
 - [The playbook's machines did not work as the documents said](bug-the-playbook-and-its-documents.md)
 - [The probe before a fault covered only sixteen switches](bug-the-probe-before-a-fault-covered-sixteen-switches.md)
+- [The proxy changed how a stream over TLS ended](bug-the-end-of-a-tls-stream-was-changed.md)
 - [The pytest plugin passed a scenario whose command had failed](bug-pytest-passed-a-scenario-whose-command-failed.md)
 - [The pytest plugin passed over results that were links to nowhere](bug-pytest-passed-over-links-to-nowhere.md)
 - [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bug-a-winner-made-up-for-time-from-before-the-lease.md)
+- [The retention could delete a new bug's original just as its job ended](bug-the-retention-outran-the-sorting.md)
 - [The retention could not free any trace from before a restore that was undone](bug-an-undone-restore-left-copies-for-ever.md)
 - [The retention never freed a clean campaign's trace](bug-the-retention-never-freed-a-clean-campaigns-trace.md)
 - [The retention never freed a trace that a restore had brought back](bug-the-retention-never-freed-a-restored-trace.md)
@@ -425,11 +450,15 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`make test` failed without packages that the README did not name](bug-make-test-failed-without-packages.md)
 - [`prepare` passed a laxer file on to a recorded invariant](bug-prepare-passed-on-a-laxer-file.md)
 - [`regress` passed a renamed controller with no bug replayed](bug-regress-passed-a-renamed-controller.md)
+- [`regress` replayed no bug of a controller that was checked out in another folder](bug-regress-passed-a-controller-in-another-folder.md)
+- [`regress` spent the time for its own bugs' originals on the bugs of other controllers](bug-other-controllers-took-the-originals-time.md)
 - [`status --wait` gave up just after a restore](bug-status-gave-up-after-a-restore.md)
 - [`verify` accepted a result that disagreed with itself](bug-verify-knew-inputs-only-by-number.md)
 - [`winnow backup` could destroy the only backup, and exit with 0](bug-a-backup-destroyed-the-one-before.md)
 - [`winnow bisect BUG` blamed an innocent build, and recorded that on the farm](bug-bisect-blamed-an-innocent-build.md)
 - [`winnow configure` passed over `--tls` in silence](bug-configure-passed-over-options.md)
+- [`winnow configure` replaced a farm's secrets](bug-configure-replaced-a-farms-secrets.md)
+- [`winnow fuzz --keep-going` threw away a failure of its first run](bug-a-nights-trial-run-was-thrown-away.md)
 - [`winnow restore` replaced a farm that was in use, without `--replace`](bug-a-restore-took-a-used-farm-for-new.md)
 - [`winnow tickets` left an issue closed, overruled a person, or changed another's issue](bug-tickets-turned-the-wrong-way.md)
 - [`winnow up` stopped a farm that was still checking a large ledger](bug-up-gave-up-on-a-large-ledger.md)

@@ -52,7 +52,7 @@ def test_an_input_that_is_always_refused_only_gets_a_remark(tmp_path: Path) -> N
 def test_nothing_is_said_of_one_that_could_not_be_run_while_its_replica_was_down(
     tmp_path: Path,
 ) -> None:
-    lines = Line("controller-crash", replica=0), Line("invoke", name="deny", replica=0)
+    lines = Line("controller-crash", replica=0), Line("invoke", name="deny")
     target = _target(tmp_path, "/proc/{pid}/exe", "--version")
     summary = record(target, RING, lambda _testbed: iter(lines), None)
     assert summary.failed_inputs and not summary.commands
