@@ -185,6 +185,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A flood that lost TTL hid a loop that set it anew](bug-a-flood-hid-a-loop-that-set-the-ttl.md)
 - [A flow entry that timed out in silence was still held against the controller](bug-an-entry-timed-out-unseen.md)
 - [A forged settle could hide a command](bug-a-settle-could-hide-a-command.md)
+- [A fuzzing run passed although it had had no input](bug-a-run-passed-with-no-input.md)
 - [A half-started sandbox outlived its worker](bug-a-half-started-sandbox-outlived-its-worker.md)
 - [A held answer was forgotten with its coordinator, or counted only because its machine was busy](bug-a-held-answer-was-forgotten.md)
 - [A job could lock the builds of other jobs, which were then blamed](bug-a-job-locked-the-builds-of-others.md)

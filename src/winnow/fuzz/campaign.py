@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable, Iterator
+from itertools import count
 from pathlib import Path
 
 from winnow.fabric.view import NetworkView
@@ -30,7 +31,8 @@ def fuzz(
     on_verdict: Callable[[Summary], None] = lambda _summary: None,
 ) -> Summary:
     """Fuzzes a controller until the first violation, or until the run has had `events` events.
-    It also ends before its trace would be too large.
+    It also ends before its trace would be too large. A run with no input shows nothing, so it
+    makes one group of faults even if the start-up has taken all its events, unless those are 0.
 
     Faults go in as small groups, and the count is checked only between groups. `on_burst` is told
     that count before each group, and ends the run by returning False. Without a `fuzzer`, the run
@@ -41,9 +43,10 @@ def fuzz(
     def bursts(testbed: Testbed) -> Iterator[Line]:
         view = NetworkView(testbed.network)
         fuzzer.find_route = lambda sender, addressee: view.follow(sender, addressee).switches
-        while True:
+        for bursts_so_far in count():
             fuzzer.learn(testbed.recording.take_news())
-            if testbed.events >= events or not on_burst(testbed.events):
+            is_done = testbed.events >= events and (bursts_so_far > 0 or events == 0)
+            if is_done or not on_burst(testbed.events):
                 return
             if not testbed.recording.has_room:
                 testbed.recording.warn("the run was ended early, since its trace has no more room")

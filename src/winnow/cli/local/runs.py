@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Annotated, Literal, NoReturn
 
 import typer
+from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
@@ -147,21 +148,27 @@ def fuzz(
     ending_s = target.check.grace_s if real_time else 0.0
     burst_s = math.inf if seconds is None else max(seconds - ending_s, seconds / 2)
     end_s = began_s + burst_s
+    # However long the start-up takes, a run must have some inputs before it can pass.
+    is_owed_a_burst = wants_inputs = events != 0 and seconds != 0
     note(f"Fuzzing {target.name} on {topology_spec} with seed {seed}.")
     # The bar is drawn between bursts, because a thread of its own would disturb their timing.
     bar = typer.progressbar(length=1000, file=sys.stderr, hidden=not sys.stderr.isatty())
     with _noting_interrupts() as is_interrupted, bar, _told_though_unsaved(out) as on_verdict:
 
         def on_burst(count: int) -> bool:
+            nonlocal is_owed_a_burst
             now_s = time.monotonic()
+            is_due, is_owed_a_burst = now_s < end_s or is_owed_a_burst, False
             done = max(count / max(events, 1), (now_s - began_s) / max(end_s - began_s, 0.001))
             bar.update(int(1000 * min(done, 1)) - bar.pos)
-            return now_s < end_s and not is_interrupted()
+            return is_due and not is_interrupted()
 
         settings = Options(switch_processes, watches_out_grace=True)
         summary = campaign.fuzz(
             target, topology, seed, events, out, settings, on_burst, on_verdict=on_verdict
         )
+    if wants_inputs and not summary.inputs:
+        summary = _without_verdict(summary, "the run ended before its first input")
     _finish_run(summary, out, is_interrupted(), seed=seed)
 
 
@@ -202,9 +209,16 @@ def _told_though_unsaved(out: Path | None) -> Iterator[Callable[[Summary], None]
         finish(text, result, Status.VIOLATION if summary.violation else Status.BAD_INPUT)
 
 
+def _without_verdict(summary: Summary, why: str) -> Summary:
+    return summary if summary.violation or summary.unjudged else replace(summary, unjudged=why)
+
+
 def _finish_run(
     summary: Summary, out: Path | None, was_interrupted: bool = False, **more: object
 ) -> NoReturn:
+    for name, fate in summary.commands:
+        if fate == "could not be run":
+            summary = _without_verdict(summary, f"the command of {name} could not be run")
     for warning in warning_lines(summary):
         note(warning)
     saved = f"The trace is in {out}." if out else "No trace was kept (-o names a file for it)."
