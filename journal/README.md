@@ -448,6 +448,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`fixed` passed the very same build, since its invariant looked in the wrong folder](bug-an-invariant-looked-in-the-wrong-folder.md)
 - [`fixed` stated a confidence that it did not have](bug-fixed-stated-a-false-confidence.md)
 - [`fuzz --keep-going` forgot failures that it had never reported](bug-keep-going-forgot-unreported-failures.md)
+- [`fuzz --keep-going` threw a failure away when its folder was full](bug-keep-going-lost-a-failure-on-a-full-disk.md)
 - [`make test` failed without packages that the README did not name](bug-make-test-failed-without-packages.md)
 - [`prepare` passed a laxer file on to a recorded invariant](bug-prepare-passed-on-a-laxer-file.md)
 - [`regress` passed a renamed controller with no bug replayed](bug-regress-passed-a-renamed-controller.md)

@@ -17,8 +17,8 @@ And a port that another program took during the start was held against the build
 On a farm of two workers, a controller that exited in a quarter of its starts left 5 of 20 campaigns without a verdict. A sound one passed 12 campaigns and two nights while one worker was sick, and 20 campaigns during which it recovered.
 
 **Still open.** A build that fails by chance four times in a row looks just like a sick worker. That is one run in 256 if a quarter of its starts fail, and the campaigns beside it then fail. And a failed start is forgotten if its task is stopped or lost before the worker has started the build again.
-The other way round, on a worker with no network of its own, a program that binds the controller's port during its start, and neither listens nor connects, costs a sound build's run its verdict. The kernel's tables do not list such a socket. If that program listens in time for the switches to connect to it, the start seems to have gone well, and the controller's exit is reported as a crash.
+The other way round, on a worker with no network of its own, a program that binds the controller's port during its start, and neither listens nor connects, costs a sound build's run its verdict. The kernel's tables do not list such a socket. So does a program that has freed the port again by the time Winnow looks. Only the controller's log then tells of it, and to believe "address already in use" would excuse a build whose own processes race for a port. If that program listens in time for the switches to connect to it, the start seems to have gone well, and the controller's exit is reported as a crash.
 
-**Test.** `tests/farm/worker/test_failed_starts.py`. There `test_four_failed_starts_in_a_row_count_against_a_build_too`, `test_a_failed_start_counts_though_its_task_is_cut_off_before_the_next_start`, `test_nor_is_it_a_crash_if_that_program_listens_in_time_for_the_switches` and the last case of `test_nor_does_a_start_count_during_which_another_program_takes_the_port` are expected to fail.
+**Test.** `tests/farm/worker/test_failed_starts.py`. There `test_four_failed_starts_in_a_row_count_against_a_build_too`, `test_a_failed_start_counts_though_its_task_is_cut_off_before_the_next_start`, `test_nor_is_it_a_crash_if_that_program_listens_in_time_for_the_switches`, `test_nor_if_that_program_has_freed_the_port_again_when_winnow_looks` and the last case of `test_nor_does_a_start_count_during_which_another_program_takes_the_port` are expected to fail.
 
 **Cost.** A worker that has been idle takes 0.3 s longer to begin fuzzing. A controller that never starts is tried three more times on each worker, once for each topology. A worker whose trouble lasts for fewer than four starts of one build cannot be told from such a build, and costs a sound campaign its verdict.

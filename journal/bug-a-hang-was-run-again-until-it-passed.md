@@ -19,6 +19,6 @@ Beside a replica that always polls in a loop, the controller never slept, so a d
 
 **Still open.** A troubled machine still excuses a hang from before the controller listens or is ready, since `startup` is measured on the wall. So it does a replica that goes on reading, if its loop sleeps now and then or has under half a core, since timers alone can keep a starved replica busy. And so it does a replica that has not had its time after two minutes. To hold every such run against the build would fail sound nights on loaded farms.
 
-**Test.** `tests/farm/worker/test_endless_loops.py`, `tests/farm/worker/test_runaway_controllers.py` and `tests/night/test_runaway_shift.py`, whose last two tests are expected to fail.
+**Test.** `tests/farm/worker/test_endless_loops.py`, `tests/farm/worker/test_runaway_controllers.py` and `tests/night/test_runaway_shift.py`, whose last three tests are expected to fail.
 
 **Cost.** A sound controller's single run ends with no verdict if the controller was starved and Winnow was not, if a pause spoilt it in another way, or if the disk was full. A trace's summary has the new field `was_held_up`. A fuzzing run with no verdict lasts longer: by that time if its controller hangs, and by up to two minutes for each such wait on a crowded machine.

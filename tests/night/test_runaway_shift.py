@@ -153,6 +153,34 @@ def test_a_hang_before_the_controller_listens_counts_on_a_troubled_machine_too(
 
 @pytest.mark.xfail(reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
 @pytest.mark.usefixtures("troubled")
+def test_so_does_a_loop_that_sleeps_now_and_then_and_goes_on_reading(tmp_path: Path) -> None:
+    code = """
+    import threading
+
+    def rewrite_for_ever(connection):
+        head = struct.pack("!QQBBHHHIIIH2x", 0, 0, 0, 0, 0, 0, 1, *[2**32 - 1] * 3, 0)
+        while True:
+            for command in (0, 3):  # it adds an entry, and deletes it
+                body = head[:17] + bytes([command]) + head[18:] + struct.pack("!HH4x", 1, 4)
+                connection.sendall(message(14, body))
+                until_s = time.process_time() + 0.05
+                while time.process_time() < until_s:
+                    pass
+                time.sleep(0.002)
+
+    def react(switch):
+        connection = next(each for each in names if names[each] == switch)
+        if switch == 1:
+            threading.Thread(target=rewrite_for_ever, args=[connection]).start()
+    """
+    target, options = never_restarted(tmp_path, code), Options(watches_out_grace=True)
+    lines = [Line("link-down", a=1, b=2)]
+    summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
+    assert summary.unjudged and summary.is_controllers_doing
+
+
+@pytest.mark.xfail(reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
+@pytest.mark.usefixtures("troubled")
 @pytest.mark.parametrize(
     "hang",
     [

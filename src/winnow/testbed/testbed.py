@@ -335,7 +335,7 @@ class Testbed(Deployment):
         They are counted and not named, since a replay may give the replicas other parts.
         """
         cuts = self.exchange.conditions.narrow_cuts
-        if not any(self.datagrams.are_in_use or self.proxy.is_in_use(each) for each in cuts):
+        if not any(self.datagrams.may_be_cut_by(it) or self.proxy.is_in_use(it) for it in cuts):
             return []
         names = [it.id.name for it in self.supervisor.unready() if not it.is_overdue]
         excuses = [

@@ -7,6 +7,7 @@ import re
 import sqlite3
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -23,8 +24,11 @@ from winnow.cli.local import keep_going
 from winnow.farm.api.shapes import NightRequest
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Receipt
+from winnow.farm.operate import folder_storage
 from winnow.farm.operate.one_process import OneProcessNight
+from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
+from winnow.trace.file import parse_cover
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -198,3 +202,22 @@ def test_a_night_whose_disk_fills_up_says_so_and_gives_no_failure_up(
     assert (done.returncode, "the same command carries on" in done.stderr) == (2, True), done.stderr
     subprocess.run(["mount", "-o", "remount,size=10m", small_disk], check=True)
     assert all(job["state"] != "failed" for job in _latest_records(small_disk / "night").values())
+
+
+@pytest.mark.parametrize("mode", ["crash", "cold"], ids=["a worker's", "the first run's"])
+def test_a_failing_trace_for_which_the_folder_has_no_room_is_kept_elsewhere(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mode: str
+) -> None:
+    def write_unless_it_has_failed(path: Path, data: bytes) -> None:
+        with suppress(BadInputError):
+            if parse_cover(data).summary.violation:
+                raise OSError("No space left on device")
+        path.write_bytes(data)
+
+    monkeypatch.setattr(folder_storage, "write_private", write_unless_it_has_failed)
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    target = load_target(toy_target(tmp_path / "toy", mode))
+    with pytest.raises(BadInputError, match="No space left") as error:
+        keep_going.keep_going(target, "ring:4", 1, 1000, None, tmp_path / "night", 1, lambda: False)
+    kept = re.findall(r"/\S+\.trace", str(error.value))
+    assert kept and all(parse_cover(Path(each).read_bytes()).summary.violation for each in kept)

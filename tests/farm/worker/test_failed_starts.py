@@ -213,6 +213,28 @@ def test_nor_does_a_start_count_during_which_another_program_takes_the_port(
     assert not failure.value.is_controllers_doing
 
 
+@pytest.mark.xfail(reason="nothing but the controller's own words tells of that program")
+def test_nor_if_that_program_has_freed_the_port_again_when_winnow_looks(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    require_free_ports, note_exit = Deployment._require_free_ports, Deployment._note_exit
+    other = socket.socket()
+
+    def take_the_port(deployment: Deployment, member: Any) -> None:
+        require_free_ports(deployment, member)
+        other.bind(("127.0.0.1", deployment.addresses.openflow_ports[0]))
+
+    def free_it(deployment: Deployment, member: Any) -> None:
+        other.close()
+        note_exit(deployment, member)
+
+    monkeypatch.setattr(Deployment, "_require_free_ports", take_the_port)
+    monkeypatch.setattr(Deployment, "_note_exit", free_it)
+    with other, pytest.raises(StartError, match="already in use") as failure:
+        fuzz(load_target(toy_target(tmp_path / "toy")), load_topology("ring:4"), 1, 0, None)
+    assert not failure.value.is_controllers_doing
+
+
 @pytest.mark.xfail(reason="the switches reach that program, so the start seems to have gone well")
 def test_nor_is_it_a_crash_if_that_program_listens_in_time_for_the_switches(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -408,6 +408,25 @@ def test_nor_is_a_replay_that_checks_a_build(
         assert isinstance(outcome, Failed) and outcome.blame == "task"
 
 
+@pytest.mark.parametrize(("ending", "objects"), [("kill -9 $$", False), ("exit 1", True)])
+def test_nor_is_it_an_objection_to_the_file_that_the_child_was_checking(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str, objects: bool
+) -> None:
+    dying, open_child = ["sh", "-c", f"head -c 1 > /dev/null; {ending}"], ChildHandle.open
+
+    async def audit() -> Outcome:
+        blobs = MemoryStorage().blobs
+        performer, file = _performer(blobs, tmp_path), await blobs.put(b"a file")
+        try:
+            return await performer.perform(Task("task", "job", Audit(file, file), 120), _permit)
+        finally:
+            await performer.close()
+
+    monkeypatch.setattr(MemoryWatch, "has_run_out", False)
+    monkeypatch.setattr(ChildHandle, "open", lambda sandbox: open_child(sandbox, dying))
+    assert isinstance(asyncio.run(audit()), Audited if objects else Failed)
+
+
 def test_a_restart_that_fails_in_the_middle_of_a_run_is_not_tried_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

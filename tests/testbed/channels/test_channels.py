@@ -223,6 +223,19 @@ def test_half_a_partition_elsewhere_may_keep_a_restarted_process_from_getting_re
     assert bool(run(tmp_path, ONLY_ONCE, *lines).summary.unjudged) != is_excused
 
 
+@pytest.mark.parametrize(("port", "is_excused"), [("0", False), ("{count_port}", True)])
+def test_a_socket_for_udp_makes_that_so_only_if_it_is_on_the_channel_that_is_cut(
+    tmp_path: Path, port: str, is_excused: bool
+) -> None:
+    binds = f"own = socket.socket(type=socket.SOCK_DGRAM); own.bind(('127.0.0.1', {port}))"
+    program = f"import socket, time; {binds}; print('up', flush=True); time.sleep(3600)"
+    once, counter = ONLY_ONCE.processes
+    counter = replace(counter, command=("{python}", "-c", program), ready=once.ready)
+    cut = {"do": "partition", "replica": 2, "channel": "count"}
+    trace = run(tmp_path, replace(ONLY_ONCE, processes=(once, counter)), cut, *RESTART)
+    assert bool(trace.summary.unjudged) != is_excused
+
+
 @pytest.mark.parametrize("did_so", [True, False])
 def test_but_on_another_build_only_if_it_did_so_in_the_recording(
     tmp_path: Path, did_so: bool

@@ -109,6 +109,16 @@ def test_but_not_into_a_hidden_one_nor_down_every_path_among_packages(tmp_path: 
     assert [file.path for file in load_target(tmp_path / "target").files] == ["target.py"]
 
 
+def test_nor_into_a_virtual_environment_unless_the_glob_names_it(tmp_path: Path) -> None:
+    for name in ("target/own.py", "venv/pyvenv.cfg", "venv/lib/installed.py"):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).touch()
+    (tmp_path / "target/venv").symlink_to("../venv")
+    for glob, carried in (("**/*.py", "own.py"), ("venv/**/*.py", "venv/lib/installed.py")):
+        (tmp_path / "target/target.toml").write_text(f'command = ["true"]\nfiles = ["{glob}"]')
+        assert [file.path for file in load_target(tmp_path / "target").files] == [carried]
+
+
 def test_a_file_is_never_unpacked_outside_its_folder(tmp_path: Path) -> None:
     target = Target("evil", ("true",), files=(TargetFile("../escaped", b""),))
     with pytest.raises(BadInputError, match="not inside"):

@@ -39,6 +39,7 @@ from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
+from winnow.trace.words import counted
 
 POLL_S = 0.25
 _OUTBOXES_WITHIN_S = 120.0
@@ -165,12 +166,33 @@ class OneProcessNight:
                     report = await self.coordinator.nights.report(job)
                 for node in nodes:
                     node.cancel()
-        if report is None:
-            raise BadInputError(
-                f"{self._folder}: cannot keep a night there: {self._storage.trouble} "
-                "(mend that, and the same command carries on)"
-            )
+            if report is None:
+                problem = (
+                    f"{self._folder}: cannot keep a night there: {self._storage.trouble} "
+                    "(mend that, and the same command carries on)"
+                )
+                raise BadInputError("\n".join([problem, *self._rescue_failures(Path(scratch))]))
         return report
+
+    def _rescue_failures(self, scratch: Path) -> list[str]:
+        """Saves the failing traces that the folder could not take, and says where they all are."""
+        lines = []
+        if self.failures:
+            lines.append(f"It has {counted(len(self.failures), 'failure')} of this build so far.")
+        unsaved = [*scratch.glob("*/outbox/*.trace"), *scratch.glob("*/outbox/*.refused")]
+        if self.first_failure:
+            try:
+                save(scratch / "first", self.first_failure)
+                unsaved.append(scratch / "first")
+            except (OSError, BadInputError) as error:
+                lines.append(f"The first run failed, and its trace is lost: {error}")
+        for number, path in enumerate(unsaved):
+            kept = Path(f"{scratch}-{number}.trace")  # beside it, since a renaming needs no room
+            try:
+                lines.append(f"A failing trace that it could not take is in {path.rename(kept)}")
+            except OSError as error:
+                lines.append(f"A failing trace that it could not take is lost: {error}")
+        return lines
 
     async def _follow(self, request: NightRequest, should_stop: Callable[[Job], bool]) -> Job:
         catalog, nights = self.coordinator.catalog, self.coordinator.nights
@@ -181,6 +203,7 @@ class OneProcessNight:
         if self.first_failure:
             trace = await self._storage.blobs.put(self.first_failure)
             await self.coordinator.frontend.take_finding(job.job, trace)
+            self.first_failure = None
         while job.is_open:
             await asyncio.sleep(POLL_S)
             await self._storage.require_writable()

@@ -244,6 +244,8 @@ class SandboxedPerformer:
         try:
             request = child_requests.CheckFile(audit, trace, file, target, study, logs)
             answer = await self._ask(task, request)
+        except ChildKilledError:
+            raise  # that says nothing about the file, so it is checked again
         except ChildFailedError as error:
             self._sandbox.require_room()
             return Audited(str(error)[-MAX_REASON_LENGTH:] or "it gave no reason")

@@ -29,6 +29,7 @@ from winnow.testbed.policy import Channel
 from winnow.testbed.processes import diverting
 from winnow.testbed.processes.member import Member
 from winnow.trace.events import MessageRoute
+from winnow.trace.scenarios.lines import Line
 
 _LOOK_EVERY_S = 0.1  # for a controller that has not been seen to use UDP
 _MOST_MARKS = 124
@@ -67,6 +68,14 @@ class Datagrams:
         self._next_look_s = 0.0
         self.are_in_use = False  # whether a process has been seen with a UDP socket
         self.have_leaked = False  # whether such a socket was out of reach during a partition
+        self._ports_in_use: set[int | None] = set()  # of the UDP sockets that have been seen
+
+    def may_be_cut_by(self, partition: Line) -> bool:
+        """Whether a process has been seen with a UDP socket to which this partition may apply."""
+        if partition.channel is None:
+            return self.are_in_use
+        ends = (each for each in self._addresses.endpoints if each.channel == partition.channel)
+        return any(each.real_port in self._ports_in_use for each in ends)
 
     def follow_partitions(self) -> None:
         """Call it whenever a partition has begun or ended."""
@@ -102,6 +111,7 @@ class Datagrams:
                 for descriptor, inode in descriptors_of(pid):
                     if inode in ports or (looks_at_all and is_udp_in(pid, descriptor)):
                         self.are_in_use = True
+                        self._ports_in_use.add(ports.get(inode))
                         is_declared = ports.get(inode) in self._addresses.ports_of(member.id)
                         if not self._confine(member.id, pid, descriptor) and is_declared:
                             self.have_leaked = True

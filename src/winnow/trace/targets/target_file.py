@@ -342,7 +342,9 @@ def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
 
 
 def _matches(folder: Path, pattern: str) -> Iterator[Path]:
-    """Like `glob`, but `**` goes into linked folders too, unless they are hidden like `.venv`."""
+    """Like `glob`, but `**` goes into linked folders too, unless they are hidden or hold one of
+    Python's virtual environments.
+    """
     yield from folder.glob(pattern)
     parts = PurePosixPath(pattern).parts
     if "**" not in parts:
@@ -355,11 +357,14 @@ def _matches(folder: Path, pattern: str) -> Iterator[Path]:
         for place in waiting:
             for path in sorted(place.rglob("*")):
                 is_hidden = any(part.startswith(".") for part in path.relative_to(top).parts)
-                if not is_hidden and _is_link_to_enter(path, (top.resolve(),)):
-                    yield from path.glob("/".join(parts[at:]))
-                    if path.resolve() not in searched:
-                        searched.add(path.resolve())
-                        waiting.append(path)
+                if is_hidden or not _is_link_to_enter(path, (top.resolve(),)):
+                    continue
+                if os.path.isfile(path / "pyvenv.cfg"):  # noqa: PTH113 - it may be unreadable
+                    continue
+                yield from path.glob("/".join(parts[at:]))
+                if path.resolve() not in searched:
+                    searched.add(path.resolve())
+                    waiting.append(path)
 
 
 def _is_link_to_enter(path: Path, above: tuple[Path, ...]) -> bool:
