@@ -232,4 +232,5 @@ def _traced(out: PathLike | None, run: Callable[[Path], object]) -> Trace:
     with _scratch() as name:
         path = Path(name) / "run.trace" if out is None else Path(out)
         run(path)
-        return file.read_trace(path)
+        trace = file.read_trace(path)
+        return replace(trace, summary=trace.summary.minding_commands())

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from winnow.trace.commands import CommandFate
 from winnow.trace.scenarios.lines import Line
@@ -169,6 +169,17 @@ class Summary(Struct, frozen=True):
     # In the second case, the number of the first input of that fault's group, which followed it.
     probed_before: int | None = None
     commands: tuple[tuple[str, CommandFate], ...] = ()  # by the name of the input
+
+    def without_verdict(self, why: str) -> "Summary":
+        """The same, but a run that seemed clean has no verdict for this reason."""
+        return self if self.violation or self.unjudged else structs.replace(self, unjudged=why)
+
+    def minding_commands(self) -> "Summary":
+        """The same, but with no verdict if the command of one of its inputs could never be run."""
+        for name, fate in self.commands:
+            if fate == "could not be run":
+                return self.without_verdict(f"the command of {name} could not be run")
+        return self
 
     @property
     def clock(self) -> Clock:

@@ -1,6 +1,8 @@
 """`record` and `fuzz` pass a controller only if their inputs have reached it."""
 
 import json
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,8 @@ from winnow.fuzz.campaign import fuzz
 from winnow.testbed.recording import Recording
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
+
+MISSING = '[[input]]\nname = "deny"\ncommand = ["no-such"]\n'
 
 
 @pytest.mark.parametrize("limit", ["--seconds=0.001", "--events=1"])
@@ -37,9 +41,19 @@ def test_a_run_has_no_verdict_if_the_start_up_has_filled_its_trace(
 
 def test_nor_has_it_if_an_inputs_program_is_missing(tmp_path: Path) -> None:
     settings = toy_target(tmp_path / "toy", grace_s=2) / "target.toml"
-    settings.write_text(f'{settings.read_text()}[[input]]\nname = "deny"\ncommand = ["no-such"]\n')
+    settings.write_text(settings.read_text() + MISSING)
     words = "-t", "ring:4", "--seed=1", "--events=100", "--weight=invoke=1000"
     assert "could not be run" in as_json("fuzz", settings, *words, status=4)["unjudged"]
+
+
+def test_and_pytest_fails_a_scenario_with_such_an_input(tmp_path: Path) -> None:
+    settings = toy_target(tmp_path / "toy", grace_s=2) / "target.toml"
+    settings.write_text(settings.read_text() + MISSING)
+    (tmp_path / "pytest.ini").write_text("[pytest]\nwinnow_target = toy\nwinnow_topology = ring:4")
+    (tmp_path / "deny.scenario.jsonl").write_text('{"do": "invoke", "name": "deny"}')
+    command = [sys.executable, "-m", "pytest", "deny.scenario.jsonl"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert done.returncode == 1 and "could not be run" in done.stdout
 
 
 _REFUSED = pytest.mark.xfail(strict=True, reason="that looks like an input which is refused")

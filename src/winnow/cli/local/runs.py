@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Annotated, Literal, NoReturn
 
 import typer
-from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
@@ -168,7 +167,7 @@ def fuzz(
             target, topology, seed, events, out, settings, on_burst, on_verdict=on_verdict
         )
     if wants_inputs and not summary.inputs:
-        summary = _without_verdict(summary, "the run ended before its first input")
+        summary = summary.without_verdict("the run ended before its first input")
     _finish_run(summary, out, is_interrupted(), seed=seed)
 
 
@@ -209,16 +208,10 @@ def _told_though_unsaved(out: Path | None) -> Iterator[Callable[[Summary], None]
         finish(text, result, Status.VIOLATION if summary.violation else Status.BAD_INPUT)
 
 
-def _without_verdict(summary: Summary, why: str) -> Summary:
-    return summary if summary.violation or summary.unjudged else replace(summary, unjudged=why)
-
-
 def _finish_run(
     summary: Summary, out: Path | None, was_interrupted: bool = False, **more: object
 ) -> NoReturn:
-    for name, fate in summary.commands:
-        if fate == "could not be run":
-            summary = _without_verdict(summary, f"the command of {name} could not be run")
+    summary = summary.minding_commands()
     for warning in warning_lines(summary):
         note(warning)
     saved = f"The trace is in {out}." if out else "No trace was kept (-o names a file for it)."

@@ -165,9 +165,8 @@ class Child:
             return replace(answer, file=self._file.read_bytes())
         if summary.unjudged:
             return replace(answer, is_machines_doing=summary.was_held_up)
-        for name, fate in summary.commands:
-            if fate == "could not be run":  # another worker may have its program
-                return ChildAnswer(complaint=f"the command of {name} could not be run")
+        if why := summary.minding_commands().unjudged:  # another worker may have the program
+            return ChildAnswer(complaint=why)
         return replace(answer, clean_trace=self._file.read_bytes())
 
     def _load(self, data: bytes, packed_study: bytes | None, target: Target | None) -> None:
