@@ -237,6 +237,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A recorded invariant missed a dump that it had asked for](bug-a-recorded-invariant-missed-a-fresh-dump.md)
 - [A relayed reset threw data away, or arrived as a clean end (open)](bug-a-reset-lost-data-or-was-lost.md)
 - [A replaced store's old machine came back, and knocked out its replacement](bug-a-replaced-stores-old-machine-came-back.md)
+- [A replay that was made in several ways had only the time of one](bug-a-replay-in-several-ways-had-the-time-of-one.md)
 - [A replay's process crashed as it collected its parent's garbage](bug-a-replays-process-collected-its-parents-garbage.md)
 - [A replica that only waited for a core failed its campaign as "busy without a pause"](bug-a-crowded-replica-was-taken-to-spin.md)
 - [A replica that only wrote to a peer never learned that the peer had hung up](bug-a-writer-never-learned-of-a-hang-up.md)
@@ -279,6 +280,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
 - [A sound controller lost its verdict when a partition of one channel kept a restarted process from getting ready](bug-half-a-partition-kept-a-process-from-getting-ready.md)
 - [A split deleted the bug that it was split from](bug-a-split-deleted-its-bug.md)
+- [A split took a fixed bug's result out of `regress`](bug-a-split-took-a-result-out-of-regress.md)
 - [A standalone file lacked the bundle of its invariants](bug-a-standalone-file-lacked-the-recorded-bundle.md)
 - [A standby excuses the only serving replica, though that is deadlocked](bug-a-standby-excuses-a-deadlocked-leader.md)
 - [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)

@@ -21,3 +21,7 @@ A bug is still forgotten if that build has it too, or if it now needs other timi
 **Cost.** `regress` of a second compiled or packaged controller is inconclusive until the farm has a failure of it. After that it takes five replays for each such bug of the first, and fails if the second has that very bug too. A violation that needs the earlier build takes 30 more.
 
 An independent check found that the night's new rule made every clean night of a variant with more replicas exit with 3. So a night leaves out another name's bugs if its build cannot be compared with theirs: `test_a_night_of_a_variant_with_more_replicas_passes_though_another_has_a_fixed_bug`.
+
+An independent review found that those five replays ignored a bug that showed [only with the recorded handling](bug-a-new-target-file-hid-a-bug.md), so a new name and a new `ready` together passed it. Such a replay now counts by the same rules as a hit, and makes the bug inconclusive: `test_nor_if_the_bug_is_held_back_by_a_new_ready`. That costs a second controller its verdict, if it has the first one's arguments and `[check]` and has that very violation when it is handled as the first was.
+
+A controller in source of which over a fifth has changed with its name looks like a second one that was begun as a copy. To demand the first one's bugs of it would leave such a copy without a verdict for good. So `regress` tries only its smallest results, and a night leaves them out: the last two cases of `test_a_fixed_bug_is_back_in_a_controller_whose_name_and_source_have_changed` are expected to fail.

@@ -9,7 +9,7 @@ This bug is mended in part, and **one case is still open.**
 **Cause.** The base is judged by its own target file, in a clone. A program outside the clone is the same for every commit.
 
 **Fix.** Without a build command, "the base has it too" now needs a reason to believe that the base ran its own code. Either each process plainly runs a program that the target carries or installs,
-or the change touches only documents, the target file, and those carried files that are settings or that a command names. Any other may be the installed program's source. A shell script is no such program, since it only starts another. Nor may the change touch a Python package that the target imports and does not carry.
+or the change touches only documents, the target file, and those carried files that are settings or that a command names. Any other may be the installed program's source. A shell script is no such program, since it only starts another. Nor may the change touch a Python package that the target imports and does not carry. Only a whole statement counts as an import. At first a comment such as "slow; from then on" did too, so that any change to `requirements.txt` was doubted: `test_only_a_statement_is_taken_for_an_import`.
 An `install` or a bundle vouches for a program on the search path only if the target's `PATH` leads there, and for a script or a module only if the command or a variable does. At first any `install` vouched for them all.
 A variable such as `LD_LIBRARY_PATH` vouches for nothing, and nor does a bundle or a file that the base's target takes from outside its clone.
 A target with no bundle and no `install` may load a library that was compiled from the change, so a change to such source is doubted too, unless it is among tests or examples.

@@ -15,6 +15,7 @@ from winnow import api
 from winnow.farm.messages import Audit
 from winnow.farm.rechecks.originals import _amended
 from winnow.farm.worker.auditing import check_log
+from winnow.fixes import replaying
 from winnow.fixes.checking import FixReport
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, Subsequence
@@ -95,6 +96,22 @@ def test_the_log_is_of_the_way_that_failed_and_another_worker_accepts_it(
     check_log(audit, trace, replayer, target, log.read_bytes())
     assert attempt.outcome == "reproduced" and api.replay(log).reproduced
     assert set(tmp_path.iterdir()) == {new, log}
+
+
+def test_a_replay_that_is_made_in_two_ways_has_twice_the_time(
+    denial: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    limits_s: list[float] = []
+
+    def note_limits(replays: list[tuple[object, float]], _: int) -> list[tuple[int, Attempt]]:
+        limits_s.extend(limit_s for _, limit_s in replays)
+        return [(number, Attempt("missed", "")) for number in range(len(replays))]
+
+    monkeypatch.setattr(replaying, "side_by_side", note_limits)
+    trace = replaying.FailingTrace("result", denial.read_bytes())
+    new = load_target(watching(tmp_path, "policy", denying("echo {service} > policy")))
+    replaying.LocalReplays(1).run([replaying.ReplayOrder(trace, it) for it in (None, new)])
+    assert limits_s[1] == 2 * limits_s[0]
 
 
 def test_nor_does_replacing_one_of_the_fuzzers_commands(tmp_path: Path) -> None:
@@ -290,9 +307,12 @@ def test_a_role_and_what_counts_as_a_lost_host_stay_as_they_were_recorded() -> N
     assert judged.fuzz_finds_silent_hosts
 
 
+@pytest.mark.parametrize("recorded", [500, 503])
 @pytest.mark.parametrize(("status", "is_doubted"), [(500, False), (400, False), (404, True)])
-def test_another_http_status_is_another_way_of_failing(status: int, is_doubted: bool) -> None:
+def test_another_http_status_is_another_way_of_failing(
+    recorded: int, status: int, is_doubted: bool
+) -> None:
     words = "`curl` exited with status 22: port {}, process {} returned error: {}"
-    failed = FailedInputs(RecordedFailures(frozenset({0}), (words.format(20001, 412, 500),)))
+    failed = FailedInputs(RecordedFailures(frozenset({0}), (words.format(20001, 412, recorded),)))
     failed.note_failed(0, Line("invoke"), [words.format(20517, 503, status)])
     assert bool(failed.doubt) == is_doubted

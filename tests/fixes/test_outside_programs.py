@@ -85,6 +85,27 @@ def test_and_so_is_a_new_version_of_such_a_package(changed: str) -> None:
     assert is_doubted("{python} main.py", changed)
 
 
+@pytest.mark.parametrize(
+    ("source", "is_import"),
+    [
+        ("# It is slow; from then on we poll.", False),
+        ('log("no table; import the routes first")', False),
+        ('"""Learns routes\nfrom routing messages.\n"""', False),
+        ("import os; import routing; routing.main()", True),
+        ("import os as system, routing.app as app  # the installed one\r\n", True),
+        ("from routing.app \\\n    import main", True),
+        ("from routing import(main)", True),
+        ("#!/bin/sh\npython -c 'import os; from routing import main; main()'", True),
+        ("#!/usr/bin/env node\nimport routing from 'routing'", True),
+    ],
+)
+def test_only_a_statement_is_taken_for_an_import(source: str, is_import: bool) -> None:
+    files = TargetFile("main.py", b""), TargetFile("helper.py", source.encode())
+    target = Target("acme", ("{python}", "main.py"), files=files)
+    for changed in ("requirements.txt", "src/routing/paths.py"):
+        assert bool(doubt_about(target, PurePosixPath("target.toml"), [changed])) == is_import
+
+
 def test_and_so_is_a_library_that_a_carried_program_loads_in_another_way() -> None:
     launcher = TargetFile("run.py", b"import ctypes; ctypes.CDLL('libpaths.so').serve()")
     assert is_doubted("{python} run.py", "src/routes.c", launcher)

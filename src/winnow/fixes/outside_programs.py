@@ -33,7 +33,14 @@ _SHELL_SCRIPT = re.compile(rb"#!.*\b(ba|da|z)?sh\b")
 _WRAPPING = re.compile(r"(.*/)?(env|nice|nohup|setsid|stdbuf|taskset|timeout)|-.*|\d[^/]*|\w+=.*")
 _OPTIONS_VALUE = re.compile(r"-\S+ [A-Z][A-Z\d_]*")  # as in `timeout -s KILL`
 _WORD = re.compile(r"[\w./{}-]+")
-_IMPORT = re.compile(rb"(?:^|;)[ \t]*(?:from|import)[ \t]+(\w[\w., \t]*)", re.MULTILINE)
+# Only a whole statement counts, since a comment may have these words too: "slow; from then on".
+_MODULE = rb"\w[\w.]*(?:[ \t]+as[ \t]+\w+)?"
+_IMPORT = re.compile(
+    rb"(?:^|;)[ \t]*(?:from[ \t]+(\w[\w.]*)[\s\\]+import\b"
+    rb"|import[ \t]+(%b(?:[ \t]*,[\s\\]*%b)*)[ \t]*(?=[;#\\\r]|$|from[ \t]*['\"]))"
+    % (_MODULE, _MODULE),
+    re.MULTILINE,
+)
 
 
 def doubt_about(
@@ -120,11 +127,6 @@ def _modules_from_outside(target: Target) -> set[str]:
         for path, content in files.items()
         if path.suffix in ("", ".py") or content.startswith(b"#!")
     )
-    lists = (names.decode() for source in sources for names in _IMPORT.findall(source))
-    named = {
-        re.split(r"\W", name.strip())[0]
-        for names in lists
-        for name in re.split(r"\simport\b", names)[0].split(",")
-        if name.strip()
-    }
+    lists = (b"".join(names).decode() for source in sources for names in _IMPORT.findall(source))
+    named = {re.findall(r"\w+", module)[0] for names in lists for module in names.split(",")}
     return named - own - sys.stdlib_module_names

@@ -143,9 +143,11 @@ class LocalReplays:
         """
         replays = []
         for order in orders:
+            replayer = self._replayer_for(order)
+            run_limit_s = _LEAST_PATIENCE_S + 10 * order.trace.cover.summary.seconds
             # In real time, since a verdict on a fix must not depend on skipping idle time.
-            replay = partial(self._replayer_for(order).attempt, real_time=True)
-            replays.append((replay, _LEAST_PATIENCE_S + 10 * order.trace.cover.summary.seconds))
+            replay = partial(replayer.attempt, real_time=True)
+            replays.append((replay, run_limit_s * len(replayer.ways)))
         ended = {}
         for number, attempt in side_by_side(replays, self.at_once):
             ended[number] = attempt

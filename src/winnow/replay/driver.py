@@ -80,6 +80,8 @@ class Replayer:
         self._options = options
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
+        ways = both_ways.ways_to_replay(self._target, trace)
+        self.ways = ways if self._may_run_twice else ways[:1]  # one replay is a run in each
 
     def attempt(
         self,
@@ -103,8 +105,7 @@ class Replayer:
         def once(way: Way, log: Path | None) -> Attempt:
             return self._attempt(way, subsequence, log, real_time, has_rival)
 
-        ways = both_ways.ways_to_replay(self._target, self._trace)
-        return both_ways.worst_of(once, ways if self._may_run_twice else ways[:1], log)
+        return both_ways.worst_of(once, self.ways, log)
 
     def _attempt(
         self,

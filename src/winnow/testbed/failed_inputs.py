@@ -44,6 +44,8 @@ class FailedInputs:
         if self.recorded is None:
             return False
         known = {*map(_way_of_failing, self.recorded.warnings)}
+        # A request that was not carried out in the recording may now be received, and refused.
+        known |= {(words, ()) for words, _ in known}
         for warning in (each for each in warnings if _way_of_failing(each) not in known):
             doubt = f"the command of input {number} failed otherwise than it was recorded to"
             self._failing_anew.setdefault(_command_of(line), f"{doubt}: {warning}")
@@ -59,6 +61,8 @@ def _command_of(line: Line) -> Hashable:
     return line.do, line.name, line.command
 
 
-def _way_of_failing(warning: str) -> tuple[str, ...]:
+def _way_of_failing(warning: str) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """Gives its lasting words, and any status which says that a request was not carried out."""
     *command_and_ending, last_line = _ENDING.split(warning, maxsplit=1)
-    return *command_and_ending, _CHANGEABLE.sub("#", last_line), *_UNREACHED.findall(last_line)
+    words = *command_and_ending, _CHANGEABLE.sub("#", last_line)
+    return words, tuple(_UNREACHED.findall(last_line))

@@ -4,6 +4,7 @@ Each test starts a real farm with three workers, and uses builds of the toy cont
 """
 
 import asyncio
+import itertools
 import json
 import math
 import re
@@ -15,6 +16,7 @@ import pytest
 
 from tests.cli.test_commands import KESTREL, as_json, winnow
 from tests.fixes import scripted
+from tests.fixes.test_handling import as_a_process
 from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
 from winnow import api
 from winnow.cli import connection
@@ -221,6 +223,30 @@ def test_a_bug_that_was_merged_into_one_of_the_same_shape_and_build_is_still_rep
     assert as_json("regress", back, "--here", "--confidence", "0.75", status=1)["back"] == 1
 
 
+def test_regress_still_guards_a_result_that_was_split_off_a_fixed_bug(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """v1 crashes at a change on switch 1, or at the second on switch 3. v3 has only the latter."""
+
+    def crashing(label: str, condition: str) -> Path:
+        program = scripted.build(tmp_path / label, f"if {condition}: crash()") / "toy.py"
+        either = "switch in (switches.get(1), switches.get(3))"
+        program.write_text(program.read_text().replace("switches.get(1) is switch", either))
+        return program.parent
+
+    cut, at_the_second = {"do": "link-down", "a": 3, "b": 4}, "len(changed_at) == 2"
+    old, client = crashing("v1", f"switch is switches[1] or {at_the_second}"), connection.connect()
+    bug = bug_found_in(old, "v1", [scripted.DOWN])
+    trace = scripted.record(old, cut, {"do": "settle"}, cut | {"do": "link-up"})
+    job = as_json("status", as_json("submit", trace)["job"], "--wait")["job"]
+    client.merge(client.bug(job).bug.bug, bug)
+    assert client.note_check(bug, FixCheck("fixed", "v2", "it passed", "22" * 32)).shapes == 2
+    made = as_json("split", bug, job)
+    back = crashing("v3", at_the_second)
+    rows = as_json("regress", back, "--here", "--seconds", "0", status=1)["bugs"]
+    assert [row["bug"] for row in rows if row["verdict"] == "back"] == [made["bug"]]
+
+
 def bundled_build(folder: Path, mode: str) -> Path:
     target = toy_build(folder, mode) / "target.toml"
     (folder / "dist").mkdir()
@@ -334,15 +360,19 @@ def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_p
     assert as_json("regress", second)["bugs"] == [], "nothing is demanded of a second controller"
 
 
+def as_compiled(build: Path, name: str) -> Path:
+    (build / "program").write_bytes(b"\0" + build.name.encode())
+    target = build / "target.toml"
+    target.write_text(target.read_text().replace('name = "toy"', f'name = "{name}"'))
+    return build
+
+
 def test_nor_if_its_check_has_changed_too_and_the_bug_is_no_crash(
     farm: LocalFarm, tmp_path: Path
 ) -> None:
     def compiled(folder: str, name: str, react: str, grace: float = 0.3) -> Path:
         build = scripted.build(tmp_path / folder, react, top='files = ["program"]', grace=grace)
-        (build / "program").write_bytes(b"\0" + folder.encode())
-        target = build / "target.toml"
-        target.write_text(target.read_text().replace('name = "toy"', f'name = "{name}"'))
-        return build
+        return as_compiled(build, name)
 
     resigns = "ask_for_role(switch, SLAVE)"
     bug = bug_found_in(compiled("v1", "ctl", resigns), "v1", [scripted.DOWN])
@@ -351,6 +381,61 @@ def test_nor_if_its_check_has_changed_too_and_the_bug_is_no_crash(
     trace = scripted.record(other_bug, scripted.DOWN, scripted.UP)
     as_json("cancel", as_json("submit", trace)["job"])
     assert winnow("regress", compiled("v4", "acme", resigns, grace=0.4)).returncode == 1
+
+
+def test_nor_if_the_bug_is_held_back_by_a_new_ready(farm: LocalFarm, tmp_path: Path) -> None:
+    def compiled(folder: str, name: str, ready: str = "") -> Path:
+        build = scripted.build(
+            tmp_path / folder,
+            "if 'loaded' not in heard: ask_for_role(switch, SLAVE)",
+            f"await asyncio.sleep({5 if ready else 1e6}); heard.add('loaded'); print('loaded')",
+            top='files = ["program"]',
+        )
+        return as_a_process(as_compiled(build, name), ready)
+
+    bug = bug_found_in(compiled("v1", "ctl"), "v1", [scripted.DOWN])
+    connection.connect().note_check(bug, FixCheck("fixed", "v2", "it passed", "22" * 32))
+    trace = scripted.record(compiled("v3", "acme"), scripted.DOWN)
+    as_json("cancel", as_json("submit", trace)["job"])
+    waiting = compiled("v4", "acme", 'ready = { log = "loaded" }')
+    (row,) = as_json("regress", waiting, status=4)["bugs"]
+    assert "shows only with the recorded" in row["reason"]
+
+
+def drifted(build: Path) -> Path:
+    """Gives a build another name, and changes every second line of its source."""
+    program, target = build / "toy.py", build / "target.toml"
+    lines = program.read_text().splitlines()
+    marks = itertools.cycle(["", "  # reviewed"])
+    program.write_text("".join(f"{line}{next(marks)}\n" for line in lines))
+    target.write_text(target.read_text().replace('name = "toy"', 'name = "acme"'))
+    return build
+
+
+_LIKE_A_COPY = pytest.mark.xfail(
+    reason="it looks like a second controller that was begun as a copy", strict=True
+)
+
+
+@pytest.mark.parametrize(
+    ("command", "condition"),
+    [
+        ("regress", "changes == 2"),
+        pytest.param("regress", "changes == 2 and len(everywhere) >= 5", marks=_LIKE_A_COPY),
+        pytest.param("night", "changes == 2", marks=_LIKE_A_COPY),
+    ],
+    ids=["regress", "regress, by its original", "night"],
+)
+def test_a_fixed_bug_is_back_in_a_controller_whose_name_and_source_have_changed(
+    farm: LocalFarm, tmp_path: Path, command: str, condition: str
+) -> None:
+    cut, settle = {"do": "link-down", "a": 1, "b": 2}, {"do": "settle"}
+    inputs = [cut | {"a": 3, "b": 4}, settle, cut, settle, cut | {"do": "link-up"}]
+    bug = bug_found_in(build_that_crashes_if(tmp_path / "v1", "changes == 2"), "v1", inputs)
+    connection.connect().note_check(bug, FixCheck("fixed", "v2", "it passed", "22" * 32))
+    new = drifted(build_that_crashes_if(tmp_path / "v3", condition))
+    options = NO_FUZZING if command == "night" else ("--here", "--confidence", "0.75")
+    assert winnow(command, new, *options).returncode == 1
 
 
 def test_a_night_under_a_new_name_replays_the_open_bugs_but_not_another_programs(

@@ -19,6 +19,7 @@ from winnow.farm.triage.records import (
     FixCheck,
     FixVerdict,
     Merged,
+    Split,
     Stored,
     StoredBuild,
     Unmerged,
@@ -138,6 +139,51 @@ def test_a_merged_bug_is_fixed_only_if_each_part_was_and_undoing_that_restores_e
     assert (merged.state, merged.fixed_build) == (state, fixed_in)
     sorter.take_entry(at(900, Unmerged(FLAP)))
     assert (sorter.bug(FLAP, 0).state, sorter.bug(FLAP, 0).fixed_build) == (alone, V2)
+
+
+def split_off(*jobs: Job, out_of: str = FLAP, made: str = "made", unix_s: float = 800) -> Entry:
+    return at(unix_s, Split(made, tuple(each.job for each in jobs), out_of=out_of))
+
+
+def test_a_result_that_has_passed_a_check_keeps_that_fix_when_it_is_split_off() -> None:
+    """`regress` replays the bugs that have a `fixed_build`."""
+    early = seen(V1, 200), seen(V1, 300)
+    sorter = after(*early, split_off(*early), split_off(early[0], out_of="made", made="again"))
+    for bug in (sorter.bug("made", 0), sorter.bug("again", 0)):
+        assert (bug.state, bug.fixed_build) == ("new", V2)
+    found = FixCheck("still-there", V3.label, "", V3.digest)
+    sorter.take_entry(at(900, Checked("made", found, (early[1].job,))))
+    assert (sorter.bug("made", 0).state, sorter.bug("made", 0).back_build) == ("came-back", V3)
+    sorter.take_job(REBOOT_SEEN)
+    sorter.take_entry(at(950, Merged("again", REBOOT)))
+    assert sorter.bug(REBOOT, 0).fixed_build == V2
+
+
+@pytest.mark.parametrize(
+    "job",
+    [seen(V3, 600), seen(V1, 200, 600), seen(V2, 400), failure("queued", None, 200, build=V1)],
+    ids=["of a later build", "submitted later", "of the checked build", "with no result"],
+)
+def test_but_a_failure_that_the_check_has_not_cleared_has_no_fix(job: Job) -> None:
+    assert after(job, split_off(job)).bug("made", 0).fixed_build is None
+
+
+@pytest.mark.parametrize(("steps", "fixed_in"), [([], None), ([REBOOT_FIXED], V4)])
+def test_nor_has_one_from_a_merged_bug_of_which_some_part_was_never_fixed(
+    steps: list[Entry], fixed_in: Build | None
+) -> None:
+    sorter = after(REBOOT_SEEN, *steps, at(750, Merged(REBOOT, FLAP)), split_off(REBOOT_SEEN))
+    assert sorter.bug("made", 0).fixed_build == fixed_in
+
+
+def test_bugs_that_were_fixed_while_they_were_merged_keep_that_fix_when_they_part() -> None:
+    merged = at(200, Merged(REBOOT, FLAP))
+    sorter = Sorter()
+    for job in (seen(V1, 100), REBOOT_SEEN):
+        sorter.take_job(job)
+    for entry in (merged, checked("fixed", V2, 500), at(600, Unmerged(FLAP))):
+        sorter.take_entry(entry)
+    assert [(bug.state, bug.fixed_build) for bug in sorter.bugs(0)] == [("new", V2)] * 2
 
 
 @pytest.mark.parametrize("is_night", [True, False])

@@ -101,7 +101,7 @@ def replay(
     with tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch:
         paths = [Path(scratch, name) for name in names]
         at_once = 1 if step else min(times, jobs or _default_jobs())
-        limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds
+        limit_s = (_LEAST_LIMIT_S + 10 * trace.summary.seconds) * len(replayer.ways)
         replays = [(partial(replayer.attempt, None, path), limit_s) for path in paths]
         in_this_process = enumerate(replay() for replay, _ in replays)
         ended = side_by_side(replays, at_once) if at_once > 1 else in_this_process

@@ -16,6 +16,8 @@ from winnow.fixes.comparable import comparable_build, may_be_renamed
 from winnow.fixes.counts import count
 from winnow.fixes.evidence import is_commoner
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
+from winnow.replay.attempt import Attempt
+from winnow.replay.both_ways import may_hide_the_bug
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Target
@@ -45,8 +47,8 @@ def report_if_back(
 ) -> FixReport | None:
     """`earlier_build` fetches one that has the present name, if there is any."""
     assert order.build is not None and isinstance(order.trace, FailingTrace)
-    counts, recorded = count(site.run([order] * _REPLAYS)), order.trace.cover.header.target
-    if not counts.reproduced:
+    attempts, recorded = site.run([order] * _REPLAYS), order.trace.cover.header.target
+    if not _showing_it(attempts):
         return None
     is_alike = (
         _arguments(recorded) == _arguments(order.build) and recorded.check == order.build.check
@@ -56,6 +58,11 @@ def report_if_back(
         control = earlier and order_under_its_name(order.trace, earlier)
         if not (control and _fails_alone(order, control, site)):
             return None
+    counts = count(attempts)
+    if not counts.reproduced:
+        doubt = next(filter(may_hide_the_bug, attempts)).reason
+        reason = f'this may be "{recorded.name}" under a new name, and {doubt}'
+        return FixReport("inconclusive", reason, counts=counts)
     reason = (
         f"the {order.trace.name} reproduced in {counts.reproduced} of {_REPLAYS} replays, so this "
         f'is "{recorded.name}" under a new name, or it has the same bug'
@@ -65,8 +72,15 @@ def report_if_back(
 
 def _fails_alone(order: ReplayOrder, control: ReplayOrder, site: ReplaySite) -> bool:
     attempts = site.run([order, control] * _COMPARED_REPLAYS)
-    new, old = count(attempts[::2]), count(attempts[1::2])
-    return not old.reproduced and is_commoner(new.reproduced, new.conclusive, 0, old.clean)
+    new, old = attempts[::2], attempts[1::2]
+    judged = count(new).conclusive + sum(map(may_hide_the_bug, new))
+    before = _showing_it(old), _showing_it(old) + count(old).clean
+    return not count(old).reproduced and is_commoner(_showing_it(new), judged, *before)
+
+
+def _showing_it(attempts: list[Attempt]) -> int:
+    """Counts the replays with the bug, even those that have it only with the recorded handling."""
+    return sum(each.outcome == "reproduced" or may_hide_the_bug(each) for each in attempts)
 
 
 def _arguments(target: Target) -> list[tuple[str, ...]]:

@@ -14,14 +14,19 @@ than every build that has shown the bug and is not the current one.
 A check that finds the bug still there names the failures that it reproduced. It counts against
 whichever bug those belong to, so it goes with them in a split, and when a merge is undone.
 
+A clean check replays every failure of its bug. If one of those results is later split off, or a
+merge is undone, the bug that this makes is open until it has had a check of its own. But it keeps
+that fix, so `regress` goes on replaying it, and it can come back.
+
 So the farm needs no history from git. It orders builds by when it first has evidence of them, and
 takes the build that a night is fuzzing to be the current one. All times are by the farm's own clock
 (`store/clock.py`), except the date of a trace that a user has submitted. If that date lies in the
 future, it is ignored.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
@@ -82,6 +87,7 @@ class _Notes:
     checks: _Checks = field(default_factory=list)  # since its last merge
     regroupings: list[_Regrouping] = field(default_factory=list)
     split_unix_s: float | None = None
+    inherited: _Checks = field(default_factory=list)  # clean checks of a bug that it was part of
     # If others have been merged into it: when that was last done, the checks that each of its piles
     # had had by then, and its own from before its first merge.
     merged_unix_s: float = 0.0
@@ -153,6 +159,7 @@ class BugStates:
             case records.Split(made, out_of=bug, is_news=is_news):
                 self._notes[bug].regroupings.append(_Regrouping(entry.unix_s))
                 self._notes[made].split_unix_s = entry.unix_s if is_news else None
+                self._notes[made].inherited = self._clean_checks_of_all(bug)
             case records.Unmerged(bug):
                 notes = self._notes[bug]
                 # A clean check of the merged bug may have replayed only the other's traces. But one
@@ -163,6 +170,7 @@ class BugStates:
                     own = self._notes[pile]
                     found = (each for each in checks if each[0].verdict == "still-there")
                     own.checks = _in_order([*own.checks, *own.since_its_merge(found)])
+                    own.inherited = _clean([*own.inherited, *checks])
                 notes.regroupings.append(_Regrouping(entry.unix_s))
                 if notes.edits.get("ticket") == notes.inherited_ticket:
                     notes.edits["ticket"] = notes.inherited_ticket = ""
@@ -183,6 +191,7 @@ class BugStates:
         news, fix = self._follow(bug.bug, seen, checks, notes.regroupings)
         is_fixed = bool(news) and news[-1].event == "fixed"
         if fix is None:
+            parts += self._parts_that_have_passed(bug, failures, pile_of)
             news, fix = self._fix_of_a_part(bug.bug, parts, seen)
         builds = sorted({each.build for each in seen if each.build}, key=self._age)
         latest, checked_unix_s = checks[-1] if checks else (None, None)
@@ -242,6 +251,25 @@ class BugStates:
         earlier = notes.checks_of_piles or {bug: []}
         return {pile: [*checks, *notes.checks] for pile, checks in earlier.items()}
 
+    def _clean_checks_of_all(self, bug: str) -> _Checks:
+        """Lists them from when each of the bug's piles had had one. A split may take from any."""
+        of_piles = [
+            _clean([*checks, *self._notes[pile].inherited])
+            for pile, checks in self._checks_by_pile(bug).items()
+        ]
+        since_unix_s = max(checks[0][1] if checks else math.inf for checks in of_piles)
+        return _in_order([each for each in chain(*of_piles) if each[1] >= since_unix_s])
+
+    def _parts_that_have_passed(
+        self, bug: Bug, failures: Sequence[Failure], pile_of: Mapping[str, str]
+    ) -> Iterator[_Part]:
+        """Yields those of the bug's piles of which a result has passed another bug's check."""
+        for pile in (bug.bug, *bug.merged):
+            if inherited := self._notes[pile].inherited:
+                own = [each for each in failures if pile_of[each.job] == pile]
+                checks = [it for it in inherited if any(_has_passed(each, *it) for each in own)]
+                yield _Part(checks, *self._follow(pile, _sightings(own, []), checks))
+
     def _parts_before_the_merge(
         self, notes: _Notes, failures: Sequence[Failure], pile_of: Mapping[str, str]
     ) -> list[_Part]:
@@ -257,10 +285,10 @@ class BugStates:
     def _fix_of_a_part(
         self, bug: str, parts: list[_Part], seen: list[_Sighting]
     ) -> tuple[list[News], _Fix | None]:
-        """For a merged bug that is not fixed as a whole: a fix that one of its parts had, and the
-        news that the bug has come back since, if it has.
+        """For a bug that is not fixed as a whole: a fix that one of its parts had, and the news
+        that the bug has come back since, if it has.
 
-        The merge says that they are one bug, so a failure of any part can undo the fix of another.
+        A merge says that they are one bug, so a failure of any part can undo the fix of another.
         """
         fixed = sorted(
             ((it.fix, it.checks) for it in parts if it.fix), key=lambda it: -it[0].unix_s
@@ -355,6 +383,16 @@ class BugStates:
 
 def _in_order(checks: _Checks) -> _Checks:
     return sorted(dict.fromkeys(checks), key=lambda each: each[1])
+
+
+def _clean(checks: _Checks) -> _Checks:
+    return _in_order([each for each in checks if each[0].verdict == "fixed"])
+
+
+def _has_passed(failure: Failure, check: FixCheck, unix_s: float) -> bool:
+    """Whether this is a result that a clean check has cleared. One of that very build is not."""
+    is_of_that_build = failure.build is not None and failure.build.digest == check.digest
+    return bool(failure.shape) and failure.submitted_unix_s < unix_s and not is_of_that_build
 
 
 def _check_that_fixed_all(parts: list[_Part]) -> _Checks:
