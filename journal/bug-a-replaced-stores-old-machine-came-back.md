@@ -34,6 +34,20 @@ Three more faults came to light, the first in an independent check of the fix:
 
 **Cost.** Each store asks the first five for their reports twice a second. A new store waits until most of the others list it if the old one is still at work, or if it brings along a disk that only an earlier release has used. A store of an earlier release that moves is not heard by an upgraded one until that lists it. A blob server starts up to 3 s later if other machines are silent. A store that is cut off from the others, or whose launcher hangs, refuses uploads after 10 s.
 
+## A copy on an old machine of an earlier release
+
+**How it showed.** Such a machine does not stay out, and took uploads from nodes that had the old configuration, such as the coordinator on that same machine. With the real earlier release on both, 19 of 40 acknowledged blobs had only two copies on the farm's stores. Repair makes the third within seconds if the replacement is up, and after two minutes if not.
+
+**Cause.** Only the caller counted the copies. It seemed that no store could prevent that, since the other two get the very same requests as from a rightful coordinator that has not been upgraded yet. But they need not tell the two apart: they can count for both.
+
+**Fix.** An upload says, in a header, at which addresses its caller lists the stores. If a store lists others, both in the configuration that it runs with and in the file as it is now, or if the header is missing, it answers only once two of the other stores that it lists have confirmed a copy (`blobs/counting.py`). A caller that has used the old machine finds the two stores slow, and sends the blob to further ones, as every release does. No store has to remember the old address, and it works for workers too. Now none of 40 blobs had under three copies.
+
+Having the store send the blob on by itself was built first. It needed more code, let a worker use the stores' own slots on other stores, and was no faster.
+
+**Test.** `tests/farm/blobs/test_counting.py`, and `test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob`.
+
+**Cost.** Nothing for a node of this release that has the stores' addresses. Any other pays until it is upgraded or restarted, in every rolling upgrade from an earlier release too, since each of its copies is read back twice more. With five stores and the caller on four busy cores, a small upload took 48 ms in place of 12, and four callers of 5 MB each saved 2.7 GB a minute in place of 5.2. With the stores overloaded, a third to a fifth got through. While a store is frozen or cut off, each of its uploads may take a second longer. An upload is refused if the other copies are not confirmed within 12 s, as when the stores cannot reach each other's blob servers, or cannot read a very large blob back in that time. So a store that was given an old configuration by mistake does not count its replaced peer towards the three.
+
 ## What is left
 
 **These parts are open,** and their tests are expected to fail.
@@ -46,7 +60,7 @@ Three more faults came to light, the first in an independent check of the fix:
 
 `winnow configure --rotate-secrets` does shut it out. The test is `test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replacement`.
 
-**It also takes uploads from nodes that have the old configuration,** such as the coordinator on that same machine. Those blobs have two copies on the farm's stores until they are repaired, which takes seconds if the replacement is up, and two minutes if not. No store can prevent that. The other two stores get the very same requests as from a rightful coordinator that has not been upgraded yet, which they must serve, and the third request goes from one old program to another. An upgraded coordinator with the old configuration could learn from the stores' reports not to count that copy. That was not built, since it would help neither workers nor the coordinator on the old machine. The test is `test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob`.
+**A copy on an old machine still counts if none of the stores that take the blob knows better:** while the two others run an earlier release or have not been restarted with the new address, or if all three are old machines. In that last case no program of this release is asked.
 
 **An old machine of this release can stand in while its replacement is down, if it has an empty disk and no store remembers its address.** It then counts as a bad disk. No rule can tell it from a new machine: both have an empty disk and a configuration that lists them, and the others list a machine that does not answer. And a new machine must vote at once, or two lost stores could never be replaced. The same goes for one that answers at the very address that the others list. The test is `test_an_old_machine_that_nobody_remembers_stays_out_with_an_empty_disk_too`.
 

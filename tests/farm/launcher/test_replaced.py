@@ -201,7 +201,6 @@ async def test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replace
         await assert_undisturbed(rig, old)
 
 
-@pytest.mark.xfail(reason="the other stores get the same requests as ever", strict=False)
 async def test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob(rig: Rig) -> None:
     """Its blob server asks nobody, like one that has no launcher. The replacement is down."""
     access = rig.farm.config().coordinator.access

@@ -8,6 +8,7 @@ never take one back. Start reading at `client.py`.
     client.py   saves on three stores, and reads from any
     server.py   one store's blob server
     leave.py    when it may take uploads
+    counting.py counts an upload's copies, if its caller may take a replaced machine for a store
     folder.py   keeps its copies on its own disk
     watching.py notices when someone else removes them
     bucket.py   keeps them in an S3 bucket instead

@@ -33,6 +33,8 @@ ECHO_BYTES = 2**14
 READ_BUFFER_BYTES = 2**20
 # A deletion whose date is not known counts as older than every copy, so it removes none.
 LONG_AGO_UNIX_S = 0.0
+# In this header an upload says where its caller lists the stores (see counting.py).
+ADDRESSES_HEADER = "Winnow-Stores"
 
 
 class CallFailedError(Exception):
@@ -101,6 +103,7 @@ class RemoteStore:
         self.name = address.name
         self._http = http
         self._stores_known = len(access.stores)
+        self._address_hashes = " ".join(address_hashes(access.stores))
         host = f"[{address.host}]" if ":" in address.host else address.host
         # The name is in the path, so that one server at two addresses cannot count as two copies.
         scheme = "https" if access.authority else "http"
@@ -123,6 +126,7 @@ class RemoteStore:
         """
         # Without a length, aiohttp writes a closing mark, and does not catch a failure of that.
         headers = {"Content-Length": str(size_bytes)} if size_bytes else {}
+        headers[ADDRESSES_HEADER] = self._address_hashes
         async with self._call("PUT", f"copies/{key}", data=sealed, headers=headers):
             pass
 
@@ -239,6 +243,11 @@ async def remote_stores(access: Access) -> AsyncIterator[list[RemoteStore]]:
         read_bufsize=READ_BUFFER_BYTES,
     ) as http:
         yield [RemoteStore(access, address, http) for address in access.stores]
+
+
+def address_hashes(stores: Iterable[StoreAddress]) -> list[str]:
+    """A short hash of each blob server's address, so that a long list still fits in a header."""
+    return [digest(f"{each.name} {each.host} {each.blob_port}".encode())[:12] for each in stores]
 
 
 def by_preference(stores: Iterable[str], blob_id: str) -> list[str]:

@@ -21,9 +21,16 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from winnow.farm.blobs.counting import CopyCounter
 from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
 from winnow.farm.blobs.leave import require_leave
-from winnow.farm.blobs.remote import ECHO_BYTES, READ_BUFFER_BYTES, SILENCE_S, remote_stores
+from winnow.farm.blobs.remote import (
+    ADDRESSES_HEADER,
+    ECHO_BYTES,
+    READ_BUFFER_BYTES,
+    SILENCE_S,
+    remote_stores,
+)
 from winnow.farm.blobs.repair import Repairer
 from winnow.farm.blobs.sealed import Key, WrongBytesError, checked, joined
 from winnow.farm.config import StoreConfig, load_config
@@ -73,6 +80,7 @@ class BlobServer:
         quotas: DiskQuotas | None = None,
     ) -> None:
         self.repairer: Repairer | None = None
+        self.counter: CopyCounter | None = None
         self._config = config
         self._name = name
         self._copies = copies
@@ -154,6 +162,9 @@ class BlobServer:
                 await self._copies.save(key, pieces)
             else:
                 await self._save_charged(machine, key, pieces)
+        if self.counter is not None:
+            hashes = request.headers.get(ADDRESSES_HEADER, "").split()
+            await self.counter.make_sure_of(key, hashes, machine)
         return web.Response()
 
     async def _while_admitted(self, request: web.Request) -> AsyncIterator[bytes]:
@@ -321,6 +332,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             server = BlobServer(config, name, copies, gatekeeper, quotas)
             stores = await stack.enter_async_context(remote_stores(config.access))
             server.repairer = Repairer(name, copies, stores)
+            others = [store for store in stores if store.name != name]
+            server.counter = CopyCounter(others, config.access.stores, config_path)
             upkeep = server.repairer.keep_whole
         else:
             from winnow.farm.blobs.bucket import BlobBucket  # its library takes 16 MB

@@ -1,0 +1,114 @@
+"""A store has moved to another host, and a caller still saves blobs on its old machine."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+import sys
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from bench.storage.blob_rig import STORES, BlobRig, blob_servers, stocks_of
+from winnow.farm.blobs import remote
+from winnow.farm.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.blobs.remote import by_preference, remote_stores
+from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.config import COPIES, Access
+from winnow.farm.operate.configure import STORE_FILE
+from winnow.farm.store.interface import UnavailableError
+from winnow.trace.hashing import blob_id, manifest_of
+
+pytestmark = pytest.mark.anyio
+
+OTHER_HOST = "127.0.0.2"
+# Each of these belongs on store1.
+TRACES = [
+    data
+    for data in (b"trace %d" % number for number in range(8))
+    if "store1" in by_preference(STORES, blob_id(data))[:COPIES]
+]
+
+
+@pytest.fixture
+async def rig(tmp_path: Path) -> AsyncIterator[BlobRig]:
+    async with blob_servers(tmp_path) as running:
+        yield running
+
+
+@pytest.fixture(params=["this release", "an earlier release"])
+def any_release(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    if request.param == "an earlier release":
+        monkeypatch.setattr(remote, "ADDRESSES_HEADER", "Ignored", raising=False)
+
+
+def with_store1_elsewhere(access: Access) -> Access:
+    moved = structs.replace(access.stores[0], host=OTHER_HOST)
+    return structs.replace(access, stores=(moved, *access.stores[1:]))
+
+
+@contextlib.asynccontextmanager
+async def using_another_store1(rig: BlobRig) -> AsyncIterator[StoredBlobs]:
+    """No store lists this machine or remembers it, and it runs a release that counts nothing."""
+    access = with_store1_elsewhere(rig.farm.coordinator.access)
+    folder = rig.folder / "other"
+    shutil.copytree(rig.folder / "config", folder)
+    config = folder / STORE_FILE
+    config.write_text(config.read_text().replace("127.0.0.1", OTHER_HOST))
+    program = (
+        "import runpy; from winnow.farm.blobs import server;"
+        " server.CopyCounter = lambda *_: None;"
+        " runpy.run_module('winnow.farm.blobs', run_name='__main__')"
+    )
+    command = [sys.executable, "-c", program, "--name", "store1"]
+    with subprocess.Popen([*command, "--config", str(config), "--dir", str(folder)]) as server:
+        try:
+            async with connect_blobs(access) as blobs, asyncio.timeout(120):
+                while "store1" not in await stocks_of(blobs):
+                    await asyncio.sleep(0.1)
+            async with connect_blobs(access) as blobs:  # the first one distrusts store1 by now
+                yield blobs
+        finally:
+            server.kill()
+
+
+@pytest.mark.usefixtures("any_release")
+@pytest.mark.parametrize("lost", [STORES[:1], STORES[:2]])
+async def test_a_machine_that_no_store_lists_counts_as_no_copy(
+    rig: BlobRig, lost: tuple[str, ...]
+) -> None:
+    rig.kill(*lost)
+    async with using_another_store1(rig) as blobs:
+        for data in TRACES:
+            assert len(rig.copies(await blobs.put(data))) >= COPIES
+
+
+@pytest.mark.usefixtures("any_release")
+async def test_it_makes_no_quorum_with_two_stores(rig: BlobRig) -> None:
+    rig.kill(*STORES[:3])
+    async with using_another_store1(rig) as blobs:
+        with pytest.raises(UnavailableError):
+            await blobs.put(TRACES[0])
+
+
+@pytest.mark.usefixtures("any_release")
+@pytest.mark.parametrize("is_worker", [False, True])
+async def test_a_sound_caller_needs_only_three_stores(rig: BlobRig, is_worker: bool) -> None:
+    rig.kill(*STORES[:2])
+    async with rig.client(is_worker) as blobs:
+        for data in TRACES:
+            assert await blobs.get(await blobs.put(data)) == data
+
+
+async def test_a_store_counts_nothing_for_a_caller_that_has_its_next_configuration(
+    rig: BlobRig,
+) -> None:
+    """It would otherwise leave out the new machine, which may be one of the last three."""
+    rig.kill(*STORES[:4])
+    rig.farm.store.access = with_store1_elsewhere(rig.farm.store.access)
+    rig.farm.save(rig.folder / "config")
+    data = TRACES[0]
+    async with remote_stores(with_store1_elsewhere(rig.farm.coordinator.access)) as stores:
+        await stores[4].save(Key(blob_id(data)), seal(data, manifest_of(data)))
