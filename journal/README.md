@@ -140,6 +140,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A backup or a restore that lacked blobs exited with 0](bug-incomplete-backups-exited-with-0.md)
 - [A backup that came before any coordinator had started missed a rotation](bug-a-backup-missed-a-fresh-rotation.md)
 - [A blob that had been given up was never looked for again, though a restore had put it back](bug-a-restored-blob-stayed-given-up.md)
+- [An added store was whole though it took no uploads](bug-an-added-store-was-whole-though-it-took-no-uploads.md)
 - [A bug that Winnow could no longer see was called fixed](bug-a-blinded-check-said-fixed.md)
 - [A bug that came back by the same shape was never replayed](bug-a-return-by-the-same-shape-was-never-replayed.md)
 - [A bug that came one time in three was certified as "5 of 5"](bug-five-hits-in-fifteen-were-five-of-five.md)

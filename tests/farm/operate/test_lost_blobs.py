@@ -178,3 +178,20 @@ async def test_and_so_is_one_that_the_backup_lacks_but_the_farm_has_again(
     await rig.whole(*STORES)
     await remove_while_stopped(rig, trace)
     assert await find_lost_blobs(access) == [trace]
+
+
+async def test_but_not_one_of_which_the_farm_has_only_a_damaged_copy(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """An old disk has brought that copy back."""
+    access, saved = rig.farm.config().store.access, tmp_path / "backup"
+    trace = (await submit(rig, a_trace(0), "first")).trace
+    damaged = Path(f"{copies_of(rig, trace)[0]}.damaged")
+    await remove_while_stopped(rig, trace)
+    await find_lost_blobs(access, give_up=True)
+    await back_up(access, saved)
+    damaged.write_bytes(b"rubbish")
+    await restore(access, saved, may_replace=True)
+    assert not (await back_up(access, tmp_path / "next")).damaged
+    damaged.unlink()
+    assert await find_lost_blobs(access) == []

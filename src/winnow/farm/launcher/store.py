@@ -44,6 +44,8 @@ from winnow.trace.errors import BadInputError
 Body = TypeVar("Body")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
+_NO_LEAVE = "it takes no uploads, since too few of the first five answer it at their `ledger_port`"
+
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, StoreConfig)
@@ -116,15 +118,17 @@ def _application(
             return web.Response(status=STATUS_OF.get(type(error), 500), text=str(error))
 
     async def report(_: web.Request) -> web.Response:
+        has_leave = config.bucket is not None or time.monotonic() < addresses.sure_until_s
+        complaint = blobs.complaint() or ("" if has_leave else _NO_LEAVE)
         own = Report(
             address.name,
             "serving",
-            blobs.complaint() or blobs.warning(),
+            complaint or blobs.warning(),
             free_bytes(folder),
             config.reserve_bytes,
             in_touch=True,
-            is_whole=not blobs.complaint(),
-            takes_blobs=blobs.stock is not None and not blobs.stock.is_jammed,
+            is_whole=not complaint,
+            takes_blobs=has_leave and blobs.stock is not None and not blobs.stock.is_jammed,
             unix_s=time.time(),
             protocol=PROTOCOL,
         )

@@ -324,6 +324,7 @@ async def _put_back(
     earlier = await _keys_on_the_farm(blobs)
     restored: set[str] = set()
     unsound: set[str] = set()
+    damaged_on_the_farm: set[str] = set()
 
     async def put(path: Path) -> None:
         try:
@@ -340,21 +341,22 @@ async def _put_back(
     async def look_on_the_farm(blob_id: str) -> None:
         try:
             await blobs.size_bytes(blob_id)
-        except StoreError:
+        except StoreError as error:
             transfer.missing.append(blob_id)
+            if isinstance(error, DamagedError):
+                damaged_on_the_farm.add(blob_id)
 
     paths = {each.name: each for each in source.glob("blobs/*/*") if is_blob_id(each.name)}
     # The archives go first, since they name more blobs.
     await for_each(map(paths.__getitem__, paths.keys() & named.archives), put)
     others = paths.keys() - restored - unsound - named.deleted()
     await for_each(map(paths.__getitem__, others), put)
-    await for_each(named.all() - restored - unsound, look_on_the_farm)
+    await for_each(named.all() - restored, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
-    transfer.missing = _still_wanted(transfer.missing, named)
+    transfer.missing = _still_wanted({*transfer.missing} - unsound, named)
     kept = (key for blob_id in named.all() - restored for key in earlier.get(blob_id, ()))
-    return restored | (named.all() & earlier.keys()), restores.bases_among(
-        key.generation for key in kept
-    )
+    found = (named.all() & earlier.keys()) - damaged_on_the_farm
+    return restored | found, restores.bases_among(key.generation for key in kept)
 
 
 async def _keys_on_the_farm(blobs: StoredBlobs) -> dict[str, list[Key]]:
