@@ -326,6 +326,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [After the folder of installs was removed to free its room, the next job failed](bug-a-sandbox-kept-showing-removed-installs.md)
 - [After the retention was raised, the farm still deleted a trace by the old one](bug-a-longer-retention-still-deleted.md)
 - [An added invariant passed for a fix](bug-an-added-invariant-hid-a-bug.md)
+- [An added or changed `[[state]]` passed for a fix](bug-a-changed-state-hid-a-bug.md)
 - [An earlier build did not fit in a trace's header](bug-an-earlier-build-did-not-fit-in-the-header.md)
 - [An earlier version's result of another crash was kept in place of the true one](bug-an-earlier-versions-false-result-was-kept.md)
 - [An empty entry in PYTHONPATH showed controllers the folder of their worker](bug-pythonpath-showed-the-workers-folder.md)
@@ -465,6 +466,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`winnow configure` replaced a farm's secrets](bug-configure-replaced-a-farms-secrets.md)
 - [`winnow fuzz --keep-going` threw away a failure of its first run](bug-a-nights-trial-run-was-thrown-away.md)
 - [`winnow restore` replaced a farm that was in use, without `--replace`](bug-a-restore-took-a-used-farm-for-new.md)
+- [`winnow tickets` erased a person's notes, and undid a person's title](bug-tickets-erased-what-people-wrote.md)
 - [`winnow tickets` left an issue closed, overruled a person, or changed another's issue](bug-tickets-turned-the-wrong-way.md)
 - [`winnow up` stopped a farm that was still checking a large ledger](bug-up-gave-up-on-a-large-ledger.md)
 - [pytest passed a scenario in which no input was ever judged](bug-pytest-passed-a-scenario-that-was-never-judged.md)

@@ -19,14 +19,17 @@ from winnow.fixes import replaying
 from winnow.fixes.checking import FixReport
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.both_ways import as_counted, may_hide_the_bug
 from winnow.replay.driver import Replayer
 from winnow.testbed.failed_inputs import FailedInputs, RecordedFailures
+from winnow.testbed.options import Way
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.processes import ProcessSpec, Readiness
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.targets.target_file import check_target, load_target
+from winnow.trace.violation import Violation
 
 DENY = {"do": "invoke", "name": "deny", "with": {"service": "23"}}
 
@@ -245,6 +248,67 @@ def test_nor_an_emptied_command_together_with_a_ready_that_the_build_needs(tmp_p
     react = "if 'table' in heard and os.path.exists('acl'): crash()"
     new = as_a_process(build(tmp_path / "new", react, _LOADING), f"{_LOADED}\n{denying('true')}")
     assert outcome(trace, new) == "reproduced"
+
+
+def state(name: str, pattern: str) -> str:
+    return f'[[state]]\nname = "{name}"\npattern = "{pattern}"\n'
+
+
+def test_a_fix_may_reword_the_line_that_an_input_waits_for(tmp_path: Path) -> None:
+    def saying(word: str, reaction: str) -> Path:
+        react = f"print('{word}') if len(changed_at) == 1 else {reaction}"
+        return build(tmp_path / word, react, tables=state("busy", word) + "role = true")
+
+    trace = record(saying("begins", "crash()"), DOWN, UP | {"after": {"state": "busy"}})
+    assert outcome(trace, saying("starts", "None")) == "missed"
+
+
+def test_a_run_with_patterns_that_may_no_longer_fit_can_only_show_the_bug() -> None:
+    way = Way(is_unlike_its_own=True, has_former_patterns=True)
+    hit = Attempt("reproduced", "", violation=Violation("one-master", ()))
+    assert may_hide_the_bug(as_counted(hit, way))
+    assert as_counted(hit, way, lacks_a_leader=True) == Attempt("missed", "")
+    spoilt = Attempt("inconclusive", "")
+    assert as_counted(spoilt, way).outcome == "inconclusive", "the machine's doing clears no build"
+    for other in (replace(hit, outcome="missed"), replace(spoilt, is_controllers_doing=True)):
+        assert as_counted(other, way) == Attempt("missed", "")
+
+
+_TICKING = """
+    if len(changed_at) == 1:
+        asyncio.get_running_loop().call_later(2.5, lambda: print('tick', file=LOG, flush=True))
+    elif changed_at[1] - changed_at[0] < 5: REACTION
+"""
+_TICKS, _NO_TICKS = state("beat", "tick"), state("beat", "never")
+_ON_BEATS = '[[invariant]]\nname = "one-beat"\nstate = "beat"\n'
+_LIKE_A_MOVE = pytest.mark.xfail(reason="it looks like a log that has moved to that file")
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "logs"),
+    [
+        ("", _TICKS, ""),
+        ("", state("beat", "(?P<it>tick)") + _ON_BEATS, ""),
+        (_NO_TICKS, _TICKS, ""),
+        (*(state("beat", f"(?P<it>)({it})") + _ON_BEATS for it in ("up", "up|tick")), ""),
+        pytest.param(_TICKS, _TICKS, 'logs = ["own.log"]', marks=_LIKE_A_MOVE),
+    ],
+    ids=["added", "added with an invariant", "wider", "wider under an invariant", "added log"],
+)
+def test_nor_a_state_that_makes_a_settle_last_longer(
+    tmp_path: Path, before: str, after: str, logs: str
+) -> None:
+    """The bug needs a link to come back within 5 s. The settle takes 3, or 5.5 with the tick."""
+
+    def ticking(name: str, reaction: str, tables: str, top: str = "") -> Path:
+        log = "open('own.log', 'a')" if logs else "sys.stdout"
+        react = _TICKING.replace("REACTION", reaction).replace("LOG", log)
+        tables = f"quiet = 3\n{tables}"
+        return build(tmp_path / name, react, "print('up')", tables=tables, top=top, grace=8)
+
+    trace = record(ticking("old", "crash()", before), DOWN, {"do": "settle"}, UP)
+    assert outcome(trace, ticking("same", "crash()", after, logs)) == "reproduced"
+    assert outcome(trace, ticking("mended", "pass", after, logs)) == "missed"
 
 
 def test_nor_an_added_invariant_for_which_the_inputs_wait(tmp_path: Path) -> None:

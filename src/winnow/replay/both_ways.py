@@ -4,6 +4,7 @@ fixes/handling.py says why, and makes such a target.
 """
 
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,9 +12,9 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Attempt
 from winnow.testbed.options import Way
 from winnow.trace.events import Input, Trace
-from winnow.trace.targets.target import INVARIANTS, Target
+from winnow.trace.targets.target import INVARIANTS, StatePattern, Target
 
-_AS_RECORDED = "with the recorded commands of its inputs, `ready`, `needs` or `logs`"
+_AS_RECORDED = "with the recorded commands of its inputs, `ready`, `needs`, `logs` or patterns"
 _HIDDEN = f"the bug shows only {_AS_RECORDED}, so the new target file may be what hides it"
 
 
@@ -21,7 +22,9 @@ def ways_to_replay(target: Target, trace: Trace) -> list[Way]:
     """Lists the ways that differ in anything that a replay of this trace uses, its own first.
 
     Each difference may hide the bug by itself, so every mix of them is tried. An added invariant
-    that runs code can do so too, since the next input waits for it. Only the first way has those.
+    that runs code can do so too, since the next input waits for it, and so can an added state,
+    since it makes a settle last longer. Only the first way has those. A state's new pattern can
+    move the moment for which an input waits, so the recorded patterns get ways of their own.
     """
     has_other_commands = has_other_start = False
     if own := target.own_handling:
@@ -30,14 +33,33 @@ def ways_to_replay(target: Target, trace: Trace) -> list[Way]:
         replaced = dict(own.commands)
         has_other_commands = any(it.name in names or it.command in replaced for it in lines)
         has_other_start = (own.processes, own.logs) != (target.processes, target.logs)
-    added = _invariants_that_run_code(target) - _invariants_that_run_code(trace.header.target)
+    recorded = trace.header.target
+    known = {each.name for each in recorded.states}
+    kept = tuple(each for each in target.states if each.name in known)
+    added = _invariants_that_run_code(target) - _invariants_that_run_code(recorded)
+    added |= {it.name for it in target.check.declared if it.state and it.state not in known}
     first = Way(has_other_commands, has_other_start)
-    mixes = (
-        Way(commands, start, (commands, start) != (has_other_commands, has_other_start), added)
+    mixes = [
+        Way(commands, start, Way(commands, start) != first, added, kept)
         for commands in dict.fromkeys((has_other_commands, False))
         for start in dict.fromkeys((has_other_start, False))
-    )
-    return [first, *(way for way in mixes if way != first)]
+    ]
+    if {*(former := _former_patterns(kept, trace))} != {*kept}:
+        added |= {it.name for it in target.check.declared if it not in recorded.check.declared}
+        read_as_recorded = partial(replace, left_out=added, states=former, has_former_patterns=True)
+        mixes += [read_as_recorded(way, is_unlike_its_own=True) for way in mixes]
+    return [first, *(way for way in mixes if way != replace(first, states=target.states))]
+
+
+def _former_patterns(own: tuple[StatePattern, ...], trace: Trace) -> tuple[StatePattern, ...]:
+    """The recorded patterns. The state that the broken invariant rests on keeps its new ones, since
+    a log that was reworded in part would seem to break it again.
+    """
+    recorded, violation = trace.header.target, trace.summary.violation
+    broken = (it for it in recorded.check.declared if violation and it.name == violation.invariant)
+    judged = {each.state for each in broken}
+    unjudged = (each for each in recorded.states if each.name not in judged)
+    return *unjudged, *(each for each in own if each.name in judged)
 
 
 def _invariants_that_run_code(target: Target) -> frozenset[str]:
@@ -74,11 +96,18 @@ def _badness(attempt: Attempt) -> tuple[bool, ...]:
     return attempt.outcome == "reproduced", is_to_blame, is_unjudged, bool(attempt.violation)
 
 
-def as_counted(attempt: Attempt, way: Way) -> Attempt:
+def as_counted(attempt: Attempt, way: Way, lacks_a_leader: bool = False) -> Attempt:
     """A sound build may break an invariant if it is handled as the recording did, since an input
     may come before it is ready, or never reach it. That neither blames it nor clears it. A crash
     has no such excuse.
+
+    The former patterns may no longer fit its log, so nothing but the bug counts against it in a
+    run with them. Nor does that if a role was never seen, since the replay then holds rivals back.
     """
+    is_by_the_machine = attempt.outcome == "inconclusive" and not attempt.is_controllers_doing
+    is_telling = (attempt.outcome == "reproduced" or is_by_the_machine) and not lacks_a_leader
+    if way.has_former_patterns and not is_telling:
+        return Attempt("missed", attempt.subsequence)
     if not way.is_unlike_its_own:
         return attempt
     seen = attempt.violation

@@ -165,7 +165,8 @@ class Replayer:
                     player.has_drifted and strain.usage.is_crowded
                 )
                 attempt = replace(player.judge(attempt, strain), was_starved=was_starved)
-                attempt = both_ways.as_counted(attempt, way)
+                unheld = {it for cue in plan.cues for it in cue.leaders} - {*run.testbed.leaders}
+                attempt = both_ways.as_counted(attempt, way, lacks_a_leader=bool(unheld))
                 records = run.testbed.recording.since(0)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 if is_short and attempt.outcome != "inconclusive":
@@ -197,11 +198,12 @@ class Replayer:
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)
-            return replace(
-                both_ways.as_counted(attempt, way),
+            attempt = replace(
+                attempt,
                 is_controllers_doing=error.is_controllers_doing,
                 has_flooded=isinstance(error, FloodError),
             )
+            return both_ways.as_counted(attempt, way)
         return attempt
 
     def whole_plan(self) -> ReplayPlan:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.trace.seeds import Seed
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import StatePattern, Target
 
 
 class Way(Struct, frozen=True):
@@ -15,8 +15,10 @@ class Way(Struct, frozen=True):
 
     has_own_commands: bool = False  # of its inputs
     has_own_start: bool = False  # its `ready`, `needs` and `logs`
-    is_unlike_its_own: bool = False  # in one of those two, and in something that the trace uses
+    is_unlike_its_own: bool = False  # in either of those as the trace uses it, or in its patterns
     left_out: frozenset[str] = frozenset()  # invariants that the recording did not have
+    states: tuple[StatePattern, ...] | None = None  # by which to read the log, if not its own
+    has_former_patterns: bool = False  # some of those are recorded ones that it has replaced
 
     def applied_to(self, target: Target) -> Target:
         own = target.handled_as_its_own
@@ -26,7 +28,9 @@ class Way(Struct, frozen=True):
             declared=tuple(it for it in target.check.declared if it.name not in self.left_out),
         )
         inputs = (own if self.has_own_commands else target).inputs
-        return replace(own if self.has_own_start else target, inputs=inputs, check=check)
+        states = target.states if self.states is None else self.states
+        started = own if self.has_own_start else target
+        return replace(started, inputs=inputs, check=check, states=states)
 
 
 class Options(Struct, frozen=True):

@@ -84,6 +84,28 @@ def test_only_winnows_own_section_is_rewritten(team: Team) -> None:
     assert (issue["body"].endswith("And again."), issue["title"]) == (True, "Routes are lost")
 
 
+def test_what_people_write_stays_though_they_delete_the_end_of_that_section(team: Team) -> None:
+    team.set("a")
+    team.run()
+    (issue,) = team.github.issues
+    issue["body"] = issue["body"].replace("<!-- /winnow -->", "We have found the cause.")
+    assert (team.run(), team.run()) == (["updated"], [])
+    team.story = "link 3-4 goes down"
+    assert team.run() == ["updated"]
+    assert "We have found the cause." in issue["body"]
+
+
+def test_a_persons_title_stays_until_the_bug_is_renamed_again(team: Team) -> None:
+    team.set("a")
+    team.run()
+    (issue,) = team.github.issues
+    for title in ("It crashes --> at once", "It crashes later"):
+        team.set("a", title=title)
+        assert (team.run(), issue["title"]) == (["updated"], title)
+        issue["title"] = "An outage"
+        assert (team.run(), issue["title"]) == ([], "An outage")
+
+
 def test_a_bug_in_another_tracker_is_left_alone(team: Team) -> None:
     team.set("a", ticket="https://github.com/example/another/issues/1")
     assert (team.run(), team.github.writes) == ([], 0)

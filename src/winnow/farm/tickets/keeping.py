@@ -21,7 +21,10 @@ from winnow.trace.words import counted
 
 # The first marker also holds the owner on whom the farm and GitHub last agreed. That is how Winnow
 # can tell on which of the two a person has changed the owner since.
-_SECTION = re.compile(r"<!-- winnow bug=(\S+) owner=(\S*) -->.*?<!-- /winnow -->", re.DOTALL)
+# A section holds no other first marker. What follows one whose end was deleted may be a person's.
+_SECTION = re.compile(
+    r"<!-- winnow bug=(\S+) owner=(\S*) -->(?:(?!<!-- winnow bug=).)*?<!-- /winnow -->", re.DOTALL
+)
 _LAST_TURN = re.compile(r"\s*(<!-- winnow turn=\S* fixed=\S* -->)")
 # GitHub takes a title of 256 characters, and a text of 65,536.
 _LONGEST_TITLE = 200
@@ -171,7 +174,8 @@ class TicketKeeper:
             fields["body"] = f"{body}\n\n{ours}"
         elif section[0].splitlines() != ours.splitlines():  # GitHub's editor changes line endings
             fields["body"] = body.replace(section[0], ours)
-        if bug.title and issue.title != _title_of(bug):
+        is_renamed = bug.title and not (section and _title_marker(bug) in section[0])
+        if is_renamed and issue.title != _title_of(bug):
             fields["title"] = _title_of(bug)
         if fields:
             try:
@@ -207,7 +211,7 @@ class TicketKeeper:
                 "",
                 f"Get the trace with `winnow fetch {bug.bug} -o {bug.bug}.trace`, and check a fix "
                 f"with `winnow fixed {bug.bug} --target TARGET`.",
-                "<!-- /winnow -->",
+                f"{_title_marker(bug)}<!-- /winnow -->",
             ]
         )
 
@@ -230,6 +234,11 @@ def _host_of(url: str) -> str:
 
 def _title_of(bug: Bug) -> str:
     return (bug.title or f"{bug.target}: {bug.name}")[:_LONGEST_TITLE]
+
+
+def _title_marker(bug: Bug) -> str:
+    """Notes that the bug's title has been given to the issue, so that a person may change it."""
+    return f"<!-- winnow title={quote(_title_of(bug))} -->" if bug.title else ""
 
 
 def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
