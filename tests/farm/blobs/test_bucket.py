@@ -17,7 +17,7 @@ from bench.storage.rig import patiently, until
 from tests.farm.blobs.test_wholeness import until_it_says
 from winnow.farm.blobs.bucket import PART_BYTES, BlobBucket
 from winnow.farm.blobs.remote import CallFailedError, remote_stores
-from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.blobs.sealed import Key, first_line, seal
 from winnow.farm.config import BucketConfig
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES, blob_id, manifest_of
@@ -75,6 +75,25 @@ async def test_a_bucket_keeps_blobs_through_its_outages(tmp_path: Path) -> None:
             await server.start()
             for name, data in saved.items():
                 assert await patiently(lambda: blobs.get(name)) == data  # noqa: B023
+
+
+async def test_a_damaged_object_does_not_hide_a_sound_one_of_another_generation(
+    tmp_path: Path,
+) -> None:
+    """On a farm that has been restored, a second submission does not overwrite a worker's copy."""
+    data = LARGE[: 3 * CHUNK_BYTES]
+    name, sealed = blob_id(data), first_line(manifest_of(data)) + data
+    with contextlib.closing(S3Server(tmp_path / "s3")) as server:
+        await server.start()
+        bucket = BlobBucket(server.bucket)
+        async with blob_servers(tmp_path, server.bucket) as rig, rig.client() as blobs:
+            await blobs.put(data, generation=7)
+            for damaged in (b"?" + sealed[1:], sealed[:-1] + b"?", sealed[: 2 * CHUNK_BYTES]):
+                for generation in (0, 1):
+                    await bucket._store.put_async(str(Key(name, generation)), damaged)
+                assert await blobs.get(name) == data
+                _, *rest = [piece async for piece in bucket.read(name, first=2)]
+                assert rest == [data[2 * CHUNK_BYTES :]]
 
 
 @contextlib.asynccontextmanager

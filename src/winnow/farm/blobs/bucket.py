@@ -99,19 +99,28 @@ class BlobBucket:
             raise
 
     async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
-        try:
-            with _outages():
-                name = await self._locate(blob_id)
-                reader = SealedReader(blob_id, self._pieces_of(name, 0))
-                manifest = await reader.manifest()
-                yield first_line(manifest)
-                if 0 < first < len(manifest.chunks):
-                    offset = len(first_line(manifest)) + first * CHUNK_BYTES
-                    reader = SealedReader(blob_id, self._pieces_of(name, offset))
-                async for chunk in reader.chunks(manifest, first):
-                    yield chunk
-        except WrongBytesError as error:
-            raise DamagedError(f"the bucket's copy is damaged: {error}") from error
+        """Where one generation of the blob is damaged, it goes on with the next."""
+        manifest, damage = None, None
+        with _outages():
+            async for name, size_bytes in self._copies_of(blob_id):
+                try:
+                    reader = SealedReader(blob_id, self._pieces_of(name, 0, size_bytes))
+                    is_at_the_start = manifest is None
+                    if manifest is None:
+                        manifest = await reader.manifest()
+                        yield first_line(manifest)
+                    if first or not is_at_the_start:
+                        offset = len(first_line(manifest)) + first * CHUNK_BYTES
+                        reader = SealedReader(blob_id, self._pieces_of(name, offset, size_bytes))
+                    async for chunk in reader.chunks(manifest, first):
+                        yield chunk
+                        first += 1
+                    return
+                except WrongBytesError as error:
+                    damage = error
+        if damage is None:
+            raise NoSuchBlobError("the bucket does not have it")
+        raise DamagedError(f"the bucket's copy is damaged: {damage}") from damage
 
     async def confirm(self, key: Key) -> None:
         async for _ in self.read(key.blob_id):
@@ -123,34 +132,41 @@ class BlobBucket:
 
     async def listing(self, prefix: str) -> Listing:
         with _outages():
-            names = await self._names_from(prefix)
+            names = await self._sizes_from(prefix)
         return Listing(frozenset(filter(Key.parse, names)))
 
     async def stock(self, revisions: bool) -> Stock:
         with _outages():
-            await self._names_from("probe")
+            await self._sizes_from("probe")
         return Stock(free_bytes=0, has_room=True, lacking=0, fault=self._fault)
 
-    async def _locate(self, blob_id: str) -> str:
+    async def _copies_of(self, blob_id: str) -> AsyncIterator[tuple[str, int]]:
+        """The name and the size of each generation. The usual one comes first, with no listing."""
+        usual = str(Key(blob_id))
+        tried = None
         with contextlib.suppress(FileNotFoundError):
-            await self._store.head_async(str(Key(blob_id)))
-            return str(Key(blob_id))
+            tried = usual, (await self._store.head_async(usual))["size"]
+        if tried is not None:
+            yield tried
         # A listing fails if the whole bucket is missing, so that is not mistaken for a missing
         # blob.
-        for name in filter(Key.parse, await self._names_from(blob_id)):
-            return name
-        raise NoSuchBlobError("the bucket does not have it")
+        for name, size_bytes in (await self._sizes_from(blob_id)).items():
+            if Key.parse(name) and (name, size_bytes) != tried:
+                yield name, size_bytes
 
-    async def _names_from(self, start: str) -> list[str]:
-        names: list[str] = []
+    async def _sizes_from(self, start: str) -> dict[str, int]:
+        """The objects whose names begin with `start`, each with its size in bytes."""
+        sizes: dict[str, int] = {}
         async for page in self._store.list(offset=start):
             for found in page:
                 if not found["path"].startswith(start):
-                    return names
-                names.append(found["path"])
-        return names
+                    return sizes
+                sizes[found["path"]] = found["size"]
+        return sizes
 
-    async def _pieces_of(self, name: str, offset: int) -> AsyncIterator[bytes]:
+    async def _pieces_of(self, name: str, offset: int, size_bytes: int) -> AsyncIterator[bytes]:
+        if offset >= size_bytes:  # the bucket's refusal would look like an outage
+            return
         found = await self._store.get_async(name, options={"range": {"offset": offset}})
         async for piece in found.stream(min_chunk_size=CHUNK_BYTES):
             yield bytes(piece)
