@@ -422,6 +422,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The retention never freed a trace that a restore had brought back](bug-the-retention-never-freed-a-restored-trace.md)
 - [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bug-one-folder-storage-did-not-sync.md)
 - [The stores were whole on a bucket that refused writes](bug-whole-on-a-bucket-that-refused-writes.md)
+- [A damaged object in a bucket hid the sound copy that was submitted to mend it](bug-a-damaged-object-hid-a-sound-one.md)
+- [`winnow stores --go-on` passed over `--wait` and `--give-up`](bug-go-on-passed-over-the-wait.md)
+- [A rotation that broke off left the coordinators a certificate that nothing verified](bug-a-broken-rotation-left-a-strange-certificate.md)
 - [The stores were whole though every copy of a trace had vanished](bug-whole-though-every-copy-had-vanished.md)
 - [The webhook was not told that a bug came back, if an earlier return had been split off](bug-the-webhook-missed-a-return-after-a-split.md)
 - [Three sound stores wait for all five after a third fault has passed](bug-three-stores-wait-after-a-third-fault.md)

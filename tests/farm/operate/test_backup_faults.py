@@ -649,3 +649,12 @@ async def test_the_retention_frees_a_trace_after_a_restore_was_undone(
     assert await read_after_deletions(rig, trace, set()) == a_trace(0)
     await expire(rig, trace)
     await until(lambda: not holders(rig, trace))
+
+
+@pytest.mark.parametrize("option", [("--wait", 1), ("--give-up",)])
+async def test_an_operators_word_does_not_pass_over_another_option(
+    rig: Rig, option: tuple[object, ...]
+) -> None:
+    """Its status 0 would say that all the stores are whole."""
+    await rig.kill("store4", "store5")
+    assert "--go-on" in await winnow(rig, "stores", "--go-on", *option, status=2)

@@ -53,6 +53,15 @@ def test_more_stores_leave_the_old_ones_and_the_secrets_as_they_were() -> None:
     assert grown.coordinator.tokens == farm.coordinator.tokens
 
 
+def test_a_rotation_that_broke_off_before_its_last_file_can_be_made_again() -> None:
+    farm = configure.new_farm(tls=True)
+    unwritten = deepcopy(farm.store)
+    farm.renew_secrets()
+    farm.store = unwritten
+    farm.renew_secrets()
+    assert farm.vouches_for_its_coordinators
+
+
 def test_a_farm_needs_five_stores() -> None:
     with pytest.raises(BadInputError, match="5 stores or more, and 3 were named"):
         configure.new_farm(STORES[:3])

@@ -63,6 +63,10 @@ def stores(
     from winnow.farm.operate.lost_blobs import find_lost_blobs
     from winnow.farm.operate.readiness import all_whole, hear_from_stores
 
+    if go_on and (wait_s or give_up):
+        raise BadInputError(
+            "--go-on only starts a new epoch: run it by itself, and then use --wait or --give-up"
+        )
     access = _access(folder, config)
     if go_on:
         _go_on(access)

@@ -79,6 +79,16 @@ def is_made_by_winnow(authority: str) -> bool:
     return False
 
 
+def is_issued_by_winnow(identity: Identity) -> bool:
+    """Whether a CA of `Authority.new` has signed this certificate, going by its issuer's name."""
+    from cryptography import x509
+
+    with contextlib.suppress(ValueError):
+        issuer = x509.load_pem_x509_certificate(identity.certificate.encode()).issuer
+        return [part.value for part in issuer] == [_ORGANIZATION, _UNIT]
+    return False
+
+
 def is_signed_by(identity: Identity, authority: str | None) -> bool:
     with contextlib.suppress(ssl.SSLError):
         if authority is not None:

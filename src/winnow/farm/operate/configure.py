@@ -127,7 +127,10 @@ class Farm(Struct):
 
         Coordinators that have the operator's own certificate keep it.
         """
-        if self.coordinator.identity is None or self.vouches_for_its_coordinators:
+        identity = self.coordinator.identity
+        # A rotation that broke off may have left them one from a CA that the stores never got.
+        is_ours = identity is None or certificates.is_issued_by_winnow(identity)
+        if is_ours or self.vouches_for_its_coordinators:
             hosts = {address.host for address in self.coordinator.coordinators}
             self.coordinator.identity = authority.issue(hosts)
         self.use_stores_certificate(authority.issue(self._store_hosts), authority.certificate)
