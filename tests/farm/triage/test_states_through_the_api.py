@@ -196,6 +196,27 @@ def test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failure
     assert told.verdict == "inconclusive"
 
 
+@pytest.mark.parametrize(
+    ("call", "verdict"),
+    [("bug", "inconclusive"), ("farm", "inconclusive"), ("note_check", "fixed")],
+)
+def test_nor_is_a_build_passed_if_the_farm_has_gone_before_they_were_replayed(
+    client: Client, contents: Contents, monkeypatch: pytest.MonkeyPatch, call: str, verdict: str
+) -> None:
+    _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
+    bug = client.bug("job1").bug.bug
+
+    def fail(*_: object, **__: object) -> None:
+        raise FarmError("no coordinator answers")
+
+    monkeypatch.setattr(FarmReplays, "still_failing", lambda *_: Leftovers([], []))
+    monkeypatch.setattr(Client, "farm", lambda _: SimpleNamespace(workers=1))
+    monkeypatch.setattr(Client, call, fail)
+    monkeypatch.setattr(fixes, "connect", lambda: client)
+    told = fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
+    assert told.verdict == verdict
+
+
 def test_the_result_of_a_failure_is_replayed_if_its_original_was_deleted(
     client: Client, contents: Contents
 ) -> None:

@@ -213,17 +213,18 @@ def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seco
 
 
 def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
-    """Records on the farm whether a build has fixed the bug. If that fails, it only warns.
+    """Records on the farm whether a build has fixed the bug. If that fails, it warns.
 
     It fails with a read-only token, for example. A fix is recorded only once the bug's other
     failures have been replayed. Returns the finding, which those replays may have overturned.
     """
-    from winnow.farm.client import FarmError
+    from winnow.farm.client import FarmError, TokenError
     from winnow.farm.rechecks.bug_traces import failing_jobs
     from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road
     from winnow.farm.triage.records import FixCheck
 
     build, verdict, reason = build_of(target), finding.verdict, finding.reason
+    has_workers = None  # until the farm has answered
     try:
         client = connect()
         known = client.bug(bug).bug
@@ -260,6 +261,9 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
             note(f"The fix is not recorded: {_why_it_stays_open(known, build)}.")
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
+        if has_workers is None and verdict == "fixed" and not isinstance(error, TokenError):
+            reason = f"it passes here, but any other failures of the bug were not replayed: {error}"
+            return replace(finding, verdict="inconclusive", reason=reason)
     return finding
 
 

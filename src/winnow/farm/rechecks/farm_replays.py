@@ -14,10 +14,11 @@ from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.comparable import comparable_build
-from winnow.fixes.replaying import Replayable, ReplayOrder
+from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
+from winnow.trace.sameness import has_only_other_causes
 from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import Target
 
@@ -39,6 +40,7 @@ class Leftovers(NamedTuple):
     unjudged: list[str]
     # Those that were deleted, or recorded with replicas or inputs that this build lacks.
     unreplayable: Sequence[str] = ()
+    cut_short: Sequence[str] = ()  # by another bug, before the inputs that led to their failures
 
 
 class FarmReplays:
@@ -85,7 +87,8 @@ class FarmReplays:
 
         def is_unjudged(name: str) -> bool:
             is_settled = name in unreplayable or outcomes[name]["reproduced"]
-            return not is_settled and 2 * outcomes[name]["missed"] < times
+            ended = outcomes[name]["missed"] + outcomes[name]["cut-short"]
+            return not is_settled and 2 * ended < times
 
         for _ in range(_TRIES_FOR_A_VERDICT):
             jobs: dict[str, Job] = {}
@@ -97,14 +100,33 @@ class FarmReplays:
                         unreplayable.add(name)
                 for name, job in jobs.items():
                     attempts = self._attempts_of(self._ended(job), times)
-                    outcomes[name].update(each.outcome for each in attempts)
+                    outcomes[name].update(self._outcome_of(it, blobs[name]) for it in attempts)
             if time.monotonic() > self._deadline_s:
                 break
             waiting = [*filter(is_unjudged, waiting)]
             unreplayable.update(it for it in waiting if not self._can_replay(blobs[it], build))
             waiting = [*filter(is_unjudged, waiting)]
         failing = [name for name in blobs if outcomes[name]["reproduced"]]
-        return Leftovers(failing, [*filter(is_unjudged, blobs)], sorted(unreplayable))
+        unjudged = [*filter(is_unjudged, blobs)]
+        unclean = {name for name in blobs if not outcomes[name]["missed"]}
+        cut_short = unclean.difference(failing, unjudged, unreplayable)
+        return Leftovers(failing, unjudged, sorted(unreplayable), sorted(cut_short))
+
+    def _outcome_of(self, attempt: Attempt, blob: str) -> str:
+        """Another violation that ends a replay where the recorded one came may be the same bug in a
+        new guise. One that comes earlier is taken for another bug, since a long run passes many.
+        """
+        seen = attempt.violation
+        if attempt.outcome != "missed" or seen is None or attempt.is_played_out:
+            return attempt.outcome
+        try:
+            recorded = FailingTrace(blob, self._client.fetch(blob)).violation
+        except BadInputError:  # the retention has just deleted it
+            return "inconclusive"
+        if has_only_other_causes(recorded, seen):
+            return "missed"
+        first = recorded.after_input if recorded.since_input is None else recorded.since_input
+        return "cut-short" if (seen.after_input or 0) < (first or 0) else "inconclusive"
 
     def _can_replay(self, blob: str, build: Target) -> bool:
         try:

@@ -66,11 +66,11 @@ def sort_leftovers(
     def set_apart(
         blobs: dict[str, str], times: int, what: str, stand_ins: dict[str, str] | None = None
     ) -> list[str]:
-        jobs, unjudged, unreplayable = site.still_failing(blobs, fixed, times)
+        jobs, unjudged, unreplayable, cut_short = site.still_failing(blobs, fixed, times)
         owed.extend(unjudged)
         if instead := {job: blob for job, blob in (stand_ins or {}).items() if job in unreplayable}:
             more = site.still_failing(instead, fixed, _REPLAYS_OF_A_ROAD)
-            jobs = [*jobs, *more.failing]
+            jobs, cut_short = [*jobs, *more.failing], [*cut_short, *more.cut_short]
             owed.extend(more.unjudged)
             unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
         if jobs and not may_split:
@@ -94,6 +94,8 @@ def sort_leftovers(
             told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
         if unreplayable:
             told.append(f"Deleted, or not comparable with it: {counted(len(unreplayable), what)}.")
+        if cut_short:
+            told.append(f"Cut short by another bug: {counted(len(cut_short), what)}.")
         return jobs
 
     failures = client.bug(bug.bug).failures
