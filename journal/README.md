@@ -161,6 +161,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
 - [A clean run hid a failure whose trace the farm had not taken](bug-a-clean-run-hid-a-trace-that-was-turned-away.md)
 - [A command that had failed in the recording could fail in any way on a new build](bug-a-failed-command-could-fail-in-any-way.md)
+- [A command that was paused took the stores for silent](bug-a-paused-asker-took-the-stores-for-silent.md)
 - [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
 - [A controller could hide files from the limit on its disk](bug-a-controller-hid-files-from-the-disk-limit.md)
 - [A controller could read other machines' keys, and after `winnow configure` the other secrets too](bug-a-replaced-secret-was-no-longer-hidden.md)

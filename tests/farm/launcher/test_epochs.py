@@ -16,7 +16,7 @@ from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_t
 from winnow.farm.config import StoreAddress
 from winnow.farm.launcher.epochs import Fence, Fenced, decree, most_advanced, obstacle, start_epoch
 from winnow.farm.operate.backup import restore
-from winnow.farm.store.calls import Caller, Epoch, Head, framed
+from winnow.farm.store.calls import REPORT_S, Caller, Epoch, Head, Report, framed
 from winnow.farm.store.interface import EMPTY, StoreError, UnavailableError, UnknownOutcomeError
 
 pytestmark = pytest.mark.anyio
@@ -164,6 +164,36 @@ async def test_the_word_starts_three_stores_though_the_operator_reaches_two_more
     await rig.whole(*STORES)
     await rig.kill("store2", "store3")
     await assert_saved(rig, blob_id)
+
+
+async def test_the_word_gives_up_no_store_because_the_operators_own_machine_stood_still(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The three empty disks answer before the pause, and the two sound ones are about to."""
+    await save_things(rig)
+    await rig.whole(*STORES)
+    await rig.kill(*STORES)
+    rig.wipe(*STORES[:3])
+    rig.start(*STORES)
+    await rig.wait_for(lambda report: "waiting for an operator" in report.detail, *STORES)
+    report, answered, has_paused = Caller.report, set[str](), asyncio.Event()
+    early_ones_have_answered = asyncio.Event()
+
+    async def with_a_pause(caller: Caller, store: StoreAddress) -> Report | None:
+        if store.name in STORES[3:]:
+            await early_ones_have_answered.wait()
+            if not has_paused.is_set():
+                has_paused.set()
+                asyncio.get_running_loop().call_soon(time.sleep, 2 * REPORT_S)
+        answer = await report(caller, store)
+        answered.add(store.name)
+        if len(answered) == 3:
+            early_ones_have_answered.set()
+        return answer
+
+    monkeypatch.setattr(Caller, "report", with_a_pause)
+    await decree(rig.farm.config().store.access)
+    assert await entries_of(rig) == ENTRIES
 
 
 async def test_no_older_disk_overrides_the_word_and_what_it_held_is_preserved(rig: Rig) -> None:

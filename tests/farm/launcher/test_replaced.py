@@ -366,6 +366,8 @@ async def test_the_stores_stay_whole_for_half_a_minute_beside_a_machine_that_non
             try:
                 for _ in range(100):
                     await asyncio.sleep(0.3)
-                    assert sum(each.is_whole for each in (await rig.reports()).values()) == 5
+                    reports = await rig.reports()
+                    details = {name: each.detail for name, each in reports.items()}
+                    assert sum(each.is_whole for each in reports.values()) == 5, details
             finally:
                 os.killpg(old.pid, signal.SIGKILL)

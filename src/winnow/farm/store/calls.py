@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
 from typing import Literal, TypeVar
 
@@ -14,6 +15,10 @@ from winnow.farm.config import Access, StoreAddress, host_and_port
 from winnow.farm.store.interface import StoreError, UnavailableError, UnknownOutcomeError
 
 REPORT_S = 1.5
+# A process that was itself held up for this long while it waited for reports may have missed some,
+# so it asks again. It asks only a few times, since its machine may stay overloaded.
+HELD_UP_S = 0.5
+MOST_ASKINGS = 3
 # How long a long exchange, such as a snapshot, may go without a byte.
 SILENCE_S = 10.0
 
@@ -206,8 +211,19 @@ class Caller:
         return None
 
     async def reports(self, stores: Sequence[StoreAddress]) -> dict[str, Report]:
-        """Asks these stores how they are, and gives the reports of those that answer, by name."""
-        reports = await asyncio.gather(*map(self.report, stores))
+        """Asks these stores how they are, and gives the reports of those that answer, by name.
+
+        A pause of this process is not taken for their silence. It asks all of them again then,
+        since the reports from before the pause are out of date.
+        """
+        for _ in range(MOST_ASKINGS):
+            held_up = asyncio.create_task(_until_held_up())
+            try:
+                reports = await asyncio.gather(*map(self.report, stores))
+                if None not in reports or not held_up.done():
+                    break
+            finally:
+                held_up.cancel()
         return {report.name: report for report in reports if report is not None}
 
     async def snapshot(self, store: StoreAddress, after: int) -> AsyncGenerator[bytes, None]:
@@ -233,6 +249,15 @@ class Caller:
                 kinds = {status: kind for kind, status in STATUS_OF.items()}
                 raise kinds.get(response.status, UnknownOutcomeError)(await response.text())
             yield response
+
+
+async def _until_held_up() -> None:
+    """Returns once this process has been late in waking up by HELD_UP_S in all."""
+    late_s, nap_s = 0.0, 0.1
+    while late_s < HELD_UP_S:
+        due_s = time.monotonic() + nap_s
+        await asyncio.sleep(nap_s)
+        late_s += time.monotonic() - due_s
 
 
 @contextlib.contextmanager
