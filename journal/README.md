@@ -181,6 +181,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
 - [A failure was listed under another bug, with no word of doubt](bug-one-bug-hides-another.md)
 - [A file of settings hid an installed package from the Action](bug-settings-hid-an-installed-package.md)
+- [A file that a command named was left out of the build, if it was hidden or had a sign in its name](bug-a-named-file-was-left-out-for-its-name.md)
 - [A finalizer swallowed the limit on the time of a check](bug-a-finalizer-swallowed-the-limit-on-a-check.md)
 - [A finding held its worker while the stores were nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
 - [A finding that the farm refused after it had lost its disks was never sent again](bug-a-refused-finding-was-never-sent-again.md)

@@ -119,6 +119,18 @@ def test_nor_into_a_virtual_environment_unless_the_glob_names_it(tmp_path: Path)
         assert [file.path for file in load_target(tmp_path / "target").files] == [carried]
 
 
+@pytest.mark.parametrize("name", [".env", ".config/toy", "prod+eu.env", "my rules", "./plain"])
+@pytest.mark.parametrize("word", ["%s", "--from=%s,{here}//etc/passwd", "cat '%s'; {here}/../out"])
+def test_a_file_that_a_command_names_is_carried_whatever_its_name(
+    tmp_path: Path, name: str, word: str
+) -> None:
+    (tmp_path / "target/.config").mkdir(parents=True)
+    for each in (name, "unnamed", "../out"):
+        (tmp_path / "target" / each).touch()
+    (tmp_path / "target/target.toml").write_text(f'command = ["{word % ("{here}/" + name)}"]')
+    assert [Path(file.path) for file in load_target(tmp_path / "target").files] == [Path(name)]
+
+
 def test_a_file_is_never_unpacked_outside_its_folder(tmp_path: Path) -> None:
     target = Target("evil", ("true",), files=(TargetFile("../escaped", b""),))
     with pytest.raises(BadInputError, match="not inside"):

@@ -169,8 +169,16 @@ def _author_of_text(target: Target, keys: Keys) -> Target:
     return target
 
 
-def files_named_in(text: str) -> list[str]:
-    return re.findall(r"\{here\}/(\w[\w./-]{0,200})", text)
+def files_named_in(text: str) -> set[str]:
+    """The paths that `{here}/...` may stand for. A sign such as a space or a comma may end a path
+    or belong to it, so this gives both, and the caller keeps those that are files.
+    """
+    paths = (
+        PurePosixPath(rest[: end.start()])
+        for rest in re.findall(r"\{here\}/+(?=(.{1,201}))", text)
+        for end in re.finditer(r"[^\w./-]|$", rest)
+    )
+    return {str(path) for path in paths if not (path.is_absolute() or ".." in path.parts)}
 
 
 def uses_own_keys(target: Target) -> bool:
@@ -405,7 +413,7 @@ def _mentioned_files(target: Target, folder: Path) -> Iterator[Path]:
     """
     for _, text in texts_with_placeholders(target):
         for relative in files_named_in(text):
-            if ".." not in PurePosixPath(relative).parts and (folder / relative).is_file():
+            if os.path.isfile(folder / relative):  # noqa: PTH113 - as in `_invariant_files`
                 yield folder / relative
 
 
