@@ -6,7 +6,7 @@
 
 **Cause.** Open jobs may use the reserve, so clean shifts went on reporting, but a failing trace is new work, and had to wait. Its shift was cancelled at the night's end, and its counts were never added.
 
-**Fix.** A coordinator that cannot take a failing trace notes that in the record of its shift. So does one whose worker says, after a minute, that it could not hand a trace in. A worker that can upload nothing in the night's last minute counts as one that was cut off. The night's report counts each such shift as a trace that the farm lacks, until that has arrived, and the command then exits with 3.
+**Fix.** A coordinator that cannot take a failing trace notes that in the record of its shift. So does one whose worker says, after a minute, that it could not hand a trace in. So does one whose worker [tells it of an upload that is held up](bug-a-clean-run-hid-a-trace-that-was-turned-away.md). The night's report counts each such shift as a trace that the farm lacks, until that has arrived, and the command then exits with 3.
 
 **Test.** `tests/farm/simulation/test_night_accounts.py::test_a_night_is_not_clean_if_the_stores_had_no_room_for_its_failure`.
 

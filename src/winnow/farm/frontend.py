@@ -145,7 +145,7 @@ class Frontend:
         try:
             return await self._take_finding(campaign, trace, guessed_by)
         except (store.StoreError, BadInputError):
-            await self._note_turned_away(campaign, trace)
+            await self.note_turned_away(campaign, trace)
             raise
 
     async def _take_finding(self, campaign: str, trace: str, guessed_by: str) -> Receipt:
@@ -169,10 +169,11 @@ class Frontend:
             await self._catalog.create(job)
         return Receipt(trace, job.job)
 
-    async def _note_turned_away(self, campaign: str, trace: str) -> None:
+    async def note_turned_away(self, campaign: str, trace: str) -> None:
         """Keeps later clean runs from hiding a failure whose trace has to wait on its worker.
 
-        Stores that are nearly full still take clean reports, but no failures.
+        Stores that are nearly full still take clean reports, but no failures. And other workers
+        go on while one cannot reach the stores.
         """
 
         def change(job: Job) -> Job:

@@ -358,12 +358,13 @@ class Order(_Tagged, frozen=True):
 
 class Found(_Tagged, frozen=True):
     """A worker's message that fuzzing found a failing trace, now on the stores, which needs
-    a job.
+    a job. If its upload is held up, the worker only tells of it, and gets no answer.
     """
 
     worker: WorkerSession
     campaign: Name
     trace: BlobId
+    is_uploaded: bool = True
 
 
 class Taken(_Tagged, frozen=True):

@@ -100,7 +100,7 @@ class Coordinator:
         self._limits = limits
         self._tenures: dict[str, tuple[Tenure, asyncio.Task[None]]] = {}
         self._ending: set[str] = set()  # the jobs that are being ended without a search
-        self._findings: set[str] = set()  # the workers' failing traces that are being given jobs
+        self._findings: set[Found] = set()  # of failing traces that are being given jobs
         self._calls: list[Call] = []
         self._has_calls = asyncio.Event()
         self._outgoing: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
@@ -353,21 +353,24 @@ class Coordinator:
             if message.protocol == messages.WORKER_PROTOCOL:
                 self._calls.append(message)
                 self._has_calls.set()
-        elif message.trace not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
-            self._findings.add(message.trace)
+        elif message not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
+            self._findings.add(message)
             self._spawn(self._take_finding(message))
 
     async def _take_finding(self, found: Found) -> None:
         """Gives a worker's failing trace a job. The worker asks again if it gets no answer."""
         machine = "" if self.census.trusts_one_machine else messages.machine_of(found.worker)
         try:
+            if not found.is_uploaded:
+                await self.frontend.note_turned_away(found.campaign, found.trace)
+                return
             receipt = await self.frontend.take_finding(found.campaign, found.trace, machine)
         except (NoSuchBlobError, BadInputError) as error:
             self._send(found.worker, Taken(Receipt(found.trace, None), str(error)))
         else:
             self._send(found.worker, Taken(receipt))
         finally:
-            self._findings.discard(found.trace)
+            self._findings.discard(found)
 
     def _act(self) -> None:
         """Sends the dispatcher's orders to the workers, and has each job that changed save its

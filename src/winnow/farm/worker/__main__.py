@@ -53,7 +53,7 @@ async def work(
     worker = Worker(new_session(name, machine), storage.bus, random.Random())
     logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
     blobs = WatchedBlobs(storage.blobs)
-    outbox = Outbox(folder / "outbox", blobs, worker.offer)
+    outbox = Outbox(folder / "outbox", blobs, worker.offer, worker.tell_of)
     installer = Installer(sandbox, blobs, may_install)
     performer = SandboxedPerformer(
         sandbox, installer, blobs, outbox, folder, worker.session, worker.meter

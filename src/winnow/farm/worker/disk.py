@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 CACHE_BYTES = 2**30
 REPLAY_LOG_BYTES = 64 * 2**20
 RETRY_S = 1.0
+SLOW_UPLOAD_S = 2.0
 HUNG_AFTER_S = 8
 # A trace that was refused is sent again after this long, and then after twice as long each time.
 FIRST_QUARANTINE_S = 60.0
@@ -103,12 +104,18 @@ class Outbox:
     """
 
     def __init__(
-        self, folder: Path, blobs: Blobs, offer: Callable[[str, str], Awaitable[Taken | None]]
+        self,
+        folder: Path,
+        blobs: Blobs,
+        offer: Callable[[str, str], Awaitable[Taken | None]],
+        tell_of: Callable[[str, str], Awaitable[None]] = lambda *_: asyncio.sleep(0),
     ) -> None:
+        """`offer` gets a trace's campaign and id once it is uploaded, and `tell_of` until then."""
         folder.mkdir(exist_ok=True)
         self._folder = folder
         self._blobs = blobs
         self._offer = offer
+        self._tell_of = tell_of
         for cut_short in folder.glob("*.draft"):
             cut_short.unlink()
         self._has_mail = asyncio.Event()
@@ -146,9 +153,10 @@ class Outbox:
             if not paths:
                 await self._has_mail.wait()
             for path in paths:
+                campaign = path.name.partition(".")[0]
                 try:
-                    saved[path] = saved.get(path) or await self._blobs.put(path)
-                    taken = await self._offer(path.name.partition(".")[0], saved[path])
+                    saved[path] = saved.get(path) or await self._upload(campaign, path)
+                    taken = await self._offer(campaign, saved[path])
                     if taken is not None:
                         del saved[path]
                         self._settle(path, taken)
@@ -156,6 +164,24 @@ class Outbox:
                     logger.warning("%s must wait: %s", path, error)
             if any(path.exists() for path in paths):
                 await asyncio.sleep(RETRY_S)
+
+    async def _upload(self, campaign: str, path: Path) -> str:
+        """Tells the farm of the trace if its upload fails, and for as long as that is slow.
+
+        This worker may be cut off from the stores alone. Its run is then made again by another, and
+        that must not pass for the only one.
+        """
+        uploading, trace = asyncio.create_task(self._blobs.put(path)), ""
+        try:
+            while True:
+                await asyncio.wait([uploading], timeout=SLOW_UPLOAD_S)
+                if not uploading.done() or uploading.exception():
+                    trace = trace or await asyncio.to_thread(hashing.blob_id, path)
+                    await self._tell_of(campaign, trace)
+                if uploading.done():
+                    return uploading.result()
+        finally:
+            uploading.cancel()
 
     def _settle(self, path: Path, taken: Taken) -> None:
         """Takes a trace out of the outbox, and gives the answer to whoever still waits for it."""

@@ -160,6 +160,12 @@ class Worker:
         del self._findings[trace]
         return answer.result() if answer.done() else None
 
+    async def tell_of(self, campaign: str, trace: str) -> None:
+        """Tells a coordinator of a failing trace that could not be uploaded so far."""
+        if present := self._present():
+            found = Found(self.session, campaign, trace, is_uploaded=False)
+            await self._send(self._chance.choice(present), found)
+
     async def _call(self) -> None:
         if self._coordinator is None:
             return
