@@ -256,6 +256,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A restore from a store's own file left out its last writes](bug-a-restore-left-out-a-stores-last-writes.md)
 - [A restore to a new farm brought back the tokens that a rotation had voided](bug-a-restore-revived-voided-tokens.md)
 - [A result stated a rate that only the search's own load gave it](bug-a-rate-that-needed-the-searchs-own-load.md)
+- [A restore undid a machine's revocation, and to repeat that did not help](bug-a-restore-undid-a-revocation.md)
 - [A result that was certified after a revocation could rest on the revoked machine's hits](bug-revoked-machine-in-an-open-batch.md)
 - [A result's rate counted starved replays that hit, and not those that missed](bug-a-rate-counted-starved-hits.md)
 - [A retention of -1 days deleted every trace](bug-a-negative-retention-deleted-every-trace.md)
@@ -450,6 +451,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`--max-seconds` ended with no result for a bug that came every time](bug-a-short-budget-gave-no-result.md)
 - [`--revoke` reported success and shut nobody out, if a host's name looked like an identity](bug-a-host-named-like-an-identity-was-not-revoked.md)
 - [`--rotate-secrets` kept the TLS keys if `authority.key` was missing](bug-a-rotation-kept-the-tls-keys.md)
+- [`bisect --good` and the Action judged every commit by today's target file](bug-bisect-judged-every-commit-by-todays-target-file.md)
 - [`bisect --good` blamed an innocent commit](bug-bisect-blamed-an-innocent-commit.md)
 - [`bisect --good` destroyed uncommitted work when git had started it](bug-bisect-destroyed-uncommitted-work.md)
 - [`bisect --good` judged every commit with the newest one's submodules](bug-bisect-kept-the-newest-submodules.md)

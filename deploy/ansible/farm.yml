@@ -160,7 +160,8 @@
   any_errors_fatal: true
   tasks:
     # After a store has moved, no other is whole until it has been restarted with the new address.
-    # Until then it is enough that all of them serve.
+    # Until then it is enough that all of them serve. Nor is there any use in waiting for room, or
+    # for a store that needs its new configuration, unless it has just been restarted with that.
     - name: Restart it once all are whole, and wait until they are whole again
       ansible.builtin.shell:
         removes: "/run/{{ item }}.outdated"
@@ -173,13 +174,15 @@
                 *"no store has blob"* | *"cannot work with this one"* | "") deadline=0 ;;
                 *"at another address"*)
                   echo "$said" | grep -Eq '^[^ ]+ +(unreachable|waiting|catching-up)' || return 0 ;;
+                *"safe to restart"*)
+                  echo "$said" | grep "safe to restart" | grep -Fqw -- "${1:-nobody}" || return 0 ;;
               esac
               [ "$(date +%s)" -lt "$deadline" ] || { echo "$said"; return 1; }
             done
           }
           await_the_stores
           systemctl restart {{ item }}
-          await_the_stores
+          await_the_stores {{ item.split('@')[-1] }}
           rm /run/{{ item }}.outdated
       loop: "{{ store_units }}"
 

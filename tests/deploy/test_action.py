@@ -11,7 +11,14 @@ import pytest
 import yaml  # type: ignore[import-untyped]
 
 from tests.cli.test_commands import WINNOW, as_json
-from tests.fixes.test_commits import BAD, BUILD, commit, git, trace  # noqa: F401 (a fixture)
+from tests.fixes.test_commits import (
+    BAD,
+    BUILD,
+    commit,
+    git,
+    move_a_link_to_a_bad_build,
+    trace,  # noqa: F401 (a fixture)
+)
 from tests.night import toy
 from tests.night.toys import record_cuts, toy_target
 
@@ -98,6 +105,15 @@ def test_a_new_bug_that_is_listed_under_one_of_the_base_fails_the_change(tmp_pat
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base)
     assert "the base has too: one.html" in summary
     assert (status, f"came in with commit {culprit}: new.html" in summary) == (1, True), summary
+
+
+def test_the_base_is_judged_by_its_own_links(trace: Path, tmp_path: Path) -> None:  # noqa: F811
+    """No bug is listed, so that the failure is first replayed on the base."""
+    base, culprit = move_a_link_to_a_bad_build()
+    (tmp_path / "found.json").write_text(json.dumps({"bugs": [], "failures": [str(trace)]}))
+    given = {"base": base, "target": "current/target.toml", "build_command": "true"}
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), **given)
+    assert (status, f"came in with commit {culprit}" in summary) == (1, True), summary
 
 
 def test_a_failure_fails_the_change_if_git_cannot_read_the_checkout(

@@ -9,14 +9,18 @@ import subprocess
 import sys
 import zipfile
 from pathlib import Path
+from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
-from bench.storage.rig import STORES, running_stores
+from bench.storage.rig import STORES, Rig, running_stores
 from tests.docs.guides import mistakes_in
 from tests.farm.launcher.test_replaced import give_a_new_host, restart_in_turn
 from winnow.cli.demo import _sample
 from winnow.farm.operate.configure import STORE_FILE, new_farm
+from winnow.farm.operate.readiness import awaiting_a_restart
+from winnow.farm.store.calls import HAS_AN_OLD_FILE, Report
 
 TOP = Path(__file__).parents[2]
 DEPLOY = TOP / "deploy"
@@ -134,39 +138,75 @@ def test_a_playbook_that_was_interrupted_still_restarts_the_nodes_when_it_is_run
     assert not is_marked_after("new", switching + marking)
 
 
-@pytest.mark.anyio
-async def test_the_playbook_restarts_the_stores_after_one_has_moved(tmp_path: Path) -> None:
+async def restart_by_the_playbook(rig: Rig, folder: Path, *names: str) -> None:
     """The task that restarts a store is run on real stores. Its `systemctl` asks this test."""
     text = (DEPLOY / "ansible/farm.yml").read_text()
     (task,) = re.findall(r"^    - name: Restart it once all.*?\n\n", text, re.MULTILINE | re.DOTALL)
-    asked = tmp_path / "asked"
+    asked = folder / "asked"
+    for there, here in {
+        "/opt/winnow/bin": Path(sys.executable).parent,
+        "/etc/winnow/store.json": rig.farm.config_folder / STORE_FILE,
+        "/run": folder,
+        "3600": 90,
+        "systemctl restart {{ item }}": f"touch {asked}; while ls {asked}; do sleep 1; done",
+    }.items():
+        task = task.replace(there, str(here))
+    play = folder / "play.yml"
+    play.write_text(f"- hosts: localhost\n  gather_facts: false\n  tasks:\n{task}")
+    for name in names:
+        (mark := folder / f"{name}.outdated").touch()
+        command = ("ansible-playbook", "-e", json.dumps({"store_units": [name]}), play)
+        playing = asyncio.create_task(asyncio.to_thread(_run, *command))
+        while not playing.done():
+            if asked.exists():
+                await rig.stop(name)
+                rig.start(name)
+                asked.unlink()
+            await asyncio.sleep(0.1)
+        await playing
+        assert not mark.exists()
+
+
+@pytest.mark.anyio
+async def test_the_playbook_restarts_the_stores_after_one_has_moved(tmp_path: Path) -> None:
     async with running_stores(tmp_path / "farm") as rig:
-        for there, here in {
-            "/opt/winnow/bin": Path(sys.executable).parent,
-            "/etc/winnow/store.json": rig.farm.config_folder / STORE_FILE,
-            "/run": tmp_path,
-            "3600": 90,
-            "systemctl restart {{ item }}": f"touch {asked}; while ls {asked}; do sleep 1; done",
-        }.items():
-            task = task.replace(there, str(here))
-        play = tmp_path / "play.yml"
-        play.write_text(f"- hosts: localhost\n  gather_facts: false\n  tasks:\n{task}")
         await rig.kill("store1")
         rig.wipe("store1")
         give_a_new_host(rig, "store1")
         rig.start("store1")
         await rig.serving("store1")
         await restart_in_turn(rig, "store2", "store3")
-        for name in ("store4", "store5"):
-            (mark := tmp_path / f"{name}.outdated").touch()
-            command = ("ansible-playbook", "-e", json.dumps({"store_units": [name]}), play)
-            playing = asyncio.create_task(asyncio.to_thread(_run, *command))
-            while not playing.done():
-                if asked.exists():
-                    await rig.stop(name)
-                    rig.start(name)
-                    asked.unlink()
-                await asyncio.sleep(0.1)
-            await playing
-            assert not mark.exists()
+        await restart_by_the_playbook(rig, tmp_path, "store4", "store5")
         await rig.whole(*STORES)
+
+
+@pytest.mark.anyio
+async def test_and_while_fewer_than_three_have_room(tmp_path: Path) -> None:
+    async with running_stores(tmp_path / "farm") as rig:
+        file = rig.farm.config_folder / STORE_FILE
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"reserve_bytes": 2**60}))
+        await restart_in_turn(rig, *STORES[:3])
+        await rig.whole(*STORES)
+        await restart_by_the_playbook(rig, tmp_path, "store4")
+
+
+@pytest.mark.parametrize(
+    ("has_bucket", "state", "detail", "names"),
+    [
+        (False, "serving", HAS_AN_OLD_FILE, ["store3"]),
+        (True, "serving", "it can take no trace, since the bucket refuses", ["store3"]),
+        (False, "serving", "it can take no trace, since the uploads do not end", None),
+        (False, "serving", "it lacks 7 of its blobs", None),
+        (True, "serving", "its NATS server is behind", None),
+        (False, "catching-up", HAS_AN_OLD_FILE, None),
+    ],
+)
+def test_a_store_that_is_not_whole_holds_up_a_restart_unless_that_may_cure_it(
+    has_bucket: bool, state: Any, detail: str, names: list[str] | None
+) -> None:
+    access = replace(new_farm().store.access, has_bucket=has_bucket)
+    reports = {name: Report(name, "serving", in_touch=True, is_whole=True) for name in STORES}
+    reports["store3"] = Report("store3", state, detail, in_touch=True)
+    assert awaiting_a_restart(access, reports) == names
+    del reports["store1"]
+    assert awaiting_a_restart(access, reports) is None

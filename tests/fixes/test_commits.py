@@ -81,3 +81,80 @@ def test_a_commit_that_is_wrongly_called_good_blames_no_later_one(trace: Path) -
 
 def test_a_revision_that_does_not_exist_is_bad_input(trace: Path) -> None:
     assert "is no commit" in as_json("bisect", trace, "--good", "v2", status=2)["error"]
+
+
+def generate_the_target_file() -> str:
+    """Commits a Makefile that writes the target file, with the mode in it, and runs it."""
+    git("mv", "controller/target.toml", "template")
+    Path(".gitignore").write_text("target.toml\n")
+    recipe = """test -s mode && sed "s/^MODE = .*/MODE = \\"$$(cat mode)\\"/" $< > $@"""
+    Path("Makefile").write_text(f"controller/target.toml: template\n\t{recipe}\n")
+    return commit("rule")
+
+
+def test_each_commit_has_the_target_file_that_its_own_build_makes(trace: Path) -> None:
+    good, culprit = generate_the_target_file(), commit("culprit", BAD)
+    subprocess.run("make", check=True)
+    words = ("--good", good, "--target", "controller", "--build-command", "make")
+    assert as_json("bisect", trace, *words)["first_bad"] == culprit
+
+
+def test_and_one_whose_build_fails_to_make_it_is_not_judged_by_todays(trace: Path) -> None:
+    good = generate_the_target_file()
+    suspects = [commit("does-not-build", ""), commit("has-the-bug", BAD)]
+    subprocess.run("make", check=True)
+    words = ("--good", good, "--target", "controller", "--build-command", "make")
+    assert as_json("bisect", trace, *words, status=4)["suspects"] == suspects
+
+
+def test_a_build_that_needs_the_target_file_still_gets_todays(trace: Path) -> None:
+    git("rm", "--cached", "controller/target.toml")
+    Path(".gitignore").write_text("target.toml\n")
+    good, culprit = commit("untracked"), commit("culprit", BAD)
+    words = ("--good", good, "--target", "controller", "--build-command", BUILD)
+    assert as_json("bisect", trace, *words)["first_bad"] == culprit
+
+
+def move_a_link_to_a_bad_build() -> tuple[str, str]:
+    toy_build(Path("next"), BAD)
+    Path("current").symlink_to("controller")
+    good = commit("linked")
+    Path("current").unlink()
+    Path("current").symlink_to("next")
+    return good, commit("culprit")
+
+
+def test_the_path_of_the_target_file_follows_each_commits_own_links(trace: Path) -> None:
+    good, culprit = move_a_link_to_a_bad_build()
+    assert as_json("bisect", trace, "--good", good, "--target", "current")["first_bad"] == culprit
+
+
+@pytest.mark.parametrize("is_tracked", [False, True])
+def test_and_todays_if_a_commit_has_none_that_stays_in_its_clone(
+    trace: Path, is_tracked: bool
+) -> None:
+    Path(".gitignore").write_text("" if is_tracked else "current\n")
+    Path("current").symlink_to(Path("controller").absolute())
+    good, culprit = commit("linked"), commit("culprit", BAD)
+    words = ("--good", good, "--target", "current", "--build-command", BUILD)
+    assert as_json("bisect", trace, *words)["first_bad"] == culprit
+
+
+@pytest.mark.parametrize(
+    ("command", "is_doubted"),
+    [("mkdir build", True), ("cp controller/toy.py {bundle}", False), ("true", False)],
+)
+def test_a_bundle_in_todays_tree_is_doubted_if_the_build_leaves_it_alone(
+    trace: Path, command: str, is_doubted: bool
+) -> None:
+    bundle, target = Path("build").absolute(), Path("controller/target.toml")
+    bundle.mkdir()
+    (bundle / "toy.py").write_bytes(Path("controller/toy.py").read_bytes())
+    Path(".gitignore").write_text("build\n")
+    text = target.read_text().replace("{here}", "{bundle}").replace('MODE = ""', f'MODE = "{BAD}"')
+    target.write_text(f'bundle = "{bundle}"{text}')
+    good = commit("bundled")
+    commit("program.c")
+    words = ("--good", good, "--build-command", command.format(bundle=bundle))
+    found = as_json("bisect", trace, *words, status=4)
+    assert (found["suspects"], bool(found["doubt"])) == ([good], is_doubted)

@@ -17,6 +17,8 @@ from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 
 _LINES_OF_A_FAILED_BUILD = 5
+# A file of the year 2000 is older than any template from which `make` would make it.
+_LONG_AGO_UNIX_S = 946_684_800
 # These hold settings, such as `safe.directory`, and name no repository.
 _SETTINGS = ("GIT_CONFIG_PARAMETERS", "GIT_CONFIG_COUNT")
 
@@ -28,6 +30,7 @@ class Repository:
         self._top = Path(_git(folder, "rev-parse", "--show-toplevel"))
         # A target with no `name` is called after its folder.
         self._clone = scratch / "clone" / self._top.name
+        self._cloned_ns = 0
 
     def commit_of(self, revision: str) -> str:
         try:
@@ -66,11 +69,18 @@ class Repository:
         return _git(self._top, "log", "-1", "--format=%h (%s)", "--abbrev=10", commit)
 
     def path_of(self, target_file: Path) -> Path:
-        """Gives the path of a target file, relative to the top of the repository."""
-        path = (target_file / "target.toml" if target_file.is_dir() else target_file).resolve()
-        if not path.is_relative_to(self._top):
+        """Gives the path of a target file, relative to the top of the repository.
+
+        Links within the repository are kept in it, since they may lead elsewhere in other commits.
+        """
+        path = (target_file / "target.toml" if target_file.is_dir() else target_file).absolute()
+        if not path.resolve().is_relative_to(self._top):
             raise BadInputError(f"{target_file} is outside the repository {self._top}")
-        return path.relative_to(self._top)
+        for folder in reversed(path.parents):
+            rest = path.relative_to(folder)
+            if folder.resolve().is_relative_to(self._top) and ".." not in rest.parts:
+                return folder.resolve().relative_to(self._top) / rest
+        return path.resolve().relative_to(self._top)
 
     def find_target(self, recorded: Target) -> Path:
         """Finds the repository's target file that has the trace's target name.
@@ -96,36 +106,83 @@ class Repository:
 
         Raises BadInputError if it does not build.
         """
+        # The build may make the target file, and would take today's for one that is up to date.
+        self._check_out(commit)
+        failure = self._run(command)
+        path, todays = self._place_of(target_file), self._top / target_file
+        if todays.exists() and not path.exists():  # the bug may be older than the use of Winnow
+            self._check_out(commit)  # and the build may need that file, or change it
+            path = self._place_of(target_file)
+            if not self._is_in_the_clone(path):
+                raise BadInputError(f"its {target_file} is behind a link that leads nowhere")
+            path.resolve().parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(todays, path)
+            os.utime(path, (_LONG_AGO_UNIX_S, _LONG_AGO_UNIX_S))
+            failure = self._run(command)
+        if failure:
+            raise BadInputError(failure)
+        return path
+
+    def _check_out(self, commit: str) -> None:
         # In a used clone, another commit's submodules and outputs would be judged with this one.
         remove_folder(self._clone)
         _git(self._top, "clone", "--quiet", "--shared", "--no-checkout", ".", str(self._clone))
         _git(self._clone, "checkout", "--quiet", "--force", "--detach", commit)
-        path, todays = self._clone / target_file, self._top / target_file
-        if todays.exists() and not path.exists():  # the bug may be older than the use of Winnow
-            path.parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(todays, path)
-        if command:
-            built = subprocess.run(
-                command,
-                shell=True,
-                cwd=self._clone,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-            )
-            if built.returncode:
-                output = built.stdout.decode(errors="replace").splitlines()
-                tail = "".join(f"\n    {line}" for line in output[-_LINES_OF_A_FAILED_BUILD:])
-                raise BadInputError(f"its build exited with status {built.returncode}{tail}")
-        return path
+        self._cloned_ns = self._clone.stat().st_ctime_ns
 
-    def taken_from_outside(self, target_file: Path, target: Target) -> str:
-        """Names the bundle or a file of the commit just built, if it lies outside the clone."""
-        path = self._clone / target_file
+    def _run(self, command: str | None) -> str:
+        """Runs the build command in the clone, and says why it failed, if it did."""
+        if not command:
+            return ""
+        built = subprocess.run(
+            command,
+            shell=True,
+            cwd=self._clone,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
+        output = built.stdout.decode(errors="replace").splitlines()
+        tail = "".join(f"\n    {line}" for line in output[-_LINES_OF_A_FAILED_BUILD:])
+        return f"its build exited with status {built.returncode}{tail}" if built.returncode else ""
+
+    def _place_of(self, target_file: Path) -> Path:
+        """Where the clone has the target file, or would have it.
+
+        The commit's own links lead there. Today's count only if it has none that stay in the clone.
+        """
+        own, todays = self._clone / target_file, self._clone / self.behind_links(target_file)
+        usable = [path for path in (own, todays) if self._is_in_the_clone(path)]
+        if not usable:
+            return own
+        is_led_elsewhere = own.resolve() != self._clone.resolve() / target_file
+        return usable[0] if own.exists() or is_led_elsewhere else usable[-1]
+
+    def _is_in_the_clone(self, path: Path) -> bool:
+        return path.resolve().is_relative_to(self._clone.resolve())
+
+    def behind_links(self, target_file: Path) -> Path:
+        """Where a path leads today, unless that is outside. Both are relative to the top."""
+        path = (self._top / target_file).resolve()
+        return path.relative_to(self._top) if path.is_relative_to(self._top) else target_file
+
+    def taken_from_outside(self, path: Path, target: Target, command: str | None) -> str:
+        """Names the bundle or a file of the commit just built, if it lies outside the clone.
+
+        A build command answers for what it installs elsewhere, and `true` says that nothing is
+        built. But what a command leaves untouched in today's working tree is today's.
+        """
         bundle = tomllib.loads(read_text(path, "target")).get("bundle", "")
         names = (bundle, *(file.path for file in target.files))
         places = ((path.parent / name).resolve() for name in names)
-        return next((str(it) for it in places if not it.is_relative_to(self._clone.resolve())), "")
+        outside = (place for place in places if not self._is_in_the_clone(place))
+        doubted = (place for place in outside if not command or self._is_left_as_it_is_today(place))
+        return "" if command == "true" else str(next(doubted, ""))
+
+    def _is_left_as_it_is_today(self, place: Path) -> bool:
+        return place.is_relative_to(self._top) and all(
+            each.lstat().st_ctime_ns < self._cloned_ns for each in (place, *place.rglob("*"))
+        )
 
 
 def _forget_the_callers_repository(folder: Path) -> None:

@@ -29,10 +29,12 @@ from winnow.farm.config import Access, StoreAddress
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Receipt
 from winnow.farm.launcher import copy, epochs
+from winnow.farm.machines.keys import REVOKED_LOG
 from winnow.farm.operate import backup
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.roster import Roster
 from winnow.farm.records.trace_registry import Deleted
 from winnow.farm.store import calls
 from winnow.farm.store.calls import Write
@@ -658,3 +660,22 @@ async def test_an_operators_word_does_not_pass_over_another_option(
     """Its status 0 would say that all the stores are whole."""
     await rig.kill("store4", "store5")
     assert "--go-on" in await winnow(rig, "stores", "--go-on", *option, status=2)
+
+
+@pytest.mark.parametrize("has_quorum", [True, False])
+async def test_a_machine_that_was_revoked_after_the_backup_stays_revoked(
+    rig: Rig, tmp_path: Path, has_quorum: bool
+) -> None:
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    async with rig.client() as storage:
+        await patiently(partial(Roster(storage.ledger).revoke, "w1-aaaaaa"))
+        await back_up(access, saved)
+        await patiently(partial(Roster(storage.ledger).revoke, "w1-bbbbbb"))
+    if not has_quorum:
+        await rig.kill(*STORES)
+        rig.start(*STORES[:4])
+        await rig.wait_for(lambda report: "waiting for store5" in report.detail, *STORES[:4])
+    await restore(access, saved, may_replace=True)
+    async with rig.client("later") as storage:
+        page = await patiently(partial(storage.ledger.read, REVOKED_LOG))
+    assert list(page.entries) == [b"w1-aaaaaa", b"w1-bbbbbb"]

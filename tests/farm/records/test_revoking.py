@@ -47,3 +47,14 @@ def test_a_name_that_may_be_another_machines_is_never_said_to_be_revoked(ending:
         assert (stem_of(POOL) + ending in roster.revoked) == bool(ending)
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, reason="a host's name stands only for the keys on the list")
+def test_a_hosts_name_revokes_a_second_key_of_which_the_farm_has_not_heard() -> None:
+    async def story() -> None:
+        roster = Roster(MemoryStorage().ledger)
+        await roster._write(_Change(seen=(Presence("worker", "w1", "1.0", "w1-aaaaaa"),)))
+        await roster.revoke("w1")
+        assert "w1-bbbbbb" in roster.revoked
+
+    asyncio.run(story())

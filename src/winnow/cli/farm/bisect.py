@@ -97,17 +97,18 @@ def bisect(
         from_outside: dict[str, str] = {}
 
         def load(commit: str) -> Target:
-            built = load_target_with(repository.build(commit, path, build_command), env)
-            from_outside[commit] = repository.taken_from_outside(path, built)
+            place = repository.build(commit, path, build_command)
+            built = load_target_with(place, env)
+            from_outside[commit] = repository.taken_from_outside(place, built, build_command)
             return built
 
         found, commits = _bisect_commits(repository, good, bad, lambda commit: check(load(commit)))
         words, doubt = [*map(repository.describe, commits)], ""
-        if found.suspects == [0] and not build_command:
+        outside = from_outside.get(commits[0], "")
+        if found.suspects == [0] and (outside or not build_command):
             changed = repository.changed_between(commits[0], repository.commit_of(bad))
-            doubt = doubt_about(
-                recorded, PurePosixPath(path), changed, from_outside.get(commits[0], "")
-            )
+            todays = PurePosixPath(repository.behind_links(path))
+            doubt = doubt_about(recorded, todays, changed, outside)
     return _finish(found, commits, words, has_good=True, doubt=doubt)
 
 
@@ -177,7 +178,7 @@ def _finish(
     status = Status.DONE if is_named else Status.NOT_CERTIFIED
     text = _describe_bisection(found, words)
     if doubt:
-        text += f" But it may have run today's program: {doubt} (give a --build-command)."
+        text += f" But it may have run today's program: {doubt} (have --build-command install it)."
     finish(text, result, status)
 
 

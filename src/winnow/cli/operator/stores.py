@@ -61,7 +61,7 @@ def stores(
     It exits with 3 unless every store is whole, which means that it serves and lacks no data.
     """
     from winnow.farm.operate.lost_blobs import find_lost_blobs
-    from winnow.farm.operate.readiness import all_whole, hear_from_stores
+    from winnow.farm.operate.readiness import all_whole, awaiting_a_restart, hear_from_stores
 
     if go_on and (wait_s or give_up):
         raise BadInputError(
@@ -92,6 +92,10 @@ def stores(
             f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"
             " move one to another machine (docs/operations.md, Replacing a machine)."
         )
+    # The playbook reads this line.
+    if not is_each_whole and (names := awaiting_a_restart(access, reports)) is not None:
+        cure = f", and that may cure {' and '.join(names)}" if names else ""
+        lines.append(f"All the same, it is safe to restart one store{cure}.")
     finish("\n".join(lines), result, status)
 
 

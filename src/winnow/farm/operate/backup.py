@@ -37,6 +37,7 @@ from winnow.farm.blobs.sealed import Key, WrongBytesError
 from winnow.farm.config import Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
+from winnow.farm.operate import revocations
 from winnow.farm.operate.named_blobs import NamedBlobs
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
@@ -284,8 +285,8 @@ async def _save(chunks: AsyncIterator[bytes], path: Path) -> None:
 async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
     """Restores the farm from a backup, or from a copy of the replicated log that a store has kept.
 
-    Traces and other files that the farm already has are kept. Without `may_replace`, the farm must
-    be unused.
+    Traces and other files that the farm already has are kept, and machines that it has revoked stay
+    so. Without `may_replace`, the farm must be unused.
     """
     with tempfile.TemporaryDirectory() as scratch:
         backup = Copy(Path(scratch) / LEDGER_FILE)
@@ -305,6 +306,7 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         with contextlib.closing(backup):
             wanted_again = named.wanted_again(present, transfer.version)
             backup.apply([[*wanted_again, restores.record_of(base, inherited)]])
+            await revocations.carry_over(access, backup)
             await epochs.decree(access, backup)
     return transfer
 

@@ -10,7 +10,7 @@ import httpx
 
 from winnow.farm.config import COPIES, QUORUM, Access
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.store.calls import OTHER_RELEASE, Caller, Report
+from winnow.farm.store.calls import HAS_AN_OLD_FILE, OTHER_RELEASE, Caller, Report
 
 READY_S = 60.0
 # The stores check the ledger as they start, and the coordinators read it. They get time for that
@@ -20,6 +20,7 @@ LEAST_WAIT_S = 1.0
 # Once the farm is usable, how long to wait for the last stores. One that has to fetch all its blobs
 # again may take much longer, and is not waited for.
 STRAGGLERS_S = 15.0
+_NO_WRITES = "it can take no trace"  # as when the bucket refuses the keys that a store began with
 
 
 class NotReadyError(Exception):
@@ -47,6 +48,22 @@ def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
     with_room = sum(not report.nearly_full for report in reports.values())
     is_spread = with_room >= COPIES and access.crowded_host is None
     return is_each_whole and (access.has_bucket or is_spread)
+
+
+def awaiting_a_restart(access: Access, reports: Mapping[str, Report]) -> list[str] | None:
+    """The stores that may never be whole until they are restarted with another configuration.
+
+    It is None unless all serve and all the others are whole, which makes a restart safe. Room does
+    not matter for that: a restart takes none, and may be what frees it.
+    """
+    if sum(report.is_serving for report in reports.values()) < len(access.stores):
+        return None
+    unwhole = {name: report.detail for name, report in reports.items() if not report.is_whole}
+    is_curable = (
+        detail == HAS_AN_OLD_FILE or (access.has_bucket and detail.startswith(_NO_WRITES))
+        for detail in unwhole.values()
+    )
+    return list(unwhole) if all(is_curable) else None
 
 
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:

@@ -1,0 +1,64 @@
+"""Carries the list of revoked machines over a restore, since a key is revoked for good.
+
+The operator could not simply repeat those revocations. A host's name stands only for the keys that
+the ledger knows of, and a backup may be older than the key that was stolen.
+"""
+
+import contextlib
+import logging
+import secrets
+import sqlite3
+import tempfile
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from winnow.farm.config import Access
+from winnow.farm.launcher.copy import Copy, DamagedCopyError, send
+from winnow.farm.launcher.epochs import most_advanced
+from winnow.farm.machines.keys import REVOKED_LOG
+from winnow.farm.store.calls import Caller, Read, Write
+from winnow.farm.store.interface import EMPTY, StoreError
+from winnow.farm.store.ledger import RECORD_FORMAT
+
+logger = logging.getLogger(__name__)
+
+
+async def carry_over(access: Access, backup: Copy) -> None:
+    """Adds the machines that the farm has revoked to a copy of a backup's ledger."""
+    known, version = _revoked_in(backup)
+    if new := tuple(sorted(await _revoked_on_the_farm(access) - known)):
+        backup.apply([[Write(REVOKED_LOG, version, secrets.token_hex(16), new, RECORD_FORMAT)]])
+
+
+async def _revoked_on_the_farm(access: Access) -> set[bytes]:
+    """Reads the most advanced copy that can be had, since such a farm may well lack a quorum."""
+    async with contextlib.aclosing(Caller(access)) as caller:
+        reports = await caller.reports(access.voters)
+        heads = {name: each.head for name, each in reports.items()}
+        while (name := most_advanced(heads)) and (head := heads.pop(name)) and head.version:
+            (store,) = (each for each in access.voters if each.name == name)
+            try:
+                with (
+                    tempfile.TemporaryDirectory() as scratch,
+                    contextlib.closing(Copy(Path(scratch) / "ledger.sqlite")) as copy,
+                ):
+                    await copy.open()
+                    take = partial(copy.take, epoch=head.epoch, is_new=True)
+                    await send(partial(caller.snapshot, store), None, take)
+                    return _revoked_in(copy)[0]
+            except (StoreError, DamagedCopyError, sqlite3.Error, OSError) as error:
+                logger.warning("the revocations that %s knows cannot be read: %s", name, error)
+    return set()
+
+
+def _revoked_in(copy: Copy) -> tuple[set[bytes], int]:
+    """The entries of the list, and its version."""
+    entries: set[bytes] = set()
+    version = EMPTY
+    while found := copy.apply([[Read(REVOKED_LOG, version, None)]])[0].answers[0].found:
+        version = found[-1][0]
+        for _, record in found:
+            entries.update(msgspec.msgpack.decode(record, type=Write).entries)
+    return entries, version
