@@ -11,3 +11,5 @@
 **Test.** `tests/targets/test_kestrel_bugs.py::test_a_trigger_breaks_its_invariant_and_is_noted`, and the two tests of long replays in `tests/replay/test_driver.py`. The first of those two needs a miss, so it still fails on one core beside two busy loops, where every miss is rightly inconclusive.
 
 An independent check found the new tests somewhat weaker. So only a replay that was short of CPU is now replaced, and `test_a_long_replay_wins_a_race_of_a_few_milliseconds` still replays the bare race.
+
+**Later.** At a load of 130 on 32 cores, `test_a_search_that_is_stopped_twice_still_ends_at_the_cause` missed the same race in all three replays of its result. That result came back in 10 of 10 replays on free cores, and in 48 of 60 on crowded ones. Some misses came after the master had read the FEATURES_REPLY, so the 5 ms are not their only cause: a master that gets its core late probably reads its two switches' connections in the other order. The bug did not fire, so those misses are true. The test is as it was, and can still fail on such a machine.

@@ -95,14 +95,16 @@ def test_a_new_tunnel_key_leaves_flows_that_a_recompute_removes(tmp_path: Path) 
     assert "a recompute removes flows" in violation_of(tmp_path, [*THREE_VMS, new_key])
 
 
+@pytest.mark.timeout(1800)
 def test_the_crash_on_a_freed_datapath_is_dug_out_of_other_inputs(tmp_path: Path) -> None:
+    """The search is held to a number of replays, since each takes about 8 s of CPU time."""
     cause = (OVN / "scenarios" / "freed-datapath.jsonl").read_text().splitlines()
     noise = [line for line in EVERY_INPUT if re.search("security|compact|deny|disable", line)]
     unchecked = ("--env", "UNCHECKED=recompute,reach")
     said = violation_of(tmp_path, [*noise, *cause], *unchecked)
     assert said.startswith("crash: process ovn-controller") and "signal 11" in said
     out = tmp_path / "minimal.trace"
-    as_json("minimize", tmp_path / "run.trace", "-o", out, "--jobs", "2")
+    assert as_json("minimize", tmp_path / "run.trace", "-o", out, "--jobs", "2")["replays"] <= 250
     assert as_json("verify", out)["inputs"] <= 6
 
 

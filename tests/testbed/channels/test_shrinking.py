@@ -9,6 +9,7 @@ from tests.cli.test_commands import as_json, winnow
 # Each replica has a store, and a client that dies if it loses its connection to that store. So a
 # crash of the whole replica does no harm, and only a fault that is narrowed to the store does.
 # A client that starts while its store is down waits for it, or it would have a second bug.
+# And it dies with the same words if its connection is reset, as when the store never accepted it.
 TARGET = """
 replicas = 2
 command = ["{python}", "{here}/toy.py", "{replica}", "{openflow_port}", "{peer_port}", "{peers}"]
@@ -28,7 +29,9 @@ needs = ["store"]
 command = ["{python}", "-c", '''import socket, time
 host, port = "{store_address}".split(":")
 while (store := socket.socket()).connect_ex((host, int(port))): time.sleep(0.1)
-for line in store.makefile(): print("connected")
+try:
+    for line in store.makefile(): print("connected")
+except ConnectionError: pass
 raise SystemExit("fatal: lost the store")''']
 ready = { log = "connected" }
 """
