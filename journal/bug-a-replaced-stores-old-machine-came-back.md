@@ -42,11 +42,16 @@ Three more faults came to light, the first in an independent check of the fix:
 
 **Fix.** An upload says, in a header, at which addresses its caller lists the stores. If a store lists others, both in the configuration that it runs with and in the file as it is now, or if the header is missing, it answers only once two of the other stores that it lists have confirmed a copy (`blobs/counting.py`). A caller that has used the old machine finds the two stores slow, and sends the blob to further ones, as every release does. No store has to remember the old address, and it works for workers too. Now none of 40 blobs had under three copies.
 
+An independent check of that fix found two faults for callers of an earlier release, which are mended:
+
+- A blob of 400 MB was refused after minutes if one store was paused. The two sound stores gave up after 12 s, before the caller had asked a fourth. Now the wait grows by a second for each 5 MB, and the store sends `102 Processing` meanwhile, so that the caller does not take it for silent.
+- A deleted trace was refused once if a store with its tombstone was lost, since the stores without one waited for copies that could not come. Now a waiting store asks the others for a tombstone, and answers as if it had one itself.
+
 Having the store send the blob on by itself was built first. It needed more code, let a worker use the stores' own slots on other stores, and was no faster.
 
 **Test.** `tests/farm/blobs/test_counting.py`, and `test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob`.
 
-**Cost.** Nothing for a node of this release that has the stores' addresses. Any other pays until it is upgraded or restarted, in every rolling upgrade from an earlier release too, since each of its copies is read back twice more. With five stores and the caller on four busy cores, a small upload took 48 ms in place of 12, and four callers of 5 MB each saved 2.7 GB a minute in place of 5.2. With the stores overloaded, a third to a fifth got through. While a store is frozen or cut off, each of its uploads may take a second longer. An upload is refused if the other copies are not confirmed within 12 s, as when the stores cannot reach each other's blob servers, or cannot read a very large blob back in that time. So a store that was given an old configuration by mistake does not count its replaced peer towards the three.
+**Cost.** Nothing for a node of this release that has the stores' addresses. Any other pays until it is upgraded or restarted, in every rolling upgrade from an earlier release too, since each of its copies is read back twice more. With five stores and the caller on four busy cores, a small upload took 48 ms in place of 12, and four callers of 5 MB each saved 2.7 GB a minute in place of 5.2. With the stores overloaded, a third to a fifth got through. While a store is frozen or cut off, each of its uploads may wait until the caller asks another, which it does after a second and one more for each 30 MB. An upload is refused if the other copies are not confirmed within 12 s and one more for each 5 MB, as when the stores cannot reach each other's blob servers. So a store that was given an old configuration by mistake does not count its replaced peer towards the three.
 
 ## What is left
 

@@ -7,6 +7,7 @@ import subprocess
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec import structs
@@ -14,7 +15,7 @@ from msgspec import structs
 from bench.storage.blob_rig import STORES, BlobRig, blob_servers, stocks_of
 from winnow.farm.blobs import remote
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.blobs.remote import by_preference, remote_stores
+from winnow.farm.blobs.remote import RemoteStore, by_preference, remote_stores
 from winnow.farm.blobs.sealed import Key, seal
 from winnow.farm.config import COPIES, Access
 from winnow.farm.operate.configure import STORE_FILE
@@ -112,3 +113,34 @@ async def test_a_store_counts_nothing_for_a_caller_that_has_its_next_configurati
     data = TRACES[0]
     async with remote_stores(with_store1_elsewhere(rig.farm.coordinator.access)) as stores:
         await stores[4].save(Key(blob_id(data)), seal(data, manifest_of(data)))
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_stores_wait_for_a_caller_that_is_slow_to_ask_another_for_a_large_blob(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, tls: bool
+) -> None:
+    """The third upload begins later than a caller would bear a silent store."""
+    data = bytes(100 * 10**6)
+    order, save = by_preference(STORES, blob_id(data)), RemoteStore.save
+
+    async def save_late(store: RemoteStore, *arguments: Any) -> None:
+        await asyncio.sleep(remote.SILENCE_S + 3 if store.name == order[3] else 0)
+        await save(store, *arguments)
+
+    monkeypatch.setattr(remote, "ADDRESSES_HEADER", "Ignored")
+    monkeypatch.setattr(RemoteStore, "save", save_late)
+    async with blob_servers(tmp_path, tls=tls) as rig, rig.client() as blobs:
+        rig.kill(order[0], order[4])
+        assert len(rig.copies(await blobs.put(data))) == COPIES
+
+
+@pytest.mark.usefixtures("any_release")
+async def test_a_deleted_blob_can_be_saved_again_while_a_store_with_its_tombstone_is_lost(
+    rig: BlobRig,
+) -> None:
+    """The two stores that have no tombstone would wait for copies that cannot come."""
+    async with rig.client() as blobs:
+        deleted = blob_id(TRACES[0])
+        await blobs.delete(deleted)
+        rig.kill(by_preference(STORES, deleted)[0])
+        assert await blobs.get(await blobs.put(TRACES[0])) == TRACES[0]

@@ -15,6 +15,7 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
+from winnow.farm.blobs.folder import WasDeletedError
 from winnow.farm.blobs.remote import CallFailedError, RemoteStore, address_hashes, by_preference
 from winnow.farm.blobs.sealed import Key
 from winnow.farm.config import COPIES, AnyConfig, StoreAddress, load_config
@@ -24,8 +25,10 @@ from winnow.trace.errors import BadInputError
 
 # These are not the slots for saving, or two busy stores could each wait for one of the other's.
 COUNTS_AT_ONCE = 64
-# It is less than SILENCE_S, so that the caller is still there to be told the reason.
+# The larger a blob, the later its caller asks a further store, and the longer that upload takes. So
+# the wait for the other copies also gets the time that the blob would take at this rate.
 WAIT_S = 12.0
+WAIT_BYTES_PER_S = 5e6
 # A store that lacks the blob is asked again after a pause, which doubles up to the second figure.
 # Those that come late in the blob's order seldom get it, so they begin with the longest pause.
 FIRST_PAUSE_S = 0.02
@@ -43,13 +46,17 @@ class CopyCounter:
         self._config_path = config_path
         self._slots = Slots(COUNTS_AT_ONCE)
 
-    async def make_sure_of(self, key: Key, callers_hashes: list[str], machine: str | None) -> None:
+    async def make_sure_of(
+        self, key: Key, size_bytes: int, callers_hashes: list[str], machine: str | None
+    ) -> None:
         """Returns once this store may acknowledge the copy that it has just saved."""
         if callers_hashes and await self._are_right(callers_hashes):
             return
+        wait_s = WAIT_S + size_bytes / WAIT_BYTES_PER_S
         try:
-            async with asyncio.timeout(WAIT_S), self._slots.taken_by(machine):
-                await self._wait_for_copies(key)
+            async with asyncio.timeout(wait_s), self._slots.taken_by(machine):
+                if not await self._wait_for_copies(key):
+                    raise WasDeletedError(f"{key} was deleted")
         except TimeoutError:
             raise UnavailableError(
                 "too few of the stores that it lists have got a copy, and the caller has an earlier"
@@ -65,24 +72,34 @@ class CopyCounter:
             return _agree(hashes, config.access.stores)
         return False
 
-    async def _wait_for_copies(self, key: Key) -> None:
+    async def _wait_for_copies(self, key: Key) -> bool:
+        """Returns False if another store has a tombstone for it, so that they may never come."""
         async with asyncio.TaskGroup() as tasks:
             waits = []
             for rank, name in enumerate(by_preference(self._others, key.blob_id)):
                 pause_s = FIRST_PAUSE_S if rank < COPIES - 1 else LONGEST_PAUSE_S
                 waits.append(tasks.create_task(_wait_for_a_copy(self._others[name], key, pause_s)))
             arrivals = asyncio.as_completed(waits)
+            are_there = True
             for _ in range(COPIES - 1):
-                await next(arrivals)
+                are_there = are_there and await next(arrivals)
             for wait in waits:
                 wait.cancel()
+        return are_there
 
 
-async def _wait_for_a_copy(store: RemoteStore, key: Key, pause_s: float) -> None:
+async def _wait_for_a_copy(store: RemoteStore, key: Key, pause_s: float) -> bool:
+    may_have_a_tombstone = True
     while True:
         await asyncio.sleep(pause_s)
         with contextlib.suppress(CallFailedError):
-            return await store.confirm(key)
+            await store.confirm(key)
+            return True
+        if may_have_a_tombstone and pause_s == LONGEST_PAUSE_S:
+            with contextlib.suppress(CallFailedError):
+                if await store.deletions([key]):
+                    return False
+                may_have_a_tombstone = False
         pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
 

@@ -11,7 +11,7 @@ import contextlib
 import errno
 import hmac
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -164,7 +164,8 @@ class BlobServer:
                 await self._save_charged(machine, key, pieces)
         if self.counter is not None:
             hashes = request.headers.get(ADDRESSES_HEADER, "").split()
-            await self.counter.make_sure_of(key, hashes, machine)
+            counting = self.counter.make_sure_of(key, request.content_length or 0, hashes, machine)
+            await _keeping_the_caller_waiting(request, counting)
         return web.Response()
 
     async def _while_admitted(self, request: web.Request) -> AsyncIterator[bytes]:
@@ -292,6 +293,17 @@ class BlobServer:
                 is_behind=self.repairer.is_behind,
             )
         return web.Response(body=msgspec.json.encode(stock))
+
+
+async def _keeping_the_caller_waiting(request: web.Request, work: Awaitable[None]) -> None:
+    """Sends interim answers until the work is done, since a caller gives up on a silent store."""
+    task = asyncio.ensure_future(work)
+    try:
+        while not (await asyncio.wait([task], timeout=SILENCE_S / 3))[0]:
+            await request.writer.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+        task.result()
+    finally:
+        task.cancel()
 
 
 def _key_in(request: web.Request) -> Key:
