@@ -143,13 +143,16 @@ def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Pa
     assert bugs and all(as_json("verify", bug["trace"])["inputs"] == 1 for bug in bugs)
     assert result["coverage"]["failures"]["duplicate"] >= 1
 
-    # The next night in the folder knows the bug: its first failure needs no search.
+    # The next night in the folder knows the bug: its first failure needs no search. It may
+    # first finish a search that the interruption cut off, which says nothing either way.
+    earlier = "|".join(Path(trace).stem[:8] for trace in result["failures"])
+    telling = f"Failure (?!(?:{earlier}) is done)[0-9a-f]+ is "
     with subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True) as night:
         assert night.stderr is not None
-        ending = next(line for line in night.stderr if re.match("Failure [0-9a-f]+ is ", line))
+        ending = next(line for line in night.stderr if re.match(telling, line))
         assert winnow(*command[1:]).returncode == 2, "two nights cannot share a folder"
         night.kill()
-    assert "is a duplicate of" in ending
+    assert re.search(f"is a duplicate of ({earlier})", ending)
     # Nor does a night that was killed keep the one after it from ending on time.
     assert winnow(*command[1:], "--seconds", "1").returncode in (1, 4)
     assert len(list((folder / "failures").iterdir())) >= 3
