@@ -445,6 +445,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Two stores that came back empty while a store was being added left a trace with one copy](bug-stores-with-the-old-list-left-one-copy.md)
 - [Two tests of deadlocks needed an idle machine](bug-two-tests-of-deadlocks-needed-an-idle-machine.md)
 - [Two tests of whole searches failed now and then](bug-two-tests-of-real-searches-failed-now-and-then.md)
+- [The test of a second night failed now and then](bug-the-test-of-a-second-night-failed-now-and-then.md)
 - [What an earlier commit had written was misread, and nothing noticed](bug-records-of-earlier-commits-were-misread.md)
 - [Winnow's own check of the invariants stopped the heartbeats](bug-a-slow-check-stopped-the-heartbeats.md)
 - [Winnow's own clone renamed a target that had no `name`](bug-a-clone-renamed-a-target.md)

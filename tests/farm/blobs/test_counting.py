@@ -45,34 +45,35 @@ def any_release(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch)
         monkeypatch.setattr(remote, "ADDRESSES_HEADER", "Ignored", raising=False)
 
 
-def with_store1_elsewhere(access: Access) -> Access:
-    moved = structs.replace(access.stores[0], host=OTHER_HOST)
-    return structs.replace(access, stores=(moved, *access.stores[1:]))
+def with_store1_elsewhere(access: Access, count: int = 1) -> Access:
+    """With a `count` of over one, the stores that follow store1 are elsewhere too."""
+    moved = [structs.replace(store, host=OTHER_HOST) for store in access.stores[:count]]
+    return structs.replace(access, stores=(*moved, *access.stores[count:]))
 
 
 @contextlib.asynccontextmanager
-async def using_another_store1(rig: BlobRig) -> AsyncIterator[StoredBlobs]:
+async def using_another_store1(rig: BlobRig, count: int = 1) -> AsyncIterator[StoredBlobs]:
     """No store lists this machine or remembers it, and it runs a release that counts nothing."""
-    access = with_store1_elsewhere(rig.farm.coordinator.access)
-    folder = rig.folder / "other"
-    shutil.copytree(rig.folder / "config", folder)
-    config = folder / STORE_FILE
-    config.write_text(config.read_text().replace("127.0.0.1", OTHER_HOST))
+    access = with_store1_elsewhere(rig.farm.coordinator.access, count)
     program = (
         "import runpy; from winnow.farm.blobs import server;"
         " server.CopyCounter = lambda *_: None;"
         " runpy.run_module('winnow.farm.blobs', run_name='__main__')"
     )
-    command = [sys.executable, "-c", program, "--name", "store1"]
-    with subprocess.Popen([*command, "--config", str(config), "--dir", str(folder)]) as server:
-        try:
-            async with connect_blobs(access) as blobs, asyncio.timeout(120):
-                while "store1" not in await stocks_of(blobs):
-                    await asyncio.sleep(0.1)
-            async with connect_blobs(access) as blobs:  # the first one distrusts store1 by now
-                yield blobs
-        finally:
-            server.kill()
+    with contextlib.ExitStack() as servers:
+        for name in STORES[:count]:
+            folder = rig.folder / f"other-{name}"
+            shutil.copytree(rig.folder / "config", folder)
+            config = folder / STORE_FILE
+            config.write_text(config.read_text().replace("127.0.0.1", OTHER_HOST))
+            command = [sys.executable, "-c", program, "--name", name]
+            command += ["--config", str(config), "--dir", str(folder)]
+            servers.callback(servers.enter_context(subprocess.Popen(command)).kill)
+        async with connect_blobs(access) as blobs, asyncio.timeout(120):
+            while not set(STORES[:count]) <= set(await stocks_of(blobs)):
+                await asyncio.sleep(0.1)
+        async with connect_blobs(access) as blobs:  # the first one distrusts store1 by now
+            yield blobs
 
 
 @pytest.mark.usefixtures("any_release")
@@ -83,6 +84,16 @@ async def test_a_machine_that_no_store_lists_counts_as_no_copy(
     rig.kill(*lost)
     async with using_another_store1(rig) as blobs:
         for data in TRACES:
+            assert len(rig.copies(await blobs.put(data))) >= COPIES
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no store of the farm hears of the upload")
+async def test_three_old_machines_that_come_back_together_count_as_no_copies(rig: BlobRig) -> None:
+    traces = (b"trace %d" % number for number in range(1000))
+    old = set(STORES[:COPIES])
+    data = next(it for it in traces if set(by_preference(STORES, blob_id(it))[:COPIES]) == old)
+    async with using_another_store1(rig, COPIES) as blobs:
+        with contextlib.suppress(UnavailableError):
             assert len(rig.copies(await blobs.put(data))) >= COPIES
 
 
