@@ -10,4 +10,4 @@
 
 **Test.** `test_a_file_that_a_command_names_is_carried_whatever_its_name` in `tests/trace/targets/test_target_file.py`.
 
-**Cost.** The digest of such a build changes, and its traces now carry that file, with any secrets in it.
+**Cost.** The digest of such a build changes, and its traces now carry that file, with any secrets in it. So does a hidden stamp of a build by hand, which `prepare` only tests for: the build is then skipped, as with a stamp of any other name. Keep such a stamp in `{state_dir}`.

@@ -6,7 +6,7 @@
 
 **Cause.** The test, and not Winnow. It had interrupted the first night while a search was open. The second night rightly finished that search, before it had found a failure of its own.
 
-**Fix.** The test passes over the end of a search that the first night began. It now also demands that the duplicate is of one of the first night's failures.
+**Fix.** The test passes over the end of a search that the first night began. It now also demands that the duplicate is of a failure for which the first night had a result, as an independent check advised.
 
 **Test.** That one, in `tests/cli/farm/test_night.py`.
 

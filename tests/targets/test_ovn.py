@@ -1,6 +1,7 @@
 """OVN from Debian's packages: its invariants hold and can fail, and a real crash shrinks."""
 
 import json
+import os
 import re
 import shutil
 from pathlib import Path
@@ -95,7 +96,7 @@ def test_a_new_tunnel_key_leaves_flows_that_a_recompute_removes(tmp_path: Path) 
     assert "a recompute removes flows" in violation_of(tmp_path, [*THREE_VMS, new_key])
 
 
-@pytest.mark.timeout(1800)
+@pytest.mark.timeout(600 if len(os.sched_getaffinity(0)) >= 4 else 1800)
 def test_the_crash_on_a_freed_datapath_is_dug_out_of_other_inputs(tmp_path: Path) -> None:
     """The search is held to a number of replays, since each takes about 8 s of CPU time."""
     cause = (OVN / "scenarios" / "freed-datapath.jsonl").read_text().splitlines()

@@ -146,13 +146,14 @@ def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Pa
     # The next night in the folder knows the bug: its first failure needs no search. It may
     # first finish a search that the interruption cut off, which says nothing either way.
     earlier = "|".join(Path(trace).stem[:8] for trace in result["failures"])
+    known = "|".join(trace.stem[:8] for trace in (folder / "results").iterdir())
     telling = f"Failure (?!(?:{earlier}) is done)[0-9a-f]+ is "
     with subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True) as night:
         assert night.stderr is not None
         ending = next(line for line in night.stderr if re.match(telling, line))
         assert winnow(*command[1:]).returncode == 2, "two nights cannot share a folder"
         night.kill()
-    assert re.search(f"is a duplicate of ({earlier})", ending)
+    assert re.search(f"is a duplicate of ({known})", ending)
     # Nor does a night that was killed keep the one after it from ending on time.
     assert winnow(*command[1:], "--seconds", "1").returncode in (1, 4)
     assert len(list((folder / "failures").iterdir())) >= 3
