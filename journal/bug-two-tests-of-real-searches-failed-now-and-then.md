@@ -14,3 +14,5 @@
 **Test.** Those two, in `tests/targets/test_ovn.py` and `tests/testbed/channels/test_shrinking.py`.
 
 **Cost.** On fewer than four cores, the test of OVN no longer fails if replays only become slower, unless they become about three times as slow.
+
+**Not mended.** `test_a_new_tunnel_key_leaves_flows_that_a_recompute_removes` once saw no violation, on an overloaded machine. That run took four times as long as usual, and warned that Winnow had been frozen for 0.6 s. The cause was not found. OVN may have recomputed its flows by itself, or the target's `recompute` check may have had no answer in time, which it takes for a pass.
