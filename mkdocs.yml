@@ -49,6 +49,7 @@ nav:
       - docs/farm-design.md
       - docs/blobs.md
       - docs/guarantees.md
+      - docs/limits.md
       - docs/promises.md
       - docs/checking-a-farm.md
       - docs/performance.md
