@@ -68,7 +68,7 @@ def test_the_published_trigger_is_the_one_in_the_corpus(bug: str) -> None:
 
 
 def test_between_them_the_bugs_break_every_invariant() -> None:
-    assert {bug.invariant for bug in BUGS.values()} == set(INVARIANTS)
+    assert {bug.invariant for bug in BUGS.values()} == set(INVARIANTS) - {"exception"}
 
 
 def test_the_two_target_files_differ_only_in_their_bugs() -> None:

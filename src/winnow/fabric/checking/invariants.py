@@ -72,7 +72,7 @@ class Checker:
     def _witnesses_against(self, name: str) -> tuple[Witness, ...]:
         network = self._network
         match name:
-            case "crash":  # the testbed notices that, since it watches the processes
+            case "crash" | "exception":  # the testbed notices those, since it watches the processes
                 return ()
             case "one-master":
                 return tuple(

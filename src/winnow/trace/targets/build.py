@@ -7,6 +7,7 @@ from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
@@ -39,7 +40,7 @@ def build_of(target: Target) -> Build:
     A field that has its default value is left out of the hash. Otherwise a new setting in a later
     version of Winnow would change the identity of every build.
     """
-    blank = Target(name="", command=())
+    target, blank = map(_without_exception, (target, Target(name="", command=())))
     content = {
         name: value
         for name, value in msgspec.structs.asdict(target).items()
@@ -47,6 +48,12 @@ def build_of(target: Target) -> Build:
     }
     digest = hashlib.sha256(msgspec.msgpack.encode(content, order="sorted")).hexdigest()
     return Build(digest, target.label[:MAX_LABEL_LENGTH])
+
+
+def _without_exception(target: Target) -> Target:
+    """The default invariants of a stored build may lack this one, though its file is the same."""
+    names = tuple(name for name in target.check.invariants if name != "exception")
+    return replace(target, check=replace(target.check, invariants=names))
 
 
 def decode_build(data: bytes) -> Target:
@@ -69,7 +76,7 @@ def labelled(target: Target, path: Path, label: str | None) -> Target:
     label = _git_commit_of(path) if label is None else label
     if len(label) > MAX_LABEL_LENGTH or not label.isprintable():
         raise BadInputError(f"a build's label is one line of at most {MAX_LABEL_LENGTH} characters")
-    return msgspec.structs.replace(target, label=label)
+    return replace(target, label=label)
 
 
 def _git_commit_of(path: Path) -> str:

@@ -18,7 +18,10 @@ from winnow.trace.targets.processes import ChannelSpec, Command, OpenFlowSpec, P
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 
 # In the order in which they are reported, when several are violated at once.
-INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
+INVARIANTS = ("crash", "exception", "one-master", "loop", "isolation", "blackhole")
+NEVER = "never"  # the invariant that a line breaks if it matches a pattern under that key
+# These are watched all the time, and one sighting is a violation, whatever faults are in force.
+AT_ONCE = ("crash", "exception", NEVER)
 
 # In a replay on another build that an earlier version saved, this folder under {here} holds the
 # files of the recorded build. Now they are in `Target.recorded`.
@@ -87,6 +90,14 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     # While unset it is no part of a build's digest, so that older builds keep their digests.
     members: tuple[str, ...] | UnsetType = UNSET
     declared: tuple[DeclaredInvariant, ...] = ()  # the file's [[invariant]] tables
+    # Patterns that no line of the output or the logs may match. Unset for the same reason.
+    never: tuple[str, ...] | UnsetType = UNSET
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        """Every invariant that a violation may name."""
+        declared = (each.name for each in self.declared)
+        return (*self.invariants, *([NEVER] if self.never else []), *declared)
 
 
 class Switches(Struct, frozen=True, forbid_unknown_fields=True):

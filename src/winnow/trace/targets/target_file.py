@@ -302,6 +302,11 @@ def _check_invariants(check: Check) -> None:
         check_traffic(traffic, ("check", "traffic", index))
     for index, rule in enumerate(check.reach):
         check_traffic(rule.traffic, ("check", "reach", index, "traffic"))
+    for index, pattern in enumerate(check.never or ()):
+        _check_pattern(pattern, ("check", "never", index))
+        if re.search(pattern, ""):
+            remedy = "put a word of the forbidden line in it"
+            raise FlawError(("check", "never", index), f"this matches an empty line ({remedy})")
     for index, name in enumerate(check.invariants):
         keys = ("check", "invariants", index)
         file, _, function = name.partition(":")
