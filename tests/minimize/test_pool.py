@@ -46,7 +46,7 @@ def test_packing_a_bundle_leaves_no_compressor_for_a_forked_process_to_collect(
     (tmp_path / "build/controller").write_text("code")
     program = """
 import gc, pathlib
-from winnow.trace.targets.archive import pack
+from winnow.builds.archive import pack
 gc.disable()
 pack(pathlib.Path("build"), pathlib.Path("archive"))
 assert not any(type(each).__name__ == "TarFile" for each in gc.get_objects())

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from bench.farm.rig import local_farm, wait_until
 from tests.cli.test_commands import as_json, winnow
+from winnow.builds.bundles import INSTALLS_VARIABLE
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.minimize.certificate import verify
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.targets.bundles import INSTALLS_VARIABLE
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 

@@ -15,6 +15,7 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
+from winnow.builds import bundles
 from winnow.farm.api import shapes
 from winnow.farm.config import Right
 from winnow.farm.jobs import Job, Receipt
@@ -25,7 +26,6 @@ from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
-from winnow.trace.targets import bundles
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Bundle, Target
 

@@ -9,8 +9,8 @@ import shutil
 from pathlib import Path
 from typing import BinaryIO
 
+from winnow.builds import bundles
 from winnow.trace.saving import save, saving
-from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Bundle
 
 MAGIC = b"\x89WINNOW+"

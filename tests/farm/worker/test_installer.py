@@ -9,13 +9,13 @@ import pytest
 
 from bench.farm.standin import TARGET
 from tests.farm.store.memory import MemoryStorage
+from winnow.builds import bundles
+from winnow.builds.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.farm.worker import installer as installers
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.processes.installs import install, installed_folder
-from winnow.trace.targets import bundles
-from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.targets.target import Target
 
 

@@ -14,6 +14,7 @@ import pytest
 
 from tests.docs.guides import ROOT
 from tests.farm.store.memory import MemoryStorage
+from winnow.builds import bundles
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
 from winnow.farm.store.interface import Blobs
@@ -23,7 +24,6 @@ from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.trace.removal import locked, remove_folder
-from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Check, Target, TargetFile
 from winnow.trace.topologies.topology_file import load_topology
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from bench.corpus import make_case
 from tests.farm.store.memory import MemoryStorage
 from tests.minimize.test_certificate import CLAIM, LOGS, batch
+from winnow.builds import bundles
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis, first_guess_in
 from winnow.farm.jobs import Campaign, CampaignPlan, Receipt
@@ -46,7 +47,6 @@ from winnow.testbed.processes.memory import MemoryWatch
 from winnow.trace.events import Input, Summary
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.targets import bundles
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology

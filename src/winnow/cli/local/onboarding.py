@@ -7,12 +7,12 @@ from typing import Annotated
 import typer
 from msgspec.structs import asdict
 
+from winnow.builds.bundles import unpacked_folder
 from winnow.cli import options
 from winnow.cli.output import Status, example, finish, note, printable
 from winnow.onboarding.template import target_text
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover, read_trace_bytes
-from winnow.trace.targets.bundles import unpacked_folder
 from winnow.trace.topologies.topology_file import NO_TOPOLOGY, load_topology
 
 app = typer.Typer()

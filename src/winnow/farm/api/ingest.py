@@ -8,6 +8,7 @@ from typing import Annotated
 from fastapi import Path as InPath
 from fastapi import Query, Request
 
+from winnow.builds.records import MAX_BUNDLE_BYTES
 from winnow.farm.api import shapes
 from winnow.farm.api.common import Bugs, Farm, Key, Submitter
 from winnow.farm.api.intake import receive
@@ -18,7 +19,7 @@ from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import MAX_LABEL_LENGTH
-from winnow.trace.targets.target import MAX_BUNDLE_BYTES, Target
+from winnow.trace.targets.target import Target
 
 router = JsonRouter(prefix="/v1")
 

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from winnow.builds.bundles import locks_folder
 from winnow.farm.tasks import start_watched
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
@@ -24,7 +25,6 @@ from winnow.testbed.processes.idleness import are_stopped
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.reaper import descendants
 from winnow.trace.removal import remove_folder
-from winnow.trace.targets.bundles import locks_folder
 
 ABORT_PATIENCE_S = 1.0
 MEASURE_EVERY_S = 0.25

@@ -10,14 +10,13 @@ from contextlib import ExitStack, suppress
 from itertools import filterfalse
 from pathlib import Path
 
+from winnow.builds import bundles, install_copies
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.testbed.errors import StartError
-from winnow.testbed.processes import install_copies
 from winnow.testbed.processes.installs import install, installed_folders, is_installed
 from winnow.trace.removal import remove_folder
-from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Bundle, Target
 
 # How package managers find a mirror, a proxy and the certificates for them.

@@ -15,11 +15,11 @@ from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from pathlib import Path
 
+from winnow.builds.bundles import INSTALLS_VARIABLE, installs_folder, locks_folder
 from winnow.farm.config import JobLimits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder, locks_folder
 
 LEAST_FREE_BYTES = 16 * 2**20
 

@@ -15,14 +15,14 @@ from pathlib import Path
 
 import msgspec
 
+from winnow.builds import bundles
+from winnow.builds.bundles import INSTALLS_VARIABLE, installs_folder
+from winnow.builds.install_copies import keep_copy
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import StartError
-from winnow.testbed.processes.install_copies import keep_copy
 from winnow.testbed.processes.process import Process
 from winnow.trace.removal import remove_folder
-from winnow.trace.targets import bundles
-from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import files_named_in, unpack_files

@@ -15,12 +15,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from winnow.builds import bundles
 from winnow.testbed.processes.installs import installed_folder
 from winnow.testbed.processes.own_imports import OwnImports
 from winnow.testbed.processes.recorded_folder import RecordedFolder
 from winnow.trace.errors import BadInputError
 from winnow.trace.removal import locked, remove_folder
-from winnow.trace.targets import bundles
 from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
 from winnow.trace.topologies.topology import Topology

@@ -9,6 +9,8 @@ from typing import Annotated
 from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import force_setattr, replace
 
+from winnow.builds.records import Bundle as Bundle
+from winnow.builds.records import TargetFile as TargetFile
 from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
@@ -45,7 +47,6 @@ _LARGEST_SCRIPT_BYTES = 1 << 18
 # A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
 # and few controllers could mend that damage within their grace.
 DROPS_PER_BURST = 2
-MAX_BUNDLE_BYTES = 32 * 2**30
 
 # Longer than anyone waits, and so short that no sum or multiple of such times is infinite.
 _LONGEST_S = 1e100
@@ -55,7 +56,6 @@ TimeLimit = Annotated[
 ]
 Seconds = Annotated[float, limited("is no duration (give seconds, 0 or more)", ge=0, le=_LONGEST_S)]
 Count = Annotated[int, limited("is no count (choose 0 or more)", ge=0)]
-_BundleBytes = Annotated[int, limited("is too large for a bundle", ge=0, le=MAX_BUNDLE_BYTES)]
 
 
 # The [peers] table describes the connections to {peer_port}, as it would those to any other port.
@@ -114,20 +114,6 @@ class Fingerprints(Struct, frozen=True):
 
     periodic: tuple[str, ...] = ()
     not_periodic: tuple[str, ...] = ()
-
-
-class TargetFile(Struct, frozen=True):
-    path: str  # relative, and never leading out of the target's folder
-    content: bytes
-    executable: bool = False
-
-
-class Bundle(Struct, frozen=True):
-    """A build too large to travel in each trace: an archive of a folder, named by its hash."""
-
-    blob_id: Annotated[str, limited("is no hash", pattern=r"^[0-9a-f]{64}\Z")]
-    size_bytes: _BundleBytes
-    unpacked_bytes: _BundleBytes
 
 
 class Settings(Struct, frozen=True):

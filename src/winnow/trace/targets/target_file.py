@@ -10,13 +10,14 @@ from typing import Any, Literal
 
 from msgspec import Struct, field, structs
 
+from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
+from winnow.builds.records import MAX_BUNDLE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
 from winnow.trace.positions import toml_line
 from winnow.trace.saving import note_input
 from winnow.trace.scenarios.kinds import FAULT_KINDS
 from winnow.trace.targets import target as records
-from winnow.trace.targets.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.trace.targets.declaration_checks import check_declarations
 from winnow.trace.targets.declarations import FROM_TOPOLOGY, DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -263,8 +264,8 @@ def _packed(folder: Path, targets_folder: Path) -> Bundle:
         bundle = pack_bundle(folder.resolve())
     except OSError as error:
         raise FlawError(("bundle",), f"cannot pack {folder}: {error}") from error
-    if max(bundle.size_bytes, bundle.unpacked_bytes) > records.MAX_BUNDLE_BYTES:
-        raise FlawError(("bundle",), f"a bundle holds at most {records.MAX_BUNDLE_BYTES >> 30} GiB")
+    if max(bundle.size_bytes, bundle.unpacked_bytes) > MAX_BUNDLE_BYTES:
+        raise FlawError(("bundle",), f"a bundle holds at most {MAX_BUNDLE_BYTES >> 30} GiB")
     return bundle
 
 

@@ -30,11 +30,11 @@ from urllib.parse import unquote
 
 import msgspec
 
+from winnow.builds import archive
+from winnow.builds.records import Bundle
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id, is_blob_id
 from winnow.trace.removal import locked, remove_folder
-from winnow.trace.targets import archive
-from winnow.trace.targets.target import Bundle
 
 INSTALLS_VARIABLE = "WINNOW_INSTALLS"
 

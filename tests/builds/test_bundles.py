@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 import zstandard
 
+from winnow.builds import archive, bundles
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets import archive, bundles
 from winnow.trace.targets.target import Bundle
 from winnow.trace.targets.target_file import load_target
 

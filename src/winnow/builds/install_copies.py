@@ -20,7 +20,7 @@ from pathlib import Path
 from urllib.parse import quote, unquote_to_bytes
 from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile, ZipInfo
 
-from winnow.trace.targets.bundles import SPARE_BYTES, draft_file, files_in
+from winnow.builds.bundles import SPARE_BYTES, draft_file, files_in
 
 _CHUNK_BYTES = 2**20
 _UNREADABLE = (OSError, BadZipFile, zlib.error, EOFError, ValueError, RuntimeError)

@@ -1,0 +1,1 @@
+"""Keeps the files of controllers' builds on this machine, frozen and named by their hashes."""

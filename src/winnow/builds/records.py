@@ -1,0 +1,25 @@
+"""The parts of a build that a target holds or names."""
+
+from typing import Annotated
+
+from msgspec import Struct
+
+from winnow.trace.flaws import limited
+
+MAX_BUNDLE_BYTES = 32 * 2**30
+
+_BundleBytes = Annotated[int, limited("is too large for a bundle", ge=0, le=MAX_BUNDLE_BYTES)]
+
+
+class TargetFile(Struct, frozen=True):
+    path: str  # relative, and never leading out of the target's folder
+    content: bytes
+    executable: bool = False
+
+
+class Bundle(Struct, frozen=True):
+    """A build too large to travel in each trace: an archive of a folder, named by its hash."""
+
+    blob_id: Annotated[str, limited("is no hash", pattern=r"^[0-9a-f]{64}\Z")]
+    size_bytes: _BundleBytes
+    unpacked_bytes: _BundleBytes
