@@ -26,6 +26,15 @@ class StoreAddress(Section, frozen=True):
     route_port: int
     ledger_port: int
     blob_port: int
+    zone: str = ""
+    # These two say which machine is meant, whatever its address or its disk. Each replacement gets
+    # the next incarnation and a new random key. The key is no secret.
+    incarnation: int = 0
+    key: str = ""
+
+    @property
+    def identity(self) -> str:
+        return f"{self.name}/{self.incarnation}/{self.key}"
 
 
 class Identity(Section, frozen=True):
@@ -45,14 +54,20 @@ class Access(Struct, forbid_unknown_fields=True):
     ledger_secret: str = ""  # opens the ledger, so workers do not get it
     authority: str | None = None  # the certificate of the stores' CA, as PEM. It turns TLS on
     has_bucket: bool = False  # if so, the stores pass blobs on to S3, and keep no copies
+    voter_count: Literal[5, 6] = 5
+
+    def __post_init__(self) -> None:
+        if self.voter_count == 6 and len(self.stores) < 6:
+            raise ValueError(f"voter_count is 6, but only {len(self.stores)} stores are listed")
 
     @property
     def voters(self) -> tuple[StoreAddress, ...]:
-        """The first five stores, which hold the replicated log and run NATS.
+        """The first stores, which hold the replicated log and run NATS. Others hold only files."""
+        return self.stores[: self.voter_count]
 
-        Others hold only files.
-        """
-        return self.stores[:REPLICAS]
+    @property
+    def quorum(self) -> int:
+        return quorum_of(self.voter_count)
 
     @property
     def crowded_host(self) -> str | None:
@@ -193,6 +208,11 @@ class AnyConfig(Struct, frozen=True):
 
 
 Config = TypeVar("Config", bound=Struct)
+
+
+def quorum_of(voter_count: int) -> int:
+    """How many voters must agree: three of five, or four of six."""
+    return voter_count // 2 + 1
 
 
 def host_and_port(host: str, port: int) -> str:

@@ -29,7 +29,9 @@ async def caller_of(
 ) -> AsyncIterator[Caller]:
     async with RawTestServer(answer) as server:
         assert server.port is not None
-        store = StoreAddress("store1", "127.0.0.1", *[server.port] * 4)
+        store = StoreAddress(
+            "store1", "127.0.0.1", server.port, server.port, server.port, server.port
+        )
         access = Access(farm_id="farm", stores=(store,), role="coordinator", password="key")
         async with contextlib.aclosing(Caller(access)) as caller:
             yield caller
