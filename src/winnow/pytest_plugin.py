@@ -155,7 +155,9 @@ def _ruled_out(trace: "Trace") -> set[str]:
 
     check = trace.header.target.check
     names = {*check.invariants, *(each.name for each in check.declared)}
-    if names <= {"crash", *trace.summary.idle_invariants}:
+    from winnow.trace.targets.target import AT_ONCE
+
+    if names <= {*AT_ONCE, *trace.summary.idle_invariants}:
         return set()
     seen = {each.name for each in trace.records if isinstance(each, StateChange)}
     demanding = (each for each in check.declared if each.needs != "majority")

@@ -8,6 +8,7 @@ from tests.fixes.builds import CRASH, RECORDED, FakeBuild, checked
 from winnow.diagnosis.record import Course, Diagnosis
 from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
 from winnow.replay.attempt import Attempt, Tally
+from winnow.trace.outcome import Reason
 
 BAD, GOOD = FakeBuild(1.0), FakeBuild()
 
@@ -136,7 +137,7 @@ def test_a_neighbours_hit_is_another_bug_only_if_it_is_unlike_the_result_and_the
 
 
 HIT, CLEAN = Attempt("reproduced", ""), Attempt("missed", "")
-SPUN = Attempt("inconclusive", "", reason="it spun", is_controllers_doing=True)
+SPUN = Attempt("inconclusive", "", reason="it spun", cause=Reason.HANG)
 CRASHED = Attempt("missed", "", violation=CRASH)
 
 
@@ -162,7 +163,7 @@ def test_the_new_build_may_go_wrong_only_as_the_old_one_does_and_no_more_often(
 
 def test_stray_elections_of_the_old_build_do_not_excuse_a_new_one_that_hangs() -> None:
     def unjudged(reason: str) -> Attempt:
-        return Attempt("inconclusive", "", reason=reason, is_controllers_doing=True)
+        return Attempt("inconclusive", "", reason=reason, cause=Reason.HANG)
 
     old = [unjudged("the master changed at 1.2 s, unprovoked")] * 2 + [HIT] * 99
     hung = unjudged("after input 0, replica 0 was busy for 3 s without a pause")

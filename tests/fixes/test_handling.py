@@ -24,6 +24,7 @@ from winnow.replay.driver import Replayer
 from winnow.testbed.failed_inputs import FailedInputs, RecordedFailures
 from winnow.testbed.options import Way
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.processes import ProcessSpec, Readiness
@@ -49,7 +50,7 @@ def replayed(trace: Path, new: Path) -> Attempt:
     for _ in range(10):
         (attempt,) = api.replay(trace, target=new).attempts
         print(attempt.outcome, attempt.reason)  # pytest shows it if the test fails
-        if attempt.outcome != "inconclusive" or attempt.is_controllers_doing:
+        if attempt.outcome != "inconclusive" or attempt.is_unknown:
             return attempt
     raise AssertionError(attempt.reason)
 
@@ -270,7 +271,7 @@ def test_a_run_with_patterns_that_may_no_longer_fit_can_only_show_the_bug() -> N
     assert as_counted(hit, way, lacks_a_leader=True) == Attempt("missed", "")
     spoilt = Attempt("inconclusive", "")
     assert as_counted(spoilt, way).outcome == "inconclusive", "the machine's doing clears no build"
-    for other in (replace(hit, outcome="missed"), replace(spoilt, is_controllers_doing=True)):
+    for other in (replace(hit, outcome="missed"), replace(spoilt, cause=Reason.HANG)):
         assert as_counted(other, way) == Attempt("missed", "")
 
 

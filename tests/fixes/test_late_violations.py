@@ -27,7 +27,7 @@ def test_a_build_that_only_puts_the_violation_off_has_not_fixed_it(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     # On a busy machine a replay with no violation is rightly inconclusive, whatever the build.
-    monkeypatch.setattr(Strain, "trouble", "")
+    monkeypatch.setattr(Strain, "trouble", None)
     trace = api.record(_resigning_after(0.0), "ring:4", [LINK_DOWN])
     assert Replayer(trace, _resigning_after(0.6)).attempt().outcome == "reproduced"
     mended = replace(trace.header.target, env={})

@@ -13,6 +13,7 @@ from winnow.minimize.outline import Outline
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Subsequence
 from winnow.replay.graph import END, Edge, sorted_edges
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.topologies.topology import Link, Topology
 from winnow.trace.violation import Violation, Witness
@@ -124,7 +125,7 @@ class Bug:
         seconds = (STARTUP_S + _times_s(subsequence, self.slowness)[END]) * chance.uniform(0.8, 1.5)
         if not self.starts:
             failed = Attempt("inconclusive", identity, reason="it did not start", seconds=seconds)
-            return msgspec.structs.replace(failed, has_run=False, is_controllers_doing=True)
+            return msgspec.structs.replace(failed, has_run=False, cause=Reason.FAILED_START)
         if chance.random() < self.inconclusive_rate:
             return Attempt("inconclusive", identity, reason="starved of CPU", seconds=seconds)
         if subsequence.switches and len(subsequence.switches) < self.least_sound_switches:

@@ -21,6 +21,7 @@ from winnow.minimize.entries import Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
 from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_trace
+from winnow.trace.outcome import Reason
 
 BUG = Bug(10, (frozenset([2, 5]),))
 KEPT = Subsequence((2, 5), orderings=())
@@ -159,7 +160,7 @@ def test_an_old_certificate_that_was_earned_on_a_faster_clock_does_not_claim_rea
 
 def test_a_replay_that_the_controller_kept_from_a_verdict_is_a_miss_that_passes_its_audit() -> None:
     """A farm checks the log of each of the five, and that log still says "inconclusive"."""
-    spun = replace(CLAIM.attempts[0].attempt, outcome="inconclusive", is_controllers_doing=True)
+    spun = replace(CLAIM.attempts[0].attempt, outcome="inconclusive", cause=Reason.HANG)
     log = log_of(BUG, KEPT, spun)
     original = Cover(log.header, replace(log.summary, violation=RECORDED), {})
     original = replace(original, header=replace(log.header, run_id=CLAIM.original.run_id))
@@ -168,4 +169,4 @@ def test_a_replay_that_the_controller_kept_from_a_verdict_is_a_miss_that_passes_
     audit_log(original, KEPT, counted, encode_trace(log))
     claim = replace(CLAIM, attempts=(NumberedAttempt(0, counted), *CLAIM.attempts[1:]))
     assert verify(build_result(claim, LOGS | {0: encode_trace(log)})).reproduced == 3
-    assert for_a_batch(replace(spun, is_controllers_doing=False)).outcome == "inconclusive"
+    assert for_a_batch(replace(spun, cause=Reason.FROZEN)).outcome == "inconclusive"

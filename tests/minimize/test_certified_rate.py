@@ -31,7 +31,7 @@ def test_a_bug_that_comes_one_time_in_three_is_not_certified_as_five_of_five(
         # Only the machine can bring three hits into one batch, by spoiling the runs between them.
         replaced = [it.attempt for it in verify(result.read_bytes()).replaced]
         assert len(replaced) >= 2
-        assert all(each.was_starved or not each.is_controllers_doing for each in replaced), (
+        assert all(each.was_starved or not each.is_unknown for each in replaced), (
             f"the crash comes in one replay of three, but only its hits were counted: {found}"
         )
 

@@ -9,13 +9,14 @@ from tests.minimize.planted import Bug, Run
 from winnow.minimize.entries import Lost, Rate, Started
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
+from winnow.trace.outcome import Reason
 
 CAUSE = (7, 30, 58)
 BUG = Bug(60, (frozenset(CAUSE),))
 FROZEN = Attempt("inconclusive", "", reason="Winnow was frozen", seconds=1.0)
-SPUN = replace(FROZEN, reason="it never finished", is_controllers_doing=True)
-NO_START = replace(SPUN, reason="it did not start", has_run=False)
-FLOODED = replace(NO_START, reason="it flooded", has_flooded=True)
+SPUN = replace(FROZEN, reason="it never finished", cause=Reason.STILL_WORKING)
+NO_START = replace(SPUN, reason="it did not start", has_run=False, cause=Reason.FAILED_START)
+FLOODED = replace(NO_START, reason="it flooded", cause=Reason.FLOOD)
 
 
 @dataclass

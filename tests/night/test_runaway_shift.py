@@ -17,6 +17,7 @@ from winnow.testbed.recorder import record
 from winnow.testbed.settling import hangs
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.events import Summary
+from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
@@ -44,7 +45,11 @@ HANGS = {"loop": "while True: pass", "deadlock": "time.sleep(10**6)"}
 
 @pytest.fixture
 def troubled(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Strain, "trouble", "the machine is overloaded")
+    monkeypatch.setattr(Strain, "trouble", Trouble(Reason.OVERLOADED, "the machine is overloaded"))
+
+
+def _is_proven_to_hang(summary: Summary) -> bool:
+    return summary.outcome.reason is Reason.HANG and summary.outcome.trouble is None
 
 
 def _fuzz(target: Target, events: int = 100) -> Summary:
@@ -59,14 +64,14 @@ def test_a_run_whose_controller_starves_itself_and_hangs_counts_as_unfinished(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(Usage, "is_crowded", False)  # however busy this machine is
-    assert _fuzz(never_restarted(tmp_path, STARVES_ITSELF)).is_controllers_doing
+    assert _is_proven_to_hang(_fuzz(never_restarted(tmp_path, STARVES_ITSELF)))
 
 
 @pytest.mark.usefixtures("troubled")
 @pytest.mark.parametrize("hang", HANGS)
 def test_so_does_one_that_hangs_on_a_troubled_machine(tmp_path: Path, hang: str) -> None:
     summary = _fuzz(never_restarted(tmp_path, ONCE % HANGS[hang]))
-    assert summary.is_controllers_doing and not summary.was_held_up
+    assert _is_proven_to_hang(summary)
 
 
 @pytest.mark.usefixtures("troubled")
@@ -75,7 +80,7 @@ def test_even_if_a_restart_ends_the_hang(tmp_path: Path, hang: str) -> None:
     weights = "[fuzz]\nweights = { drop = 0, hold = 0, controller-pause = 0, partition = 0 }\n"
     settings = make_target(tmp_path / "toy", ONCE % HANGS[hang]) / "target.toml"
     settings.write_text(settings.read_text() + weights)
-    assert _fuzz(load_target(settings), 600).is_controllers_doing
+    assert _is_proven_to_hang(_fuzz(load_target(settings), 600))
 
 
 @pytest.mark.usefixtures("troubled")
@@ -85,7 +90,7 @@ def test_but_not_one_that_was_busy_for_long_only_since_it_got_little_cpu(
     """The kernel is made to say that the replica has got only a hundredth of a core."""
     monkeypatch.setattr(hangs, "used_cpu_s", lambda pids: used_cpu_s(pids) / 100)
     spell = "while time.monotonic() < began_s + 12: pass"
-    assert not _fuzz(never_restarted(tmp_path, ONCE % spell)).is_controllers_doing
+    assert _fuzz(never_restarted(tmp_path, ONCE % spell)).outcome.reason is not Reason.HANG
 
 
 @pytest.mark.usefixtures("troubled")
@@ -108,7 +113,7 @@ def test_nor_one_whose_workers_would_have_shared_that_time_on_an_idle_machine(
 
     monkeypatch.setattr(hangs, "used_cpu_s", more_and_more)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
-    assert not _fuzz(target).is_controllers_doing
+    assert _fuzz(target).outcome.reason is not Reason.HANG
 
 
 @pytest.mark.usefixtures("troubled")
@@ -119,7 +124,7 @@ def test_a_deadlock_counts_once_the_listeners_queue_is_full_too(tmp_path: Path) 
     lines = [Line("link-down", a=1, b=2), SETTLE, *resets, SETTLE, *resets]
     options = Options(watches_out_grace=True)
     summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
-    assert summary.unjudged and summary.is_controllers_doing
+    assert _is_proven_to_hang(summary)
 
 
 @pytest.mark.usefixtures("troubled")
@@ -135,7 +140,7 @@ def test_and_beside_a_replica_that_always_polls_in_a_loop_if_that_has_had_a_core
     target, options = load_target(toy / "target.toml"), Options(watches_out_grace=True)
     lines = [Line("link-down", a=1, b=2)]
     summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
-    assert summary.unjudged and summary.is_controllers_doing == has_a_core
+    assert summary.unjudged and _is_proven_to_hang(summary) == has_a_core
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
@@ -176,7 +181,7 @@ def test_so_does_a_loop_that_sleeps_now_and_then_and_goes_on_reading(tmp_path: P
     target, options = never_restarted(tmp_path, code), Options(watches_out_grace=True)
     lines = [Line("link-down", a=1, b=2)]
     summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
-    assert summary.unjudged and summary.is_controllers_doing
+    assert _is_proven_to_hang(summary)
 
 
 @pytest.mark.xfail(reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
@@ -197,4 +202,4 @@ def test_an_endless_loop_counts_though_it_gets_next_to_no_cpu(
     target, options = never_restarted(tmp_path, ONCE % hang), Options(watches_out_grace=True)
     lines = [Line("link-down", a=1, b=2)]
     summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
-    assert summary.unjudged and summary.is_controllers_doing
+    assert _is_proven_to_hang(summary)

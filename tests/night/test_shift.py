@@ -13,6 +13,7 @@ from winnow.testbed.run import Run
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_trace
+from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.targets.target import TargetFile
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.generators import generate
@@ -78,7 +79,7 @@ def test_one_start_that_fails_among_many_is_counted_against_the_controller(tmp_p
 def test_so_is_an_exit_at_the_start_on_a_busy_machine(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Strain, "trouble", "the machine is overloaded")
+    monkeypatch.setattr(Strain, "trouble", Trouble(Reason.OVERLOADED, "the machine is overloaded"))
     target = load_target(toy_target(tmp_path / "toy", "fickle"))
     shift = Shift(target, generate("ring:4"), 100, 3600, Knowledge())
     assert list(islice(shift.work(1, tmp_path / "run"), 4)) == [None] * 4
@@ -92,7 +93,7 @@ def test_a_replica_that_cannot_start_again_in_mid_run_has_not_failed_at_the_star
         raise StartError("`prepare` has failed")
 
     monkeypatch.setattr(Run, "apply", wipe)
-    monkeypatch.setattr(Strain, "trouble", "")
+    monkeypatch.setattr(Strain, "trouble", None)
     shift = Shift(TRUSTING, generate("ring:4"), 10**6, 0, Knowledge())
     assert list(shift.work(1, tmp_path / "run")) == [None]
     assert (shift.counts.unfinished, shift.counts.unfinished_at_start) == (1, 0)

@@ -16,6 +16,7 @@ from winnow.testbed.recorder import record
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.declarations import DeclaredInvariant
@@ -138,14 +139,14 @@ def test_a_replay_that_the_controller_spoils_says_whose_doing_that_is(
     replayer = Replayer(trace, toy(MODE=mode, grace_s=0.3, startup_s=2))
     monkeypatch.setattr(Usage, "is_crowded", False)  # whatever else runs on this machine
     with monkeypatch.context() as calm:
-        calm.setattr(Strain, "_upset", "")
+        calm.setattr(Strain, "_upset", None)
         calm.setattr("winnow.testbed.channels.poller._STALL_S", inf)
         attempt = replayer.attempt()
-    assert (attempt.outcome, attempt.is_controllers_doing) == ("inconclusive", True)
+    assert (attempt.outcome, attempt.is_unknown) == ("inconclusive", True)
 
     monkeypatch.setattr(Workspace, "is_disk_full", lambda _: True)
     attempt = replayer.attempt()
-    assert (attempt.outcome, attempt.is_controllers_doing) == ("inconclusive", False)
+    assert attempt.is_spoilt and attempt.cause is Reason.DISK_FULL
     assert "is full" in attempt.reason
 
 
@@ -234,4 +235,4 @@ def test_a_port_that_another_program_takes_is_not_held_against_the_controller() 
 
         with pytest.raises(ControllerError, match="another program") as raised:
             record(toy(), RING, lines, None)
-    assert not raised.value.is_controllers_doing
+    assert raised.value.outcome.ending == "lost"

@@ -16,6 +16,7 @@ from winnow.testbed.options import Options
 from winnow.testbed.settling import grace
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.target import Check, Target, TargetFile
 from winnow.trace.targets.target_file import load_target
 
@@ -58,7 +59,7 @@ def calm_machine(monkeypatch: pytest.MonkeyPatch) -> None:
     """On a busy machine a replay with no violation is rightly inconclusive, whatever the controller
     did. These tests are about what it did.
     """
-    monkeypatch.setattr(Strain, "trouble", "")
+    monkeypatch.setattr(Strain, "trouble", None)
 
 
 def only_crash(target: Target) -> Target:
@@ -85,7 +86,7 @@ def test_a_later_fault_does_not_hide_a_deadlock(tmp_path: Path, then: list[objec
 def test_a_build_that_deadlocks_before_a_restart_has_no_clean_replay(tmp_path: Path) -> None:
     trace = run(tmp_path, only_crash(toy(grace_s=0.3)), LINK_DOWN, SETTLE, *RESTART)
     attempt = Replayer(trace, only_crash(toy(MODE="hang", grace_s=0.3))).attempt()
-    assert (attempt.outcome, attempt.is_controllers_doing) == ("inconclusive", True)
+    assert (attempt.outcome, attempt.is_unknown) == ("inconclusive", True)
     assert "replica 0 had stopped reading" in attempt.reason
 
 
@@ -437,7 +438,7 @@ def test_nor_if_there_is_always_something_new_for_it_to_read(tmp_path: Path) -> 
     assert status == 0, errors
 
 
-def test_a_probe_that_ran_out_of_cpu_is_not_the_controllers_doing(
+def test_a_probe_that_ran_out_of_cpu_is_not_taken_for_a_hang(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """While the replica sleeps, the kernel is made to say that it is waiting for a core."""
@@ -447,4 +448,5 @@ def test_a_probe_that_ran_out_of_cpu_is_not_the_controllers_doing(
     summary = run(
         tmp_path, load_target(target), LINK_DOWN, SETTLE, *RESTART, options=WATCHED
     ).summary
-    assert ("starved" in summary.unjudged, summary.is_controllers_doing) == (True, False)
+    assert "starved" in summary.unjudged
+    assert summary.outcome.reason in (Reason.SHORT_OF_CPU, Reason.OVERLOADED)

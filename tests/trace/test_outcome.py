@@ -1,8 +1,13 @@
 """The table that turns the outcomes of runs into verdicts."""
 
+import io
+
 import msgspec
 import pytest
 
+from winnow.trace.blocks import Kind
+from winnow.trace.events import Header, Summary
+from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.outcome import (
     CLEAN,
     FAILED,
@@ -11,8 +16,12 @@ from winnow.trace.outcome import (
     OutcomeTally,
     Reason,
     RunOutcome,
+    Trouble,
     verdict_of,
 )
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.generators import generate
+from winnow.trace.violation import Violation, Witness
 
 
 def among_clean_runs(reason: Reason, times: int = 1, clean: int = 990) -> OutcomeTally:
@@ -52,3 +61,39 @@ def test_tallies_add_up_after_they_have_been_sent() -> None:
     tally.absorb(msgspec.json.decode(msgspec.json.encode(tally), type=OutcomeTally))
     assert (tally.total, tally.judged, tally.count("unknown")) == (4, 2, 2)
     assert tally.examples[Reason.FAILED_START].endswith("no such key")
+
+
+@pytest.mark.parametrize(
+    ("flags", "reason", "is_at_start"),
+    [
+        ({}, Reason.INVARIANTS_HELD, False),
+        ({"unjudged": "at the start, no switch was taken on"}, Reason.UNEXPLAINED, True),
+        ({"unjudged": "after input 2, it starved", "was_held_up": True}, Reason.OVERLOADED, False),
+    ],
+)
+def test_an_earlier_releases_summary_gets_its_outcome_when_it_is_read(
+    flags: dict[str, object], reason: Reason, is_at_start: bool
+) -> None:
+    summary = read_with(flags)
+    assert summary.outcome == RunOutcome(reason, str(flags.get("unjudged", "")), is_at_start)
+
+
+def test_an_earlier_releases_violation_keeps_its_doubt() -> None:
+    violation = Violation("loop", (Witness("loop", "switch 1", "a frame loops"),), 0)
+    summary = read_with({"violation": violation, "doubt": "Winnow was frozen for 2.0 s"})
+    frozen = Trouble(Reason.FROZEN, "Winnow was frozen for 2.0 s")
+    assert summary.outcome == RunOutcome(Reason.VIOLATION, trouble=frozen)
+
+
+def read_with(flags: dict[str, object]) -> Summary:
+    """Reads a trace whose summary has these keys, and checks that it can be written again."""
+    stream = io.BytesIO()
+    writer = TraceWriter(
+        stream, Header("id", "fuzz", 0, Target("toy", ("true",)), generate("ring:4"))
+    )
+    numbers = dict.fromkeys(("events", "inputs", "seconds", "startup_s", "quiet_s"), 1)
+    writer._blocks.write(Kind.ATTACHMENTS, msgspec.msgpack.encode({}))
+    writer._blocks.write(Kind.SUMMARY, msgspec.msgpack.encode({**numbers, **flags}))
+    trace = parse_trace(stream.getvalue())
+    assert parse_trace(encode_trace(trace)).summary == trace.summary
+    return trace.summary

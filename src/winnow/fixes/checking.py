@@ -194,7 +194,7 @@ class PairedReplays:
     def _is_suspect(self, attempt: Attempt) -> bool:
         seen = attempt.violation
         if attempt.outcome != "missed" or seen is None:
-            return attempt.outcome == "inconclusive" and attempt.is_controllers_doing
+            return attempt.outcome == "inconclusive" and attempt.is_unknown
         if self.is_original:  # a long run passes close to many bugs
             return not self._was_a_chance(attempt)
         return self.result is None or seen.invariant == self.violation.invariant
@@ -204,9 +204,7 @@ class PairedReplays:
         """Whether the new build spoils its replays more often than the old one does."""
 
         def spoilt_and_all(attempts: list[Attempt]) -> tuple[int, int]:
-            own = sum(
-                each.outcome != "inconclusive" or each.is_controllers_doing for each in attempts
-            )
+            own = sum(each.outcome != "inconclusive" or each.is_unknown for each in attempts)
             return own - self.chances_in(attempts), own
 
         return evidence.is_commoner(*spoilt_and_all(self.of_new), *spoilt_and_all(self.of_old))
@@ -365,7 +363,7 @@ class BugCheck:
                 return 0
             # On a crowded machine it may never count. The verdict then names a shorter ending.
             spoilt = (each for each in trial.new if each.outcome == "inconclusive")
-            if sum(each.seconds for each in spoilt if not each.is_controllers_doing) > _WASTED_S:
+            if sum(each.seconds for each in spoilt if not each.is_unknown) > _WASTED_S:
                 return 0
         result, own = count(self._result.of_old), count(old)
         known = [result] if result.reproduced else []

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Attempt, Tally
+from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
 
 # A long trace waits for hundreds of messages and has thousands of paths, and some come by chance.
@@ -28,7 +29,7 @@ def unless_blind(attempt: Attempt, invariant: str) -> Attempt:
     if attempt.outcome != "missed" or attempt.violation or invariant not in attempt.idle_invariants:
         return attempt
     reason = f'the invariant "{invariant}" judged nothing'
-    return replace(attempt, outcome="inconclusive", reason=reason, is_controllers_doing=True)
+    return replace(attempt, outcome="inconclusive", reason=reason, cause=Reason.NOTHING_JUDGED)
 
 
 def met_as_many(hits: Sequence[Attempt], new: Sequence[Attempt]) -> bool:
@@ -72,13 +73,13 @@ def is_known(trouble: Attempt, old: Sequence[Attempt]) -> bool:
     alike = (each for each in old if each.outcome == trouble.outcome)
     if seen is not None:
         return any(each.violation and same_violation(each.violation, seen) for each in alike)
-    return any(each.is_controllers_doing and _kind_of(each) == _kind_of(trouble) for each in alike)
+    return any(each.is_unknown and _kind_of(each) == _kind_of(trouble) for each in alike)
 
 
 def _kind_of(unjudged: Attempt) -> str:
     """Says why a replay had no verdict, in words that are the same each time that it happens."""
     if not unjudged.has_run:  # its reason quotes the controller's log
-        return "it flooded" if unjudged.has_flooded else "it did not start"
+        return "it flooded" if unjudged.cause is Reason.FLOOD else "it did not start"
     return re.sub(r"\d[\d.,]*", "", unjudged.reason.partition(":")[0])
 
 

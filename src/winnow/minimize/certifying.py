@@ -21,6 +21,7 @@ from winnow.minimize.passes.orderings import keeping, orderings_of
 from winnow.minimize.scheduler import ReplayScheduler
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Attempt
+from winnow.trace.outcome import Reason
 
 # Every batch is one more chance to pass by luck, so a search may fail only so many.
 _MOST_FAILED_BATCHES = 6
@@ -55,7 +56,7 @@ class Certifying:
         earlier tries at a certificate that failed.
         """
         standing, acceptance = self._ledger.standings[trial.subsequence], self._bench.acceptance
-        if sum(each.attempt.has_flooded for each in standing.replaced) >= _MOST_REPLACED:
+        if sum(each.attempt.cause is Reason.FLOOD for each in standing.replaced) >= _MOST_REPLACED:
             return False
         if trial.has_batch:
             return trial.verdict != "flaky"

@@ -18,6 +18,7 @@ from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.seeds import Seed
+from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.topologies.topology import Topology
 
 
@@ -47,7 +48,7 @@ def outline_of(trace: Trace) -> Outline:
         inputs=inputs,
         startup_s=summary.startup_s,
         end_s=max(summary.seconds - summary.startup_s, steps[-1].at_s if steps else 0.0),
-        grace_s=0.0 if violation.invariant == "crash" else header.target.check.grace_s,
+        grace_s=0.0 if violation.invariant in AT_ONCE else header.target.check.grace_s,
         topology=header.topology,
         doubt=summary.doubt,
         seeds=header.seeds,

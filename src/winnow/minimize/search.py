@@ -407,7 +407,7 @@ class Search:
             f"it comes back, but too seldom to pass 3 of 5 replays ({hits} of {tries}), and "
             "nothing that was tried made it dependable"
         )
-        unjudged = [each.reason for each in lead.attempts if each.is_controllers_doing]
+        unjudged = [each.reason for each in lead.attempts if each.is_unknown]
         return f"{why}; in {len(unjudged)} replays, {unjudged[-1]}" if unjudged else why
 
     def _busy(self, doing: str, lead: Trial) -> list[Entry]:

@@ -25,8 +25,9 @@ from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.options import Options
 from winnow.trace.commands import CommandFate, add_fates
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import AT_THE_START, Summary
+from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
+from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -112,17 +113,18 @@ class Shift:
             fuzzer = Fuzzer(run_seed, self.topology, self.target, self.knowledge)
             try:
                 summary = self._run(fuzzer, run_seed, trace, began_s + self.seconds)
-                is_at_start = summary.unjudged.startswith(AT_THE_START)
+                is_at_start = summary.outcome.is_at_start
             except BadInputError as error:
-                is_machines = isinstance(error, ControllerError) and not error.is_controllers_doing
+                reason = error.reason if isinstance(error, ControllerError) else Reason.UNEXPLAINED
+                is_machines = reason.ending == "lost"
                 if not (counts.runs or counts.unjudged) and (is_machines or not self._begun):
                     raise
                 # A replica that was wiped in mid-run can fail to start too.
                 is_at_start = isinstance(error, StartError) and self._begun == begun
                 why = str(error) or "it was stopped"
-                summary = Summary(0, 0, 0, 0, 0, unjudged=why, is_controllers_doing=not is_machines)
+                summary = Summary(0, 0, 0, 0, 0, obstacle=RunOutcome(reason, why))
             failure = trace.read_bytes() if summary.violation else None
-            self.was_held_up = summary.was_held_up and not failure
+            self.was_held_up = summary.outcome.ending == "lost"
             if failure:
                 fuzzer.learn_of_failure(first_guess_in(parse_cover(failure).attachments))
                 # Other workers report only when their shifts end, so suppose that each has as many.
@@ -153,7 +155,7 @@ class Shift:
 
 def _counts_of(summary: Summary, fuzzer: Fuzzer, is_at_start: bool) -> ShiftCounts:
     if summary.unjudged and not summary.violation:
-        is_unfinished = summary.is_controllers_doing
+        is_unfinished = summary.outcome.ending == "unknown"
         outcome = ShiftCounts.of_unjudged(1, summary.unjudged, is_unfinished=is_unfinished)
         outcome.unfinished_at_start = int(is_unfinished and is_at_start)
     else:

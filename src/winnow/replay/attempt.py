@@ -5,12 +5,13 @@ from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
-from msgspec import Struct
-from msgspec.structs import replace
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import force_setattr, replace
 
 from winnow.diagnosis.record import Diagnosis
 from winnow.replay.graph import Edge
 from winnow.replay.history import History
+from winnow.trace.outcome import CLEAN, Reason, RunOutcome
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
 from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import HostStart
@@ -35,7 +36,7 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
 
     def __post_init__(self) -> None:
         # An int would be a float once it had been sent somewhere, and give another identity.
-        msgspec.structs.force_setattr(self, "seconds", float(self.seconds))
+        force_setattr(self, "seconds", float(self.seconds))
 
 
 class Subsequence(Struct, frozen=True, cache_hash=True):
@@ -154,17 +155,42 @@ class Attempt(Struct, frozen=True):
     history: History | None = None  # of a small candidate: which messages its inputs caused
     diagnosis: Diagnosis | None = None  # of a hit
     skipped_s: float = 0.0  # the idle time that was skipped, on top of `seconds`; 0 in real time
-    # Whose doing an inconclusive outcome is. True means the controller's: it did not start, spun,
-    # flooded, dropped its switches or failed before any input, on a machine that was sound. False
-    # means the machine's or Winnow's, and such a replay says nothing at all about the controller.
-    is_controllers_doing: bool = False
+    # Why it is inconclusive. If none is given, the replay counts as lost.
+    cause: Reason | None = None
+    # A violation that it saw, but that the machine's trouble may have caused.
+    doubted_violation: Violation | None = None
     # The target's own that never had anything to judge, and the recorded violation's if it was not
     # checked after the inputs that led to that.
     idle_invariants: tuple[str, ...] = ()
     # Of a hit on a farm: other machines have tried, and only this one reproduces the bug.
     is_unconfirmed: bool = False
-    has_flooded: bool = False  # it was ended for that, and so has no log
     is_played_out: bool = False  # it met another violation, and yet went on to its end
+    # Stored replays may have these two in place of `cause`. They are unset once decoded.
+    _old_blame: bool | UnsetType = msgspec.field(default=UNSET, name="is_controllers_doing")
+    _old_flood: bool | UnsetType = msgspec.field(default=UNSET, name="has_flooded")
+
+    def __post_init__(self) -> None:
+        if self._old_blame is True:
+            cause = Reason.UNEXPLAINED if self.has_run else Reason.FAILED_START
+            force_setattr(self, "cause", Reason.FLOOD if self._old_flood is True else cause)
+        force_setattr(self, "_old_blame", UNSET)
+        force_setattr(self, "_old_flood", UNSET)
+
+    @property
+    def run_outcome(self) -> RunOutcome:
+        """How it ended as a run, whichever violation it was looking for."""
+        if self.violation or self.outcome == "reproduced":
+            return RunOutcome(Reason.VIOLATION)
+        if self.doubted_violation:
+            return RunOutcome(Reason.UNCONFIRMED, self.reason)
+        if self.cause or self.outcome == "inconclusive":
+            return RunOutcome(self.cause or Reason.TESTBED_FAILED, self.reason)
+        return CLEAN
+
+    @property
+    def is_unknown(self) -> bool:
+        """Whether it could not be judged, for a cause that may lie in the build."""
+        return self.cause is not None and self.cause.ending == "unknown"
 
     @property
     def is_spoilt(self) -> bool:
@@ -172,8 +198,9 @@ class Attempt(Struct, frozen=True):
         or the controller did not start. Any other inconclusive replay had its fair chance to
         reproduce the bug, and did not.
         """
-        has_started = self.has_run or self.has_flooded
-        had_its_chance = self.is_controllers_doing and has_started and not self.was_starved
+        has_started = self.has_run or self.cause is Reason.FLOOD
+        was_short = self.was_starved or self.cause in (Reason.SHORT_OF_CPU, Reason.DISK_FULL)
+        had_its_chance = self.is_unknown and has_started and not was_short
         return self.outcome == "inconclusive" and not had_its_chance
 
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Attempt
 from winnow.testbed.options import Way
 from winnow.trace.events import Input, Trace
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.target import INVARIANTS, StatePattern, Target
 
 _AS_RECORDED = "with the recorded commands of its inputs, `ready`, `needs`, `logs` or patterns"
@@ -92,7 +93,7 @@ def worst_of(
 
 def _badness(attempt: Attempt) -> tuple[bool, ...]:
     is_unjudged = attempt.outcome == "inconclusive"
-    is_to_blame = is_unjudged and attempt.is_controllers_doing
+    is_to_blame = is_unjudged and attempt.is_unknown
     return attempt.outcome == "reproduced", is_to_blame, is_unjudged, bool(attempt.violation)
 
 
@@ -104,7 +105,7 @@ def as_counted(attempt: Attempt, way: Way, lacks_a_leader: bool = False) -> Atte
     The former patterns may no longer fit its log, so nothing but the bug counts against it in a
     run with them. Nor does that if a role was never seen, since the replay then holds rivals back.
     """
-    is_by_the_machine = attempt.outcome == "inconclusive" and not attempt.is_controllers_doing
+    is_by_the_machine = attempt.outcome == "inconclusive" and not attempt.is_unknown
     is_telling = (attempt.outcome == "reproduced" or is_by_the_machine) and not lacks_a_leader
     if way.has_former_patterns and not is_telling:
         return Attempt("missed", attempt.subsequence)
@@ -112,7 +113,7 @@ def as_counted(attempt: Attempt, way: Way, lacks_a_leader: bool = False) -> Atte
         return attempt
     seen = attempt.violation
     if attempt.outcome == "reproduced" and seen and seen.invariant != "crash":
-        return replace(attempt, outcome="inconclusive", reason=_HIDDEN, is_controllers_doing=True)
+        return replace(attempt, outcome="inconclusive", reason=_HIDDEN, cause=Reason.UNCONFIRMED)
     if not attempt.has_run:  # its reason ends with the controller's log
         return replace(attempt, reason=f"{_AS_RECORDED}, {attempt.reason}")
     if attempt.outcome == "inconclusive":

@@ -17,7 +17,7 @@ from winnow.replay.proposals import history_of
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
-from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError, StartError
+from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options, Way
@@ -132,6 +132,7 @@ class Replayer:
         topology = self.planner.topology_of(subsequence)
         header = new_header("replay", self._target, topology, seeds=plan.seeds)
         header = replace(header, probes_before_faults=self._trace.header.probes_before_faults)
+        header = replace(header, follows_real_frames=self._trace.header.follows_real_frames)
         attempt = Attempt(
             "inconclusive", subsequence.identity(), header.run_id, orderings=len(plan.edges)
         )
@@ -198,11 +199,7 @@ class Replayer:
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)
-            attempt = replace(
-                attempt,
-                is_controllers_doing=error.is_controllers_doing,
-                has_flooded=isinstance(error, FloodError),
-            )
+            attempt = replace(attempt, cause=error.reason)
             return both_ways.as_counted(attempt, way)
         return attempt
 

@@ -14,10 +14,12 @@ from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
 from winnow.testbed.settling.settle import is_violated
 from winnow.testbed.settling.strain import Strain
+from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
-from winnow.trace.words import OUT_OF_MEMORY, describe_violation
+from winnow.trace.words import describe_violation
 
 _MOST_INPUTS_OF_A_RESULT = 32
 _MOST_PASSED = 6  # each costs a whole `grace`
@@ -62,7 +64,7 @@ class ReplayPlayer(Player):
             # It was no clean run. A break of the sought invariant says the most about the bug.
             sought = run.sought and run.sought.invariant
             run.end_with(min(self._passed, key=lambda each: each.invariant != sought))
-            self._is_played_out = all(each.invariant != "crash" for each in self._passed)
+            self._is_played_out = all(each.invariant not in AT_ONCE for each in self._passed)
 
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
@@ -157,22 +159,23 @@ class ReplayPlayer(Player):
             idle += () if was_checked else (recorded.invariant,)
         attempt = replace(attempt, violation=seen, tally=tally, idle_invariants=idle)
         is_unprovoked = seen is not None and seen.after_input is None
-        if self._testbed.crashed_short_of_memory:  # which may be its own doing, so it is no miss
-            return replace(attempt, violation=None, reason=OUT_OF_MEMORY, is_controllers_doing=True)
-        if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
-            return replace(attempt, violation=None, reason=doubt)
+        if doubt := self._run.doubt(was_odd=bool(self._drift) or is_unprovoked):
+            attempt = replace(attempt, violation=None, doubted_violation=seen)
+            return replace(attempt, reason=doubt.detail, cause=doubt.reason)
         # What fails before the first of its inputs says nothing of them, however alike it looks.
         is_too_soon = is_unprovoked and any(cue.number is not None for cue in self._plan.cues)
         if recorded and seen and same_violation(recorded, seen) and not is_too_soon:
             return self._as_a_hit(attempt)
-        if strain.trouble:
-            return replace(attempt, reason=strain.trouble)
-        doubt = "an invariant was violated before any input" if is_unprovoked else strain.unjudged
-        if doubt:
-            return replace(attempt, reason=doubt, is_controllers_doing=True)
+        if trouble := strain.trouble:
+            return replace(attempt, reason=trouble.detail, cause=trouble.reason)
+        if is_unprovoked:
+            reason = "an invariant was violated before any input"
+            return replace(attempt, reason=reason, cause=Reason.UNPROVOKED)
+        if obstacle := self._run.obstacle:
+            return replace(attempt, reason=obstacle.detail, cause=obstacle.reason)
         if self._drift:  # a load that is too mild to count as trouble can still cause an election
-            is_own = not strain.usage.is_crowded
-            return replace(attempt, reason=self._drift, is_controllers_doing=is_own)
+            cause = Reason.OVERLOADED if strain.usage.is_crowded else Reason.UNPROVOKED
+            return replace(attempt, reason=self._drift, cause=cause)
         reason = explain_miss(self._plan, gate, seen)
         return replace(attempt, outcome="missed", reason=reason, is_played_out=self._is_played_out)
 

@@ -24,6 +24,7 @@ from winnow.trace.scenarios.selecting import (
     renamed_selector,
     replica_of,
 )
+from winnow.trace.targets.target import AT_ONCE
 
 # The timer that brought a crash may be slower next time.
 _TIMER_MARGIN = 1.25
@@ -114,7 +115,7 @@ def _as_written(trace: Trace) -> tuple[Cue, ...]:
     steps = [record for record in trace.records if isinstance(record, Input | Settle)]
     cues = [Cue(replace(each.line, alias=None), master=each.master) for each in steps[1:]]
     violation, wait_s = trace.summary.violation, 0.0
-    if violation and violation.invariant == "crash" and steps:
+    if violation and violation.invariant in AT_ONCE and steps:
         last = steps[-1]
         began_us = last.began_us if isinstance(last, Settle) else last.time_us
         wait_s = round((trace.summary.seconds - began_us / 1e6) * _TIMER_MARGIN, 2)

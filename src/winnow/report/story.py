@@ -10,6 +10,7 @@ from winnow.minimize.entries import Certificate
 from winnow.replay.plan import as_played, stored_plan
 from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.trace.events import Input, Settle, Trace
+from winnow.trace.outcome import Reason
 from winnow.trace.words import (
     counted,
     describe_evidence,
@@ -114,7 +115,7 @@ def rate_in_words(certificate: Certificate) -> list[str]:
             f"With idle time skipped, it came back in {skipping.hits} of {skipping.replays} "
             "replays. About one in three of those shared its core with a busy loop."
         )
-    if floods := sum(each.attempt.has_flooded for each in certificate.replaced):
+    if floods := sum(each.attempt.cause is Reason.FLOOD for each in certificate.replaced):
         told.append(f"In {counted(floods, 'more replay')}, the controller flooded instead.")
     if certificate.is_early:
         told.append("The search had not ended, so an input, ordering or seed here may be needless.")

@@ -38,6 +38,7 @@ from winnow.testbed.settling.quiet import Quiet
 from winnow.testbed.switch_processes import make_network
 from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -168,12 +169,11 @@ class Deployment:
         controller must not be blamed for what would follow.
         """
         if port := self.taken_port_of(member):
-            error = ControllerError(
+            raise ControllerError(
                 f"{member} cannot be started, because another program has taken its port "
-                f"{port}; run it again"
+                f"{port}; run it again",
+                Reason.PORT_TAKEN,
             )
-            error.is_controllers_doing = False
-            raise error
 
     def taken_port_of(self, member: Member) -> int | None:
         """One of its ports that is held by a program which is no part of the controller."""

@@ -41,6 +41,7 @@ class Options(Struct, frozen=True):
     # Added to the controller's environment, over the target's own.
     env: dict[str, str] = {}
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
+    follows_real_frames: bool = False  # which `open_run` copies from the header too
     # On another build, the recording's warnings. They say which processes may stay unready.
     known_warnings: frozenset[str] | None = None  # None for any
     # The inputs whose commands may fail. If another does, the run gets no verdict.

@@ -50,7 +50,7 @@ def record(
     if isinstance(lines, list) and orders_timers(lines):
         options = replace(options, orders_timers=True)
     header = new_header(made_by, target, topology, seed, seeds)
-    header = replace(header, opening=opening, probes_before_faults=True)
+    header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)
     with suppress(SkippedTooSoonError):
         return _record(header, lines, out, options, on_verdict)
     return _record(header, lines, out, replace(options, real_time=True), on_verdict)

@@ -25,10 +25,10 @@ from winnow.testbed.recording import Recording
 from winnow.testbed.settling.hangs import find_hang
 from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
-    STARVED,
     Settled,
     is_judged,
     look_for_deadlock,
+    obstacle,
     probe_in_mid_run,
     settle,
     start_up,
@@ -38,18 +38,18 @@ from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.trace import crashes
 from winnow.trace.errors import InvariantError
-from winnow.trace.events import AT_THE_START, Header, Input, Settle, Summary
+from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
+from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import is_due_to_moves, with_followed_first
 from winnow.trace.saving import CannotSaveError, save, saving
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed, with_the_rest_drawn
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import AT_ONCE, Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
-from winnow.trace.words import OUT_OF_MEMORY
 
 _WARNINGS_IN_AN_ERROR = 5
 _CRASHED_WHEN_PROBED = (
@@ -63,6 +63,9 @@ _LETS_DATAGRAMS_THROUGH = (
 _ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
     "`crash` was judged at its end"
+)
+_SHORT_OF_MEMORY = Trouble(
+    Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
 )
 _NEVER = 2**31 - 1
 
@@ -91,7 +94,7 @@ class Run:
         self.violation_seen_s: float | None = None
         self._is_late = False
         self._was_starved = False
-        self._unjudged = ""
+        self.obstacle: RunOutcome | None = None  # what first kept the run from being judged
         self._applied: list[int] = []  # the numbers of the inputs
         # For each invariant, how many inputs had been applied when it was last checked.
         self._checked_after: dict[str, int] = {}
@@ -170,7 +173,7 @@ class Run:
             # A search's replays wait just as long, but ask only whether the violation comes back.
             if probed.unjudged and self.testbed.options.watches_out_grace:
                 self._note_unjudged(probed.unjudged)
-        if self._unjudged and self._seeks_a_hang:
+        if self.obstacle and self._seeks_a_hang:
             self._hang = find_hang(self.testbed, probe_in_mid_run(self.testbed))
         if self.testbed.has_probed and self._probed_before is None:
             self._probed_before = min(inputs)
@@ -183,9 +186,10 @@ class Run:
         is_fuzzing = self.header.made_by == "fuzz" and self.testbed.options.watches_out_grace
         return is_fuzzing and self._hang == "" and not self.is_over
 
-    def _note_unjudged(self, why: str) -> None:
-        when = f"after input {self._last_burst[-1][0]}" if self._last_burst else AT_THE_START
-        self._unjudged = self._unjudged or f"{when}, {why}"
+    def _note_unjudged(self, why: RunOutcome) -> None:
+        when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
+        dated = RunOutcome(why.reason, f"{when}, {why.detail}", is_at_start=not self._last_burst)
+        self.obstacle = self.obstacle or dated
 
     def apply(self, number: int, line: Line) -> None:
         """Applies one input and records it. Its replicas must be given by number."""
@@ -236,8 +240,9 @@ class Run:
             self._note_failed(number, line, f"the partition of input {number} cannot cut UDP", [])
 
     def _note_failed(self, number: int, line: Line, what: str, warnings: list[str]) -> None:
-        if self._failed_inputs.note_failed(number, line, warnings) and not self._unjudged:
-            self._unjudged = ": ".join([f"{what}, so that input never happened", *warnings[:1]])
+        if self._failed_inputs.note_failed(number, line, warnings) and not self.obstacle:
+            why = ": ".join([f"{what}, so that input never happened", *warnings[:1]])
+            self.obstacle = RunOutcome(Reason.INPUT_FAILED, why)
 
     def settle(self, line: Line, *, is_last: bool = False) -> None:
         """Waits until the network is quiet, and checks the invariants. The last such wait of a run
@@ -258,13 +263,13 @@ class Run:
             grace_s=grace_s,
             # If an earlier settle had no verdict, the run has none either, so waiting longer gains
             # nothing.
-            patience_s=grace_s if self._unjudged else patience_s,
+            patience_s=grace_s if self.obstacle else patience_s,
             awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
-        lacks_verdict = settled.unjudged or self._unjudged or testbed.spin_watch.doubt
+        lacks_verdict = settled.unjudged or self.obstacle or testbed.spin_watch.doubt
         if is_last and lacks_verdict and not settled.violation and self._seeks_a_hang:
             self._hang = find_hang(testbed, testbed.probe_replicas())
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
@@ -292,10 +297,14 @@ class Run:
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self._is_late = settled.is_late
         self._was_starved |= settled.was_starved
-        unjudged = settled.unjudged or testbed.spin_watch.doubt or testbed.why_absent
-        unjudged = unjudged or testbed.why_blind
-        if testbed.options.watches_out_grace and not (unjudged or self._unjudged):
-            unjudged = testbed.why_deadlock_is_hidden()
+        unjudged = (
+            settled.unjudged
+            or obstacle(Reason.BUSY_SPELL, testbed.spin_watch.doubt)
+            or obstacle(Reason.NOT_READY, testbed.why_absent)
+            or obstacle(Reason.INVARIANT_FAILED, testbed.why_blind)
+        )
+        if testbed.options.watches_out_grace and not (unjudged or self.obstacle):
+            unjudged = obstacle(Reason.HANG, testbed.why_deadlock_is_hidden())
         if unjudged and not settled.violation:
             self._note_unjudged(unjudged)
         self._unheard.end_burst()
@@ -313,13 +322,33 @@ class Run:
         usage = Usage.so_far().since(self._usage_before)
         if self.testbed.clock.waited_s:
             usage = usage.with_timekeeper(self.testbed.clock.waited_s)
-        self._unjudged = self._unjudged or self._failed_inputs.doubt
-        self._strain = Strain(usage, stalls, self._was_starved, self._unjudged, is_disk_full)
+        self.obstacle = self.obstacle or obstacle(Reason.INPUT_FAILED, self._failed_inputs.doubt)
+        self._strain = Strain(usage, stalls, self._was_starved, is_disk_full)
         return self._strain
+
+    def doubt(self, *, was_odd: bool) -> Trouble | None:
+        """Ends the controller, and says how the machine may have caused its violation."""
+        trouble = self.stop().doubt(was_odd=was_odd)
+        return _SHORT_OF_MEMORY if self.testbed.crashed_short_of_memory else trouble
+
+    def _explained(self, seen: RunOutcome) -> RunOutcome:
+        """Finds the cause of an obstacle, now that the whole run is known. Only other programs that
+        took the cores make the run lost, and they explain no endless loop and no deadlock.
+        """
+        strain = self.stop()
+        if self._hang:
+            proof = f", and then {self._hang}" if strain.trouble else ""
+            return replace(seen, reason=Reason.HANG, detail=seen.detail + proof)
+        may_be_starved = seen.reason in (Reason.SHORT_OF_CPU, Reason.BUSY_SPELL)
+        if may_be_starved and self.testbed.spin_watch.may_have_looped:
+            seen = replace(seen, reason=Reason.HANG)
+        elif may_be_starved and strain.is_by_others:
+            seen = replace(seen, reason=Reason.OVERLOADED)
+        return replace(seen, trouble=strain.trouble)
 
     def was_checked_after(self, invariant: str, last_input: int | None) -> bool:
         """Whether an invariant was checked once all the inputs up to this number had gone in."""
-        if invariant == "crash" or last_input is None:
+        if invariant in AT_ONCE or last_input is None:
             return True
         due = (at + 1 for at, number in enumerate(self._applied) if number <= last_input)
         return self._checked_after.get(invariant, 0) >= max(due, default=0)
@@ -330,7 +359,7 @@ class Run:
         if self.violation or not testbed.inputs:
             return testbed.idle_invariants
         names = (*check.invariants, *(each.name for each in check.declared))
-        judged = {"crash", *self._checked_after} - {*testbed.idle_invariants}
+        judged = {*AT_ONCE, *self._checked_after} - {*testbed.idle_invariants}
         return tuple(name for name in names if name not in judged)
 
     def summary(self) -> Summary:
@@ -345,7 +374,7 @@ class Run:
             startup_s=self.startup_s,
             quiet_s=self.quiet_s,
             violation=self.violation,
-            unjudged=self._unjudged,
+            obstacle=self.obstacle,
             late_violation_s=self.violation_seen_s if self._is_late else None,
             failed_inputs=tuple(self._failed_inputs.numbers),
             warnings=testbed.warnings,
@@ -369,21 +398,9 @@ class Run:
         summary, recording = self.summary(), self.testbed.recording
         recording.write_all()
         if violation := summary.violation:
-            doubt = self.stop().doubt(was_odd=violation.after_input is None)
-            doubt = OUT_OF_MEMORY if self.testbed.crashed_short_of_memory else doubt
-            summary = replace(summary, doubt=doubt)
-        if summary.unjudged:
-            is_excused = self.testbed.spin_watch.was_a_passing_spell(summary.unjudged)
-            strain = self.stop()
-            is_controllers = not (strain.trouble or is_excused)
-            # Trouble at some time in the run does not explain a loop or a deadlock.
-            may_have_looped = self.testbed.spin_watch.may_have_looped
-            is_starved = summary.unjudged.endswith(STARVED) and not may_have_looped
-            was_held_up = (is_starved or is_excused) and strain.is_by_others
-            summary = replace(summary, is_controllers_doing=is_controllers, was_held_up=was_held_up)
-        if self._hang and not summary.is_controllers_doing:
-            why = f"{summary.unjudged}, and then {self._hang}"
-            summary = replace(summary, unjudged=why, is_controllers_doing=True, was_held_up=False)
+            summary = replace(summary, trouble=self.doubt(was_odd=violation.after_input is None))
+        if summary.obstacle:
+            summary = replace(summary, obstacle=self._explained(summary.obstacle))
         on_verdict(summary)
         if recording.loss:
             raise recording.loss
@@ -425,6 +442,7 @@ def open_run(
     with ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
+        options = replace(options, follows_real_frames=header.follows_real_frames)
         target = options.way.applied_to(header.target)
         testbed = Testbed(target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
@@ -432,30 +450,35 @@ def open_run(
         run = Run(header, testbed, writer, quiet_s)
         try:
             yield run
-        except InvariantError as error:
-            # It may have tripped over the very mistake that it looks for. So the run must not
-            # just be made again, until one passes. But a machine that lacks a program fails so at
-            # every start.
-            raise (ControllerError if testbed.has_started else StartError)(str(error)) from error
-        except FloodError as error:
-            logs = (
-                f"The end of replica {each.number}'s log:\n{each.log_tail}"
-                for each in testbed.machines
-            )
-            raise FloodError("\n".join([str(error), *logs])) from error
-        except StartError as error:
-            # The cause is often a wrong framing or a failed TLS handshake, which only Winnow's own
-            # warnings show.
-            warnings = [f"Warning: {each}" for each in testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
-            # A busy machine explains a slow start, but only a stall or a full disk an exit.
-            strain = run.stop()
-            taken = next(filter(None, map(testbed.taken_port_of, testbed.supervisor.members)), None)
-            trouble = strain.doubt(was_odd=False) if error.has_exited else strain.trouble
-            if trouble := f"another program has taken the port {taken}" if taken else trouble:
-                warnings.append(f"Warning: {trouble}")
-            explained = StartError("\n".join([*warnings, str(error)]))
-            explained.is_controllers_doing = not trouble
+        except (InvariantError, ControllerError) as error:
+            explained = _explained_error(run, error)
+            explained.is_at_start = not testbed.has_started
             raise explained from error
+
+
+def _explained_error(run: Run, error: InvariantError | ControllerError) -> ControllerError:
+    testbed = run.testbed
+    if isinstance(error, InvariantError):
+        # It may have tripped over the very mistake that it looks for. So the run must not just be
+        # made again, until one passes. But a machine that lacks a program fails so at every start.
+        kind = ControllerError if testbed.has_started else StartError
+        return kind(str(error), Reason.INVARIANT_FAILED)
+    if isinstance(error, FloodError):
+        logs = (f"The end of replica {it.number}'s log:\n{it.log_tail}" for it in testbed.machines)
+        return FloodError("\n".join([str(error), *logs]))
+    if not isinstance(error, StartError):
+        return ControllerError(str(error), error.reason)
+    # The cause is often a wrong framing or a failed TLS handshake, which only Winnow's own warnings
+    # show.
+    warnings = [*testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
+    # A busy machine explains a slow start, but only a stall or a full disk an exit.
+    strain = run.stop()
+    trouble = strain.doubt(was_odd=False) if error.has_exited else strain.trouble
+    if taken := next(filter(None, map(testbed.taken_port_of, testbed.supervisor.members)), None):
+        trouble = Trouble(Reason.PORT_TAKEN, f"another program has taken the port {taken}")
+    warnings += [trouble.detail] if trouble else []
+    text = "\n".join([*(f"Warning: {each}" for each in warnings), str(error)])
+    return StartError(text, trouble.reason if trouble else error.reason, trouble)
 
 
 @contextmanager

@@ -12,6 +12,7 @@ from typing import Literal
 from msgspec import Struct, structs
 
 from winnow.trace.commands import CommandFate
+from winnow.trace.outcome import CLEAN, Reason, RunOutcome, Trouble
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
@@ -132,10 +133,9 @@ class Header(Struct, frozen=True):
     # Whether the run looks for a deadlock before it cuts a replica off. That can delay the fault,
     # so a replay does it only if its recording did.
     probes_before_faults: bool = False
-
-
-# A run's `unjudged` begins with these words if it had no verdict even before its first input.
-AT_THE_START = "at the start"
+    # Whether hosts' real frames are judged, and sent again until they arrive. A replay does so only
+    # if its recording did.
+    follows_real_frames: bool = False
 
 
 class Summary(Struct, frozen=True):
@@ -147,18 +147,13 @@ class Summary(Struct, frozen=True):
     violation: Violation | None = None
     warnings: tuple[str, ...] = ()
     log_tails: tuple[str, ...] = ()  # the end of each replica's output
-    doubt: str = ""  # if a shortage of CPU may have caused the violation, this says how
-    unjudged: str = ""  # why a settle came to no verdict, so that "no violation" proves nothing
+    obstacle: RunOutcome | None = None  # the first thing that kept the run from being judged
+    trouble: Trouble | None = None  # of the machine, if it may have caused the violation
     failed_inputs: tuple[int, ...] = ()  # those whose commands failed, by number
     late_violation_s: float | None = None  # when the violation came, if all had seemed sound before
     skipped_s: float = 0.0  # the part of `seconds` that was idle, and took no real time
     why_real_time: str = ""  # why idle time could not be skipped, if it could not
     speed: float = 1.0  # an old trace's `speed`, by which its times have been multiplied
-    # Whether `unjudged` is the controller's doing. If not, it is the machine's or Winnow's.
-    is_controllers_doing: bool = False
-    # Whether there is no verdict, and the run was surely held up from outside. Some cases are
-    # neither that nor the controller's doing, such as a controller that may have starved itself.
-    was_held_up: bool = False
     # Those that never had anything to judge, or were never checked after an input.
     idle_invariants: tuple[str, ...] = ()
     crash_rules: int = 0  # the version of the rules by which a crash was named (see crashes.py)
@@ -170,15 +165,36 @@ class Summary(Struct, frozen=True):
     probed_before: int | None = None
     commands: tuple[tuple[str, CommandFate], ...] = ()  # by the name of the input
 
-    def without_verdict(self, why: str) -> "Summary":
+    @property
+    def outcome(self) -> RunOutcome:
+        """How the run ended. A violation outweighs whatever else went wrong."""
+        if self.violation is None:
+            return self.obstacle or CLEAN
+        is_at_start = self.violation.after_input is None
+        return RunOutcome(Reason.VIOLATION, is_at_start=is_at_start, trouble=self.trouble)
+
+    @property
+    def unjudged(self) -> str:
+        """The obstacle in words, or ""."""
+        return self.obstacle.detail if self.obstacle else ""
+
+    @property
+    def doubt(self) -> str:
+        """The trouble in words, or ""."""
+        return self.trouble.detail if self.trouble else ""
+
+    def without_verdict(self, reason: Reason, detail: str) -> "Summary":
         """The same, but a run that seemed clean has no verdict for this reason."""
-        return self if self.violation or self.unjudged else structs.replace(self, unjudged=why)
+        if self.violation or self.obstacle:
+            return self
+        return structs.replace(self, obstacle=RunOutcome(reason, detail))
 
     def minding_commands(self) -> "Summary":
         """The same, but with no verdict if the command of one of its inputs could never be run."""
         for name, fate in self.commands:
             if fate == "could not be run":
-                return self.without_verdict(f"the command of {name} could not be run")
+                why = f"the command of {name} could not be run"
+                return self.without_verdict(Reason.INPUT_FAILED, why)
         return self
 
     @property

@@ -32,6 +32,7 @@ from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Record, Summary, Trace
 from winnow.trace.flaws import FlawError
+from winnow.trace.old_outcomes import OldFlags, with_outcome
 from winnow.trace.old_speed import stretched
 from winnow.trace.saving import note_input
 from winnow.trace.soundness import MAX_RECORDS, RecordChecker, check_cover
@@ -236,7 +237,8 @@ def _cover_of(blocks: list[Block]) -> Cover:
     header = _decode(blocks[0].unpack(), Header)
     files = _decode(blocks[1].unpack(), tuple[TargetFile, ...])
     header = structs.replace(header, target=_with_files(header.target, files))
-    summary = _decode(blocks[-1].unpack(), Summary)
+    summed_up = blocks[-1].unpack()
+    summary = with_outcome(_decode(summed_up, Summary), _decode(summed_up, OldFlags))
     if (speed := _old_speed(blocks)) != 1:
         summary = structs.replace(stretched(summary, speed), speed=speed)
     check_cover(header, summary)

@@ -47,6 +47,7 @@ class Reason(StrEnum):
     NOT_READY = "not-ready", "unknown"  # a restarted process did not come back
     DISCONNECTED = "disconnected", "unknown"  # no majority served the switches, with no fault
     STILL_WORKING = "still-working", "unknown"  # it was busy when Winnow gave up waiting
+    BUSY_SPELL = "busy-spell", "unknown"  # it was busy for long without a pause, and then no more
     HANG = "hang", "unknown"  # it seemed to be deadlocked, or in an endless loop
     FLOOD = "flood", "unknown"  # it sent more than a trace can hold
     SHORT_OF_CPU = "short-of-cpu", "unknown"  # and it may have taken the cores from itself

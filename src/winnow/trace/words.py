@@ -154,12 +154,8 @@ def describe_violation(violation: Violation) -> str:
     return f"{violation.invariant} {when}: {violation.witnesses[0].text}"
 
 
-OUT_OF_MEMORY = "the kernel had killed some process for lack of memory"
-
-
 def describe_doubt(doubt: str) -> str:
-    lacking = "memory" if doubt == OUT_OF_MEMORY else "CPU"
-    return f"a shortage of {lacking} may have caused the recorded violation ({doubt})"
+    return f"its machine may have caused the recorded violation ({doubt})"
 
 
 def describe_evidence(witness: Witness) -> list[str]:

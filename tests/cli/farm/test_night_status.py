@@ -22,6 +22,7 @@ from winnow.farm.operate.local import LocalFarm
 from winnow.farm.store.client import connect
 from winnow.farm.triage.records import FixCheck
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target_file import load_target
 
@@ -205,7 +206,9 @@ def test_a_failure_that_only_a_pause_of_its_machine_brought_about_fails_no_night
     crashed = record_cuts(toy_target(tmp_path / "old", "crash"), tmp_path / "a.trace", (1, 2))
     trace = parse_trace(crashed.read_bytes())
     header = replace(trace.header, target=load_target(target))
-    summary = replace(trace.summary, frozen_s=3.0, doubt="Winnow was frozen for 3.0 s")
+    summary = replace(
+        trace.summary, frozen_s=3.0, trouble=Trouble(Reason.FROZEN, "Winnow was frozen for 3.0 s")
+    )
     crashed.write_bytes(encode_trace(replace(trace, header=header, summary=summary)))
     job_id = as_json("submit", crashed)["job"]
     wait_until(lambda: not _jobs("minimize")[0].is_open, 600)

@@ -29,6 +29,7 @@ from winnow.farm.operate.one_process import OneProcessNight
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
+from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -63,7 +64,7 @@ def test_nor_does_a_crash_that_comes_only_in_the_very_first_start(tmp_path: Path
 
 
 def test_nor_a_hang_there(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    hung = Summary(0, 0, 0, 0, 0, unjudged="it hung", is_controllers_doing=True)
+    hung = Summary(0, 0, 0, 0, 0, obstacle=RunOutcome(Reason.HANG, "it hung"))
     monkeypatch.setattr(keep_going, "fuzz", lambda *_: hung)
     monkeypatch.setattr(keep_going, "finish", lambda text, *_: sys.exit(text))
     target = load_target(toy_target(tmp_path / "toy"))

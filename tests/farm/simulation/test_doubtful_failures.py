@@ -20,6 +20,7 @@ from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.night_complaints import complaints_about
 from winnow.farm.worker.node import Permit
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.violation import Violation, Witness
 
 # ruff: noqa: F811
@@ -45,7 +46,12 @@ def _fail_in_doubt(
         trace = parse_trace(standin_trace(planted, task.id, task.id))
         assert trace.summary.violation
         violation = replace(trace.summary.violation, after_input=3)
-        summary = replace(trace.summary, violation=violation, doubt="a stall", frozen_s=frozen_s)
+        summary = replace(
+            trace.summary,
+            violation=violation,
+            trouble=Trouble(Reason.FROZEN, "a stall"),
+            frozen_s=frozen_s,
+        )
         blob = await self._blobs.put(encode_trace(replace(trace, summary=summary)))
         receipt = await world.ask(lambda each: each.frontend.take_finding(task.job, blob))
         await asyncio.sleep(1)

@@ -59,6 +59,7 @@ from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
 from winnow.replay.plan import PLAN
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation
@@ -388,7 +389,7 @@ def test_no_answer_of_one_machine_fails_a_job(flaw: str, monkeypatch: pytest.Mon
             return Failed("x" * 3_000_000, "task")
         if flaw == "floods" and isinstance(task.work, Replay) and task.work.real_time:
             flood = Attempt("inconclusive", true.attempt.subsequence, has_run=False)
-            return Replayed(replace(flood, is_controllers_doing=True, has_flooded=True))
+            return Replayed(replace(flood, cause=Reason.FLOOD))
         if flaw == "floods":
             return true
         if flaw == "bad id":

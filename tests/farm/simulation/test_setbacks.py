@@ -26,6 +26,7 @@ from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Limits
 from winnow.replay.attempt import Attempt
+from winnow.trace.outcome import Reason
 
 REPLAY_S = 4.0
 PLANTED = Planted(Bug(20, (frozenset([4, 10]),)), REPLAY_S, load_s=0.5)
@@ -206,7 +207,7 @@ def test_a_build_is_not_blamed_for_one_machine_on_which_it_never_starts(
         return await world.ask(lambda each: each.frontend.attempts(job))
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
-    assert not any(attempt.is_controllers_doing for attempt in world.run(story()))
+    assert not any(attempt.is_unknown for attempt in world.run(story()))
 
 
 def _checked_on(
@@ -226,7 +227,7 @@ def _checked_on(
         at = [each.machine is current_machine() for each in world.workers].index(True)
         if not (isinstance(task.work, Replay) and spoils(machines[at])):
             return await honest(self, task, permit)
-        spoilt = Attempt("inconclusive", "", reason="no switch", is_controllers_doing=True)
+        spoilt = Attempt("inconclusive", "", reason="no switch", cause=Reason.HANG)
         return Replayed(spoilt) if starts else Failed("it lacks a library", "task")
 
     async def story() -> list[Attempt]:
@@ -255,14 +256,14 @@ def test_nor_in_any_of_the_many_short_jobs_of_one_check(
 ) -> None:
     times = [1, 1, 2, 5, 7] * 6
     attempts = _checked_on(monkeypatch, "abcd", "a".__eq__, starts=starts, times=times)
-    assert not any(attempt.is_controllers_doing for attempt in attempts)
+    assert not any(attempt.is_unknown for attempt in attempts)
 
 
 @pytest.mark.parametrize("starts", [False, True], ids=["it never starts", "it drops its switches"])
 def test_nor_for_two_such_machines(monkeypatch: pytest.MonkeyPatch, starts: bool) -> None:
     times = [1, 2, 5, 7] * 3
     attempts = _checked_on(monkeypatch, "abcde", "ab".__contains__, starts=starts, times=times)
-    assert not any(attempt.is_controllers_doing for attempt in attempts)
+    assert not any(attempt.is_unknown for attempt in attempts)
 
 
 @pytest.mark.parametrize("is_sick", [False, True])
@@ -279,7 +280,7 @@ def test_a_held_answer_outlasts_its_coordinator(
             if len(machines) == 2:
                 world.coordinators[0].machine.is_dead = True
             elif len(machines) == 1 or (is_sick and machines[-1] is machines[0]):
-                return Replayed(Attempt("inconclusive", "", is_controllers_doing=True))
+                return Replayed(Attempt("inconclusive", "", cause=Reason.HANG))
         return await honest(self, task, permit)
 
     async def story() -> list[Attempt]:
@@ -294,7 +295,7 @@ def test_a_held_answer_outlasts_its_coordinator(
         return await world.ask(lambda each: each.frontend.attempts(job))
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
-    assert [each.is_controllers_doing for each in world.run(story())] == [not is_sick]
+    assert [each.is_unknown for each in world.run(story())] == [not is_sick]
 
 
 @pytest.mark.parametrize("starts", [False, True])
@@ -306,13 +307,13 @@ def test_but_it_is_blamed_for_a_failure_that_the_same_machine_does_not_keep_repe
     (attempt,) = _checked_on(
         monkeypatch, "abcd", lambda _: next(outcomes, False), starts=starts, times=[1]
     )
-    assert attempt.is_controllers_doing
+    assert attempt.is_unknown
 
 
 @pytest.mark.parametrize("machines", ["abc", "abcd", "abcdef"])
 def test_and_for_failing_on_every_machine(monkeypatch: pytest.MonkeyPatch, machines: str) -> None:
     attempts = _checked_on(monkeypatch, machines, lambda _: True, starts=True, times=[1, 2, 5, 7])
-    assert all(attempt.is_controllers_doing for attempt in attempts)
+    assert all(attempt.is_unknown for attempt in attempts)
 
 
 def test_a_search_whose_replays_in_real_time_are_all_spoilt_says_why_it_waits(
@@ -410,7 +411,7 @@ def test_a_trace_whose_controller_mostly_floods_in_real_time_is_not_certified(
         outcome, work = await honest(self, task, permit), task.work
         if isinstance(work, Replay) and work.real_time and work.number % 5:
             flood = Attempt("inconclusive", work.subsequence.identity(), has_run=False)
-            return Replayed(replace(flood, is_controllers_doing=True, has_flooded=True))
+            return Replayed(replace(flood, cause=Reason.FLOOD))
         return outcome
 
     async def story() -> None:

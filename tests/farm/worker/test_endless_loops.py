@@ -22,6 +22,7 @@ from winnow.testbed.run import Run
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -46,14 +47,14 @@ def test_an_endless_loop_that_a_restart_has_ended_is_not_put_down_to_the_machine
     weights = "[fuzz]\nweights = { drop = 0, hold = 0, controller-pause = 0, partition = 0 }\n"
     settings = make_target(tmp_path / "toy", code) / "target.toml"
     settings.write_text(settings.read_text() + weights)
-    monkeypatch.setattr(Strain, "trouble", "")  # however busy this machine is
+    monkeypatch.setattr(Strain, "trouble", None)  # however busy this machine is
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     plan = CampaignPlan(load_target(settings), load_topology("ring:4"))
     worker = child.Child(tmp_path)
     answer = worker._answer(child_requests.RunFuzzer(plan, 1, 600))
     assert answer.unjudged and not answer.file
     assert not answer.is_machines_doing, answer.unjudged
-    assert read_trace(worker._file).summary.is_controllers_doing  # so a timed night counts it too
+    assert read_trace(worker._file).summary.outcome.reason is Reason.HANG
 
 
 def test_nor_is_one_that_outlasts_a_pause_of_the_machine(

@@ -28,7 +28,8 @@ from winnow.night.shift import ShiftCounts
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling import settle
-from winnow.trace.events import AT_THE_START, Summary
+from winnow.trace.events import Summary
+from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -75,7 +76,7 @@ def test_a_start_that_fails_counts_if_the_same_worker_then_starts_the_build(
         assert "Warning: " in outcome.reason  # of a stall of this machine
     else:
         assert isinstance(outcome, Fuzzed) and "no luck" in outcome.unjudged
-        assert not outcome.unjudged.startswith(AT_THE_START)  # or its machine could be excused
+        assert not outcome.unjudged.startswith("at the start")  # or its machine could be excused
 
 
 def _endings(
@@ -91,11 +92,10 @@ def _endings(
         if how == "c":
             raise asyncio.CancelledError
         if how in "xl":
-            error = StartError("it exited")
-            error.is_controllers_doing = how == "x"
-            raise error
+            raise StartError("it exited", Reason.FAILED_START if how == "x" else Reason.OVERLOADED)
         given[4].write_bytes(b"its trace")
-        return Summary(100, 1, 1, 0, 0, unjudged=f"{AT_THE_START}, no switch" if how == "d" else "")
+        deaf = RunOutcome(Reason.DISCONNECTED, "at the start, no switch", is_at_start=True)
+        return Summary(100, 1, 1, 0, 0, obstacle=deaf if how == "d" else None)
 
     async def ask(_self: ChildHandle, request: Any, _limit_s: float) -> ChildAnswer:
         return child.Child(folder)._answer(request)
@@ -210,7 +210,7 @@ def test_nor_does_a_start_count_during_which_another_program_takes_the_port(
     monkeypatch.setattr(settle, "_require_alive", take_the_port)
     with other, pytest.raises(StartError, match="another program has taken") as failure:
         fuzz(Target("test", ("false",)), load_topology("ring:4"), 1, 0, None)
-    assert not failure.value.is_controllers_doing
+    assert failure.value.outcome.ending == "lost"
 
 
 @pytest.mark.xfail(reason="nothing but the controller's own words tells of that program")
@@ -232,7 +232,7 @@ def test_nor_if_that_program_has_freed_the_port_again_when_winnow_looks(
     monkeypatch.setattr(Deployment, "_note_exit", free_it)
     with other, pytest.raises(StartError, match="already in use") as failure:
         fuzz(load_target(toy_target(tmp_path / "toy")), load_topology("ring:4"), 1, 0, None)
-    assert not failure.value.is_controllers_doing
+    assert failure.value.outcome.ending == "lost"
 
 
 @pytest.mark.xfail(reason="the switches reach that program, so the start seems to have gone well")

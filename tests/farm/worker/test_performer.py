@@ -46,6 +46,7 @@ from winnow.testbed.errors import StartError
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.trace.events import Input, Summary
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.target import Target
@@ -326,11 +327,11 @@ def test_a_fuzzers_trace_is_searched_only_if_its_target_offers_all_its_commands(
 
 @pytest.mark.parametrize("shift", [{}, {"book": "0" * 64, "seconds": 60, "is_one_run": True}])
 @pytest.mark.parametrize(
-    ("why", "is_controllers_doing"),
+    ("why", "reason"),
     [
-        ("at the start, the controller was starved of CPU", False),
-        ("after input 0, the controller was starved of CPU", False),
-        ("after input 0, replica 0 reads nothing", True),
+        ("at the start, the controller was starved of CPU", Reason.OVERLOADED),
+        ("after input 0, the controller was starved of CPU", Reason.OVERLOADED),
+        ("after input 0, replica 0 reads nothing", Reason.HANG),
     ],
 )
 def test_a_single_run_that_its_machine_has_spoilt_is_made_again(
@@ -338,12 +339,11 @@ def test_a_single_run_that_its_machine_has_spoilt_is_made_again(
     monkeypatch: pytest.MonkeyPatch,
     shift: dict[str, Any],
     why: str,
-    is_controllers_doing: bool,
+    reason: Reason,
 ) -> None:
     def spoilt(*given: Any) -> Summary:
         given[4].write_bytes(b"its trace")
-        summary = Summary(5, 1, 1, 0, 0, unjudged=why, is_controllers_doing=is_controllers_doing)
-        return replace(summary, was_held_up=not is_controllers_doing)
+        return Summary(5, 1, 1, 0, 0, obstacle=RunOutcome(reason, why))
 
     async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
         return child.Child(tmp_path)._answer(request)
@@ -353,7 +353,7 @@ def test_a_single_run_that_its_machine_has_spoilt_is_made_again(
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
     outcome = asyncio.run(_fuzz("true", tmp_path, **shift))
-    if is_controllers_doing:
+    if reason is Reason.HANG:
         assert isinstance(outcome, Fuzzed) and outcome.unjudged == why
     else:
         assert outcome == Failed(f"no verdict: {why}", "task")
@@ -403,7 +403,7 @@ def test_nor_is_a_replay_that_checks_a_build(
     outcome = asyncio.run(replay())
     if is_excused:
         assert isinstance(outcome, Replayed) and outcome.attempt.outcome == "inconclusive"
-        assert outcome.attempt.has_run and not outcome.attempt.is_controllers_doing
+        assert outcome.attempt.has_run and not outcome.attempt.is_unknown
     else:
         assert isinstance(outcome, Failed) and outcome.blame == "task"
 

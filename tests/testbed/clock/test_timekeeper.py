@@ -244,4 +244,4 @@ def test_the_timekeepers_death_is_an_error_and_no_crash_of_the_controller(bench:
     os.kill(bench.clock.pids[0], signal.SIGKILL)
     with pytest.raises(ControllerError, match="timekeeper has died") as raised:
         bench.finish(sleeper)
-    assert not raised.value.is_controllers_doing
+    assert raised.value.outcome.ending == "lost"

@@ -8,9 +8,9 @@ from tests.minimize.toy import make_target
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.testbed.settling import grace, strain
-from winnow.testbed.settling.settle import STARVED
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -67,8 +67,8 @@ def test_a_controller_that_never_comes_to_rest_on_an_overloaded_machine_is_not_b
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     summary = summary_of(tmp_path, monkeypatch, FOR_EVER, waiting_share=0.7)
-    assert summary.violation is None and summary.unjudged.endswith(STARVED)
-    assert summary.was_held_up and not summary.is_controllers_doing
+    assert summary.violation is None and summary.unjudged.endswith("starved of CPU")
+    assert summary.outcome.reason is Reason.OVERLOADED
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.recorder import record
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.scenarios.lines import Line
 
 ALONE_ON_ONE_CORE = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=26)
@@ -22,7 +23,7 @@ LAGGED = Stalls(lagged_s=2.0)
 
 def test_a_lag_for_the_controllers_own_sake_casts_no_doubt() -> None:
     strain = Strain(ALONE_ON_ONE_CORE, LAGGED, is_controller_starved=False)
-    assert (strain.doubt(was_odd=False), strain.trouble) == ("", "")
+    assert (strain.doubt(was_odd=False), strain.trouble) == (None, None)
 
 
 def test_any_lag_is_blamed_for_something_odd() -> None:
@@ -38,7 +39,7 @@ def test_a_lag_among_other_programs_casts_doubt_on_hits_and_misses() -> None:
 
 def test_a_freeze_casts_doubt_whoever_had_the_core() -> None:
     strain = Strain(ALONE_ON_ONE_CORE, Stalls(0.3, 0.3), is_controller_starved=False)
-    assert "frozen" in strain.doubt(was_odd=False)
+    assert strain.doubt(was_odd=False) == Trouble(Reason.FROZEN, "Winnow was frozen for 0.3 s")
     assert not strain.is_by_others
 
 

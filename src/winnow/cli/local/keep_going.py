@@ -74,7 +74,7 @@ def keep_going(
     unsettled = sum(job.is_open for job in night.failures.values())
     # These bugs include what an earlier command in this folder left unfinished.
     complaints = complaints_about(replace(report, bugs=[(it, it.recent_failures) for it in bugs]))
-    if trial.unjudged and trial.is_controllers_doing and not trial.violation:
+    if trial.outcome.ending == "unknown":
         complaints.append(f"The first run could not be finished: {trial.unjudged}")
     alarms = [bug for bug in bugs if not bug.is_by_skipping]
     lines = [*remarks_on(report), *complaints]

@@ -18,6 +18,7 @@ from winnow.cli.output import Status, example, finish, note, printable
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.words import counted, describe_length
@@ -167,7 +168,9 @@ def fuzz(
             target, topology, seed, events, out, settings, on_burst, on_verdict=on_verdict
         )
     if wants_inputs and not summary.inputs:
-        summary = summary.without_verdict("the run ended before its first input")
+        summary = summary.without_verdict(
+            Reason.NOTHING_JUDGED, "the run ended before its first input"
+        )
     _finish_run(summary, out, is_interrupted(), seed=seed)
 
 

@@ -155,7 +155,7 @@ class Child:
         try:
             summary = fuzz(target, topology, seed, events, self._file, options, goes_on)
         except StartError as error:  # a replica that was wiped in mid-run can fail to start too
-            if not (has_begun and error.is_controllers_doing):
+            if error.trouble or not has_begun:
                 raise
             return ChildAnswer(unjudged=str(error))
         finally:
@@ -164,7 +164,7 @@ class Child:
         if summary.violation:
             return replace(answer, file=self._file.read_bytes())
         if summary.unjudged:
-            return replace(answer, is_machines_doing=summary.was_held_up)
+            return replace(answer, is_machines_doing=summary.outcome.ending == "lost")
         if why := summary.minding_commands().unjudged:  # another worker may have the program
             return ChildAnswer(complaint=why)
         return replace(answer, clean_trace=self._file.read_bytes())
@@ -220,10 +220,10 @@ class Child:
 
 def _complaint_of(error: BadInputError) -> ChildAnswer:
     """A failed start is set apart, since that is also what a broken worker gives."""
-    is_controllers_doing = isinstance(error, ControllerError) and error.is_controllers_doing
+    is_unknown = isinstance(error, ControllerError) and error.reason.ending == "unknown"
     if isinstance(error, StartError):
-        return ChildAnswer(complaint=str(error), is_failed_start=is_controllers_doing)
-    return ChildAnswer(complaint=str(error), may_be_a_bug=is_controllers_doing)
+        return ChildAnswer(complaint=str(error), is_failed_start=is_unknown)
+    return ChildAnswer(complaint=str(error), may_be_a_bug=is_unknown)
 
 
 def _expect_a_burst(events: int) -> bool:

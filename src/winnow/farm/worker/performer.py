@@ -60,12 +60,11 @@ from winnow.fixes.comparable import comparable_build
 from winnow.night.book import pack
 from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Attempt
-from winnow.testbed.settling.settle import STARVED
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import AT_THE_START
 from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.build import decode_build
 from winnow.trace.targets.target import Target
 
@@ -201,7 +200,7 @@ class SandboxedPerformer:
             attempt = answer.attempt
             if attempt is None:
                 return Failed("its permit ran out before it could start", "worker")
-            if not (attempt.has_run or attempt.has_flooded):
+            if not (attempt.has_run or attempt.cause is Reason.FLOOD):
                 raise ChildFailedError(attempt.reason)
             if not is_well_formed(attempt, task.limit_s):
                 raise ChildFailedError("its report of the replay is malformed or far too long")
@@ -518,11 +517,9 @@ class SandboxedPerformer:
 def _have_it_made_again(why: str) -> None:
     """Fails the task of a single run that a busy machine has kept from a verdict.
 
-    That counts against the job, which so ends if no machine can bear its controller. What else goes
-    wrong at the start is left to the coordinator, which retries the machine (campaign_run.py).
+    That counts against the job, which so ends if no machine can bear its controller.
     """
-    if why.endswith(STARVED) or not why.startswith(AT_THE_START):
-        raise ChildFailedError(f"no verdict: {why}")
+    raise ChildFailedError(f"no verdict: {why}")
 
 
 async def _seen_through(handing_in: Awaitable[Fuzzed]) -> Fuzzed:

@@ -6,6 +6,7 @@ import re
 from itertools import product
 
 from winnow.trace.events import Trace
+from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Witness
 
 _MOST_HOPS = 6
@@ -18,7 +19,7 @@ class Suspects:
         witness = violation.witnesses[0] if violation else Witness("", "", "")
         self.witness = witness
         self.is_about_roles = violation is not None and violation.invariant == "one-master"
-        is_placed = violation is not None and violation.invariant != "crash"
+        is_placed = violation is not None and violation.invariant not in AT_ONCE
         named = re.findall(r"(?<![:\d])\d{1,20}", witness.place) if is_placed else []
         # The switches that the violation's place names, such as 7 and 9 in "link 7-9".
         self.named: list[int] = [] if witness.kind == "custom" else [*map(int, named)]

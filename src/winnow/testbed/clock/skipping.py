@@ -22,6 +22,7 @@ from typing import NoReturn
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.idleness import cpu_waits_s
+from winnow.trace.outcome import Reason
 
 # If this is set to 1, no time is skipped. `--real-time` sets it, so that it reaches every child.
 REAL_TIME_VARIABLE = "WINNOW_REAL_TIME"
@@ -170,9 +171,8 @@ class SkippingClock:
         return bool(is_yes)
 
     def _complain(self) -> NoReturn:
-        error = ControllerError("Winnow's timekeeper has died (--real-time does without it)")
-        error.is_controllers_doing = False
-        raise error
+        text = "Winnow's timekeeper has died (--real-time does without it)"
+        raise ControllerError(text, Reason.TESTBED_FAILED)
 
     def _give_up(self, obstacle: str) -> None:
         self.obstacle = obstacle

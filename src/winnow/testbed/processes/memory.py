@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from winnow.testbed.errors import ControllerError
+from winnow.trace.outcome import Reason
 
 COUNTERS = Path("/proc/vmstat")
 _KILLS = re.compile(r"^oom_kill (\d+)", re.MULTILINE)
@@ -31,7 +32,8 @@ class MemoryWatch:
         if exit_status in _KILLED and self.has_run_out:
             raise ControllerError(
                 f"{who} was killed when the machine's memory had run out, which may be the "
-                "controller's doing or another program's; run it again with more memory free"
+                "controller's doing or another program's; run it again with more memory free",
+                Reason.OUT_OF_MEMORY,
             )
 
 

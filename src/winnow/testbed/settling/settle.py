@@ -23,6 +23,7 @@ from winnow.testbed.declared.judges import build_recorded_judges
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.testbed import Testbed
+from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.violation import Violation
 
 # How many times `grace` to wait for a controller that is still at work, or that has had no core.
@@ -30,10 +31,11 @@ LONGEST_IN_GRACES = 4
 # A controller that is idle for more of its time than this has no backlog of work.
 _KEEPS_UP_IDLE_SHARE = 0.2
 _PROBED_AT_ONCE_IN_MID_RUN = 16  # switches. Hundreds would hold a replica's heartbeats up
-STARVED = "the controller was starved of CPU"
-_CALL_WAITS = (
+_STARVED = RunOutcome(Reason.SHORT_OF_CPU, "the controller was starved of CPU")
+_CALL_WAITS = RunOutcome(
+    Reason.UNCONFIRMED,
     "an invariant was violated while a call waited at a port that is closed, which Winnow had "
-    "taken since its process was starting (have `ready` wait for that port)"
+    "taken since its process was starting (have `ready` wait for that port)",
 )
 
 
@@ -42,8 +44,13 @@ class Settled:
     violation: Violation | None
     was_starved: bool = False  # the controller got so little CPU that its `grace` was not fair
     seen_s: float | None = None  # when a violation that outlasted `grace` was first seen as it is
-    unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
+    unjudged: RunOutcome | None = None  # why the lack of a violation proves nothing
     is_late: bool = False  # the violation came after all had seemed sound, within `least_s`
+
+
+def obstacle(reason: Reason, detail: str) -> RunOutcome | None:
+    """Gives a reason to the words that say why a run cannot be judged, if there are any."""
+    return RunOutcome(reason, detail) if detail else None
 
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
@@ -134,7 +141,7 @@ def settle(
     while not testbed.crash:
         if clock.is_exhausted():
             standing = violation if age.has_had_its_chance(clock) else None
-            return Settled(standing, was_starved=True, unjudged=STARVED)
+            return Settled(standing, was_starved=True, unjudged=_STARVED)
         testbed.run_once()
         elapsed_s = clock.elapsed_s()
         work.look(elapsed_s)
@@ -166,12 +173,15 @@ def settle(
             elif has_commands and testbed.is_loading:
                 continue  # a command might fail, and may have only one try
             elif is_finished or is_overdue or elapsed_s >= grace_s:
-                unjudged = _why_unconnected(testbed)
+                unjudged = obstacle(Reason.DISCONNECTED, _why_unconnected(testbed))
                 if unjudged and has_waited_in_vain:
                     return Settled(None, unjudged=unjudged)
-                unjudged = unjudged or work.why_unfinished(elapsed_s)
-                unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
-                unjudged = unjudged or (work.why_stuck() if probes else "")
+                if not unjudged:
+                    unjudged = obstacle(Reason.STILL_WORKING, work.why_unfinished(elapsed_s))
+                if not unjudged and awaits_warmup:
+                    unjudged = obstacle(Reason.DISCONNECTED, _why_cold(testbed))
+                if not unjudged and probes:
+                    unjudged = obstacle(Reason.HANG, work.why_stuck())
                 if not unjudged and is_judged(testbed):
                     return _judge_by_commands(testbed, clock, grace_s)
                 if not unjudged or elapsed_s >= patience_s:
@@ -219,9 +229,9 @@ def look_for_deadlock(testbed: Testbed) -> Settled:
             to_send, clock = left, GraceClock(testbed, 2 * patience_s)
             continue
         if is_late:
-            return Settled(None, unjudged=why)
+            return Settled(None, unjudged=RunOutcome(Reason.HANG, why))
         if clock.is_exhausted():
-            return Settled(None, was_starved=True, unjudged=STARVED)
+            return Settled(None, was_starved=True, unjudged=_STARVED)
         testbed.run_once()
     return Settled(None)
 
@@ -232,9 +242,10 @@ def _judge_by_commands(testbed: Testbed, clock: GraceClock, grace_s: float) -> S
 
     violation = check_commands(testbed, elapsed_s, grace_s)
     if isinstance(violation, str):
-        return Settled(None, unjudged=violation)
+        return Settled(None, unjudged=obstacle(Reason.INVARIANT_FAILED, violation))
     if violation and clock.is_exhausted() and not testbed.crash:
-        return Settled(None, was_starved=True, unjudged="the invariants' commands took too long")
+        too_slow = RunOutcome(Reason.INVARIANT_FAILED, "the invariants' commands took too long")
+        return Settled(None, was_starved=True, unjudged=too_slow)
     if violation and testbed.proxy.has_waiting_calls and not testbed.crash:
         return Settled(None, unjudged=_CALL_WAITS)
     return Settled(violation, unjudged=_why_dead(testbed))
@@ -281,12 +292,14 @@ def _is_mute(testbed: Testbed) -> bool:
     return not (has_spoken or testbed.target.openflow.own_switches)
 
 
-def _why_dead(testbed: Testbed) -> str:
+def _why_dead(testbed: Testbed) -> RunOutcome | None:
     if testbed.excused_exit and not testbed.has_majority():
-        return f"{testbed.excused_exit}, and with no majority left the invariants do not apply"
+        why = f"{testbed.excused_exit}, and with no majority left the invariants do not apply"
+        return RunOutcome(Reason.DISCONNECTED, why)
     if frozenset() in testbed.voters:
-        return "the `members` command failed, so it is not known whether the invariants apply"
-    return ""
+        why = "the `members` command failed, so it is not known whether the invariants apply"
+        return RunOutcome(Reason.INVARIANT_FAILED, why)
+    return None
 
 
 def _why_cold(testbed: Testbed) -> str:

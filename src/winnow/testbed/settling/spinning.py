@@ -29,13 +29,6 @@ class SpinWatch:
     def spinning(self) -> frozenset[int]:
         return frozenset(self._spinning)
 
-    def was_a_passing_spell(self, unjudged: str) -> bool:
-        """Whether `unjudged` only tells of a replica that was busy for a while, and is so no more.
-
-        One that waits for a stalled disk looks just the same, so that is not held against it.
-        """
-        return bool(self.doubt) and unjudged.endswith(self.doubt) and not self.may_have_looped
-
     @property
     def may_have_looped(self) -> bool:
         """Whether a replica began to spin after its start, and has not stopped by itself."""

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.processes.idleness import own_cpu_wait_s
+from winnow.trace.outcome import Reason, Trouble
 
 # If Winnow waited for a core so many times longer than it used one, the lack of a violation in that
 # run proves nothing.
@@ -60,12 +61,11 @@ class Strain:
     usage: Usage
     stalls: Stalls
     is_controller_starved: bool  # it got so little CPU that a settle's `grace` was not fair
-    unjudged: str = ""  # why some settle ended with no verdict, if one did
     is_disk_full: bool = False  # the one that holds the controller's state folders
 
     @property
-    def trouble(self) -> str:
-        """Says what was wrong with the machine or with Winnow during the run, or returns "".
+    def trouble(self) -> Trouble | None:
+        """What was wrong with the machine or with Winnow during the run, if anything.
 
         If something was, the lack of a violation proves nothing. If nothing was, then whatever
         kept the run from a verdict was the controller's doing.
@@ -74,12 +74,12 @@ class Strain:
         # If it did, only replays without a violation would be discarded, which inflates the rate.
         waited_s = self.usage.waited_s
         if waited_s > _OVERLOADED_RATIO * self.usage.own_cpu_s and self.usage.is_crowded:
-            return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
+            detail = f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
+            return Trouble(Reason.OVERLOADED, detail)
         return self._upset
 
-    def doubt(self, *, was_odd: bool) -> str:
-        """Says why a violation may be due to a shortage of CPU and not to the inputs, or returns
-        "".
+    def doubt(self, *, was_odd: bool) -> Trouble | None:
+        """The trouble to which a violation may be due, and not to the inputs, if there was any.
 
         `was_odd` says that the controller did something which no input explains. Any sign of a
         shortage of CPU is then enough for doubt.
@@ -87,7 +87,8 @@ class Strain:
         if self._upset or not was_odd:
             return self._upset
         late_s = self.stalls.lagged_s + self.stalls.checked_s
-        return self.trouble or (f"Winnow lagged for {late_s:.1f} s" if late_s else "")
+        lag = Trouble(Reason.FROZEN, f"Winnow lagged for {late_s:.1f} s")
+        return self.trouble or (lag if late_s else None)
 
     @property
     def is_by_others(self) -> bool:
@@ -97,13 +98,17 @@ class Strain:
         return bool(self.trouble) and self.usage.is_crowded and not self.is_disk_full
 
     @property
-    def _upset(self) -> str:
+    def _upset(self) -> Trouble | None:
+        stalls, is_crowded = self.stalls, self.usage.is_crowded
         if self.is_disk_full:
-            return "the disk that holds the run's temporary folder is full"
+            detail = "the disk that holds the run's temporary folder is full"
+            return Trouble(Reason.DISK_FULL, detail)
         if self.is_controller_starved:
-            return "the controller was starved of CPU"
-        if self.stalls.frozen_s:
-            return f"Winnow was frozen for {self.stalls.frozen_s:.1f} s"
-        if self.stalls.lagged_s and self.usage.is_crowded:
-            return f"other programs held Winnow up for {self.stalls.lagged_s:.1f} s"
-        return ""
+            reason = Reason.OVERLOADED if is_crowded else Reason.SHORT_OF_CPU
+            return Trouble(reason, "the controller was starved of CPU")
+        if stalls.frozen_s:
+            return Trouble(Reason.FROZEN, f"Winnow was frozen for {stalls.frozen_s:.1f} s")
+        if stalls.lagged_s and is_crowded:
+            detail = f"other programs held Winnow up for {stalls.lagged_s:.1f} s"
+            return Trouble(Reason.OVERLOADED, detail)
+        return None

@@ -108,7 +108,7 @@ def _setback_in(outcome: Outcome) -> Failed | None:
         case Failed():
             return outcome
         case Replayed(attempt) if attempt.outcome == "inconclusive" and not attempt.was_starved:
-            return Failed(attempt.reason, "task" if attempt.is_controllers_doing else "worker")
+            return Failed(attempt.reason, "task" if attempt.is_unknown else "worker")
     return None
 
 

@@ -54,7 +54,6 @@ from winnow.farm.messages import (
 )
 from winnow.farm.nights import shift_seconds
 from winnow.farm.records.catalog import Catalog
-from winnow.trace.events import AT_THE_START
 from winnow.trace.words import describe_doubt
 
 logger = logging.getLogger(__name__)
@@ -201,7 +200,7 @@ class CampaignRun(JobRun):
             case Fuzz(), Fuzzed() if outcome is self._ended_early:
                 self._hold(outcome)
             case Fuzz(book=None) | Fuzz(is_one_run=True), Fuzzed(receipt=None) if (
-                outcome.unjudged.startswith(AT_THE_START)
+                outcome.unjudged.startswith("at the start")
             ):
                 self._hold(outcome)
             case Fuzz(), Fuzzed(is_clean=True) if self._retrial:

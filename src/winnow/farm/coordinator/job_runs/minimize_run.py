@@ -36,6 +36,7 @@ from winnow.minimize.scheduler import NEEDED_WIDTH, Ask
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, for_a_batch
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Reason
 
 logger = logging.getLogger(__name__)
 
@@ -272,8 +273,10 @@ class MinimizeRun(LoggedRun):
         if self._discards(replay):
             return True
         maker, in_batch = self._makers[replay.number], replay.number in self._in_batches
-        if replayed.attempt.has_flooded and not self._is_known_to_flood(maker):
-            replayed = replace(replayed, attempt=replace(replayed.attempt, has_flooded=False))
+        if replayed.attempt.cause is Reason.FLOOD and not self._is_known_to_flood(maker):
+            replayed = replace(
+                replayed, attempt=replace(replayed.attempt, cause=Reason.FAILED_START)
+            )
         if in_batch:
             replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
         attempt = replayed.attempt
@@ -339,7 +342,7 @@ class MinimizeRun(LoggedRun):
                 "inconclusive",
                 work.subsequence.identity(),
                 reason=reason,
-                is_controllers_doing=True,
+                cause=Reason.UNEXPLAINED,
             )
             self._end(work, Replayed(attempt))
         else:

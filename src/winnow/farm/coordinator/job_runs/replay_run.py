@@ -29,6 +29,7 @@ from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replaye
 from winnow.farm.records.history import Entry, Probed
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.outcome import Reason
 
 # No coordinator reads a trace, so none knows how long its replay may rightly take. This covers the
 # installation of a build and a whole night's run. Whoever cannot wait for it cancels the job.
@@ -148,7 +149,7 @@ class ReplayRun(LoggedRun):
         assert isinstance(work, Replay)
         # If it was tried, most likely the build does not start, and that is an answer too.
         attempt = Attempt(
-            "inconclusive", "", reason=reason, has_run=False, is_controllers_doing=True
+            "inconclusive", "", reason=reason, has_run=False, cause=Reason.FAILED_START
         )
         if work.number in self._retries:
             self._end_retry(work, is_judged=False)
@@ -159,7 +160,7 @@ class ReplayRun(LoggedRun):
 
     def _take_unjudged(self, replay: Replay, replayed: Replayed) -> None:
         machine = self._makers[replay.number].machine
-        if replayed.attempt.is_controllers_doing and self._may_spare(machine):
+        if replayed.attempt.is_unknown and self._may_spare(machine):
             self._record(Probed(replay.number, replayed))
         else:
             self._end(replay, replayed)
@@ -211,7 +212,7 @@ class ReplayRun(LoggedRun):
                 self._close(number)
                 self._ended.append(attempt)
                 is_unjudged = attempt.outcome == "inconclusive"
-                self._is_build_blamed |= is_unjudged and attempt.is_controllers_doing
+                self._is_build_blamed |= is_unjudged and attempt.is_unknown
                 if not is_unjudged and number in self._makers:
                     self._judging.add(self._makers[number])
             case Lost(number):  # it no longer counts against its machine's two in five
