@@ -64,7 +64,7 @@ class Checkup(Struct, frozen=True):
         return self.has_spoken and not (self.violation or self.unjudged)
 
 
-def check_up(target: Target, topology: Topology, target_path: Path) -> Checkup:
+def check_up(target: Target, topology: Topology, target_path: Path | None = None) -> Checkup:
     """Runs the target and reports on it. Raises StartError, with hints, if it does not start."""
     scenario, options = _Scenario(target, topology), Options(watches_out_grace=True)
     with tempfile.TemporaryDirectory(prefix="winnow-check-") as folder:
@@ -72,7 +72,8 @@ def check_up(target: Target, topology: Topology, target_path: Path) -> Checkup:
         try:
             summary = record(target, topology, scenario.lines, path, options)
         except StartError as error:
-            hints = [f"Hint: {each}" for each in omissions(target, target_path, str(error))]
+            omitted = omissions(target, target_path, str(error)) if target_path else ()
+            hints = [f"Hint: {each}" for each in omitted]
             raise StartError("\n".join([str(error), *hints])) from error
         trace = read_trace(path)
     had_faults = scenario.faults_began_at is not None

@@ -13,7 +13,7 @@ import pytest
 import winnow
 from winnow.farm.config import WorkerConfig
 from winnow.farm.service import write_private
-from winnow.farm.worker.sandbox import Sandbox, choose_sandbox, sandbox_for
+from winnow.farm.worker.sandbox import TIGHT, Sandbox, choose_sandbox, sandbox_for
 from winnow.trace.errors import BadInputError
 
 
@@ -166,3 +166,42 @@ def test_with_no_sandbox_a_worker_runs_only_if_its_operator_says_so(
         choose_sandbox("auto", [secret], tmp_path / "worker")
     for wanted in ("none", "if-possible"):
         assert "NO SANDBOX" in choose_sandbox(wanted, [secret], tmp_path / "worker").warning
+
+
+def _output_of(script: str, sandbox: Sandbox) -> str:
+    scratch = sandbox.make_scratch()
+    command = sandbox.command(scratch, ["sh", "-ec", script])
+    return subprocess.check_output(command, env=sandbox.environment(scratch), text=True)
+
+
+@pytest.mark.parametrize("kind", TIGHT)
+def test_what_a_runtime_asks_about_its_machine_has_an_answer(kind: str, tmp_path: Path) -> None:
+    asking = (
+        "import grp, os, pwd, socket; os.openpty(); socket.gethostbyname(socket.gethostname()); "
+        "grp.getgrgid(os.getgid()); assert os.access(pwd.getpwuid(os.getuid()).pw_dir, os.W_OK)"
+    )
+    script = f"{sys.executable} -c '{asking}'; test -s /etc/machine-id; cat /proc/self/cgroup"
+    # A JVM looks for its cgroup's path among the mounts, which are the machine's.
+    assert _output_of(script, Sandbox(kind, (), tmp_path)) == Path("/proc/self/cgroup").read_text()
+
+
+@pytest.mark.parametrize("kind", TIGHT)
+def test_winnow_has_no_capability_in_the_sandbox_and_can_still_make_namespaces(
+    kind: str, tmp_path: Path
+) -> None:
+    script = """
+        awk '/^Cap|^NoNewPrivs/ { print $2 }' /proc/self/status | uniq
+        find /proc/sys/kernel /proc/sys/vm /sys -writable ! -type l
+        unshare --map-root-user --net --mount test -w /proc/sys/user/max_user_namespaces
+    """
+    assert _output_of(script, Sandbox(kind, (), tmp_path)).split() == ["0" * 16, "1"]
+
+
+@pytest.mark.parametrize("kind", TIGHT)
+def test_a_sandbox_ends_when_its_worker_is_killed(kind: str, tmp_path: Path) -> None:
+    sandbox = Sandbox(kind, (), tmp_path)
+    command = sandbox.command(sandbox.make_scratch(), ["sh", "-c", "echo; sleep 50; echo alive"])
+    with subprocess.Popen(["sh", "-c", '"$@"; :', "-", *command], stdout=subprocess.PIPE) as worker:
+        assert worker.stdout and worker.stdout.readline()
+        worker.kill()
+        assert worker.stdout.read() == b""

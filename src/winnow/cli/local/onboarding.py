@@ -73,13 +73,18 @@ def check(
     ] = "",
     env: options.EnvOption = None,
     real_time: options.RealTimeFlag = False,
+    readable: Annotated[
+        list[Path] | None,
+        typer.Option(exists=True, help="A folder that your workers list under `readable`."),
+    ] = None,
 ) -> None:
     """Start a controller, and say what works and what is missing.
 
     It exits with 0 if the target is fit to be fuzzed, with 1 if an invariant is violated with no
     faults, with 2 if the controller does not start or speaks no OpenFlow 1.3, and with 4 if it
-    never finishes its work.
+    never finishes its work. A target that is fit is then tried in a worker's sandbox too.
     """
+    from winnow.farm.worker.trial import try_in_sandbox
     from winnow.onboarding.advice import logs_in_words, remarks_on
     from winnow.onboarding.checkup import check_up
 
@@ -95,13 +100,16 @@ def check(
         note(str(error))
         finish("", {"ok": False, "error": printable(str(error))}, Status.BAD_INPUT)
     remarks = remarks_on(checkup, target, topology)
-    if checkup.is_ok:
+    trial = try_in_sandbox(target, topology, readable or ()) if checkup.is_ok else None
+    if trial:
+        remarks.append(trial.remark)
+        ready = "Ready on this machine, but NOT for a farm" if trial.ok is False else "Ready"
         words = shlex.join(["winnow", "fuzz", str(target_path), "-t", topology_spec])
-        verdict, status = f"Ready. Next: {words} -o run.trace", Status.DONE
+        verdict, status = f"{ready}. Next: {words} -o run.trace", Status.DONE
     else:
         verdict = "Not ready: mend what is marked FAIL."
         status = Status.VIOLATION if checkup.violation else Status.NOT_CERTIFIED
         status = status if checkup.has_spoken else Status.BAD_INPUT
     logs = logs_in_words(checkup)  # first, so that the verdict is what stays on the screen
-    result = {"ok": checkup.is_ok, **asdict(checkup), "remarks": remarks}
+    result = {"ok": checkup.is_ok, **asdict(checkup), "on_a_worker": trial, "remarks": remarks}
     finish("\n".join([*logs, *map(str, remarks), verdict]), result, status)

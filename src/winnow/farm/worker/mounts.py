@@ -1,9 +1,16 @@
 """What a sandboxed controller sees of the machine's files: nothing that is not listed here.
 
-A list of what to hide is never complete, so the sandbox starts from an empty root. The result is in
-bubblewrap's words, which confine.py takes too:
+A list of what to hide is never complete, so the sandbox starts from an empty root. The result is a
+list of steps for confine.py, each of a kind, a source and a place:
 
-    --ro-bind /usr /usr  --symlink usr/bin /bin  --bind SCRATCH /tmp  --tmpfs /usr/local/secrets
+    read-only  /usr       /usr                 shows a file or a folder
+    shared     SCRATCH    /tmp                 and lets the job write in it
+    private    /opt/onos  /opt/onos            lets it write, but in an overlay of its own
+    link       usr/bin    /bin                 makes a symbolic link
+    text       localhost  /etc/hostname        makes a file
+    entry      LINE       /etc/group           copies the machine's file, after that line
+    empty      ""         /usr/local/secrets   hides a folder
+    terminals  ""         /dev/pts
 """
 
 import functools
@@ -12,21 +19,48 @@ import subprocess
 import sys
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Literal
 
 import winnow
+from winnow.farm.worker.confine import HOST_NAME, PRIVATE_WRITES, USER_ID
 
 # The controller's own folder, as it sees it. The path is short, since a Unix socket's path must be.
 SCRATCH_INSIDE = "/var/tmp"
+_TEMPORARY = ("/tmp", SCRATCH_INSIDE, "/dev/shm")
 
 _PROGRAMS = ("usr", "bin", "sbin", "lib", "lib32", "lib64", "libx32", "nix/store")
-# Runtimes size their thread pools and heaps by these.
-_HARDWARE = ("sys/devices/system/cpu", "sys/devices/system/node", "sys/kernel/mm", "sys/fs/cgroup")
+# Runtimes size their thread pools and heaps, and choose their clocks, by these.
+_HARDWARE = (
+    *(f"sys/devices/system/{name}" for name in ("cpu", "node", "clocksource")),
+    "sys/kernel/mm",
+    "sys/fs/cgroup",
+)
+_DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 # Only these files of /etc are shown, since the rest may hold passwords and keys.
 _SETTINGS = """
-    alternatives ld.so.cache ld.so.conf ld.so.conf.d passwd group nsswitch.conf hosts host.conf
-    gai.conf protocols services localtime timezone os-release debian_version mime.types
-    ssl/certs ssl/openssl.cnf pki/ca-trust pki/tls/certs crypto-policies java* python3* perl
+    alternatives ld.so.cache ld.so.conf ld.so.conf.d ld-musl-* nsswitch.conf hosts host.conf
+    gai.conf protocols services networks ethertypes iproute2 localtime timezone locale.alias
+    terminfo fonts *-release debian_version mime.types ssl/certs ssl/cert.pem ssl/openssl.cnf
+    ca-certificates pki/ca-trust pki/java pki/tls/certs pki/tls/openssl.cnf crypto-policies
+    java* python3* perl
 """
+# What tells a program who and where it is must describe the sandbox, and not the machine.
+_OWN_FILES = {
+    "/etc/hostname": f"{HOST_NAME}\n",
+    "/etc/machine-id": f"{b'a winnow sandbox'.hex()}\n",
+}
+_OWN_ENTRIES = {
+    "/etc/passwd": f"winnow:x:{USER_ID}:{USER_ID}::{SCRATCH_INSIDE}:/bin/sh\n",
+    "/etc/group": f"winnow:x:{USER_ID}:\n",
+}
+_OWN_LINKS = {
+    "/etc/mtab": "/proc/self/mounts",
+    "/dev/fd": "/proc/self/fd",
+    "/dev/stdin": "/proc/self/fd/0",
+    "/dev/stdout": "/proc/self/fd/1",
+    "/dev/stderr": "/proc/self/fd/2",
+    "/dev/ptmx": "pts/ptmx",
+}
 _FOR_INSTALLS = ("etc/resolv.conf", "etc/pip.conf", "etc/npmrc", "etc/uv")
 _MOST_LINKS = 40  # in one path, as in the kernel
 # A folder with more entries than this is too large to be shown one entry at a time.
@@ -37,21 +71,28 @@ class Mounts:
     """Collects the folders and files that a sandbox shows or hides."""
 
     def __init__(self, scratch: Path) -> None:
-        self._by_place: dict[Path, list[str]] = {
-            Path(place): ["--bind", str(scratch)] for place in ("/tmp", SCRATCH_INSIDE, "/dev/shm")
-        }
+        steps = {place: ["text", text] for place, text in _OWN_FILES.items()}
+        steps |= {place: ["entry", line] for place, line in _OWN_ENTRIES.items()}
+        steps |= {place: ["link", path] for place, path in _OWN_LINKS.items()}
+        steps |= {place: ["shared", str(scratch)] for place in _TEMPORARY}
+        steps["/dev/pts"] = ["terminals", ""]
+        self._by_place = {Path(place): step for place, step in steps.items()}
         self._shown: list[Path] = []
         self._with_hidden_files: set[Path] = set()
 
-    def show(self, path: Path, *, is_writable: bool = False) -> None:
+    def show(
+        self, path: Path, kind: Literal["read-only", "private", "shared"] = "read-only"
+    ) -> None:
         """Makes a path visible, along with any symbolic links that lead to it."""
         if not path.exists():
             return
         for link in _links_on_the_way(path.absolute()):
-            self._by_place[link] = ["--symlink", str(link.readlink())]
+            self._by_place[link] = ["link", str(link.readlink())]
         real = path.resolve()
-        if is_writable or not self._is_shown(real):
-            self._by_place[real] = ["--bind" if is_writable else "--ro-bind", str(real)]
+        if kind != "read-only" or not self._is_shown(real):
+            self._by_place[real] = [kind, str(real)]
+        for folder in _TEMPORARY if kind == "private" else ():
+            self._by_place[Path(folder, PRIVATE_WRITES)] = ["empty", ""]
         self._shown.append(real)
 
     def hide(self, path: Path) -> None:
@@ -60,21 +101,21 @@ class Mounts:
         Call this after all calls of `show`.
         """
         if path.exists() and self._is_shown(path):
-            self._by_place[path] = ["--tmpfs"] if path.is_dir() else ["--ro-bind", os.devnull]
+            self._by_place[path] = ["empty", ""] if path.is_dir() else ["read-only", os.devnull]
             if not path.is_dir():
                 self._with_hidden_files.add(path.parent)
             # What was asked for by name stays, even inside a hidden folder.
             for inner in self._shown:
                 if path in inner.parents:
-                    self._by_place.setdefault(inner, ["--ro-bind", str(inner)])
+                    self._by_place.setdefault(inner, ["read-only", str(inner)])
 
     def words(self) -> list[str]:
-        """The mounts as bubblewrap's arguments, each folder before those inside it."""
-        # A link inside a folder that is shown is there already.
+        """The mounts as confine.py's arguments, each folder before those inside it."""
+        # A link or a file inside a folder that is shown is there already.
         by_place = {
             place: words
             for place, words in self._by_place.items()
-            if words[0] != "--symlink" or not self._is_shown(place)
+            if words[0] not in ("link", "text", "entry") or not self._is_shown(place)
         }
         for folder in sorted(self._with_hidden_files):
             _show_entry_by_entry(folder, by_place)
@@ -96,7 +137,7 @@ def _show_entry_by_entry(folder: Path, by_place: dict[Path, list[str]]) -> None:
     binding, *source = by_place.get(around, [""])
     if source != [str(around)]:  # it is hidden already, or the scratch folder covers it
         return
-    if binding == "--bind" and around == folder:
+    if binding != "read-only" and around == folder:
         raise _cannot_hide(folder, "is writable")
     try:
         entries = [each for each in folder.iterdir() if each.suffix != ".draft"]
@@ -104,11 +145,9 @@ def _show_entry_by_entry(folder: Path, by_place: dict[Path, list[str]]) -> None:
         raise _cannot_hide(folder, "cannot be listed") from None
     if len(entries) > _MOST_NEIGHBOURS:
         raise _cannot_hide(folder, f"has over {_MOST_NEIGHBOURS} entries")
-    by_place[folder] = ["--tmpfs"]
+    by_place[folder] = ["empty", ""]
     for entry in entries:
-        words = (
-            ["--symlink", str(entry.readlink())] if entry.is_symlink() else [binding, str(entry)]
-        )
+        words = ["link", str(entry.readlink())] if entry.is_symlink() else [binding, str(entry)]
         by_place.setdefault(entry, words)
 
 
@@ -121,6 +160,7 @@ def _cannot_hide(folder: Path, why: str) -> OSError:
 
 def system_paths(*, for_an_install: bool) -> list[Path]:
     patterns = [*_PROGRAMS, *_HARDWARE, *(f"etc/{name}" for name in _SETTINGS.split())]
+    patterns += (f"dev/{name}" for name in _DEVICES)
     patterns += _FOR_INSTALLS if for_an_install else ()
     return [path for pattern in patterns for path in sorted(Path("/").glob(pattern))]
 

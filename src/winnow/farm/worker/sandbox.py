@@ -12,7 +12,6 @@ import tempfile
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from itertools import pairwise
 from pathlib import Path
 
 from winnow.builds.bundles import INSTALLS_VARIABLE, installs_folder, locks_folder
@@ -23,11 +22,35 @@ from winnow.trace.errors import BadInputError
 
 LEAST_FREE_BYTES = 16 * 2**20
 
+# There is one sandbox, which confine.py builds. Either of these programs makes the empty namespaces
+# for it: every machine has the first, but some allow only the second to make any. Neither makes a
+# cgroup namespace, in which /proc/self/cgroup would contradict the mounts, and a JVM die of that.
+_NAMESPACE_MAKERS = {
+    "unshare": (
+        "setpriv --pdeathsig KILL unshare --user --map-root-user --mount --pid --ipc --uts "
+        "--fork --kill-child",
+        "--net",
+    ),
+    "bubblewrap": (
+        "bwrap --unshare-user --uid 0 --gid 0 --cap-add ALL --dev-bind / / --unshare-pid "
+        "--as-pid-1 --unshare-ipc --unshare-uts --die-with-parent",
+        "--unshare-net",
+    ),
+}
 # The kinds that hide the machine's files and its network.
-TIGHT = ("bubblewrap", "unshare")
+TIGHT = tuple(_NAMESPACE_MAKERS)
 _TRIED_FOR = {"auto": TIGHT, "if-possible": (*TIGHT, "user:nobody", "none")}
 _OTHER_ROLES_FILES = ("coordinator.json", "store.json", "authority.key", "machines")
-_PASSED_ON = ("PATH", "LANG", "LC_ALL", "TZ", "PYTHONPATH", "LD_LIBRARY_PATH", "WINNOW_REAL_TIME")
+_PASSED_ON = (
+    "PATH",
+    "LANG",
+    "LC_ALL",
+    "TZ",
+    "PYTHONPATH",
+    "LD_LIBRARY_PATH",
+    "WINNOW_REAL_TIME",
+    "WINNOW_NETWORK",
+)
 
 
 @dataclass(frozen=True)
@@ -105,24 +128,11 @@ class Sandbox:
         `filling` is given for a target's `install` command, which may also write in that folder and
         use the network.
         """
-        mounts = self._mounts(scratch, filling) if self.kind in TIGHT else []
         if self.kind in TIGHT:
-            inner = ["prlimit", f"--nproc={self._thread_ceiling()}", "--", *inner]
-        if self.kind == "bubblewrap":
-            walls = "--unshare-all --unshare-user --die-with-parent --cap-drop ALL --chdir /"
-            walls += " --share-net" if filling else ""
-            walls += " --dev /dev --proc /proc"
-            # These places are kept in memory. They are made read-only, since files there would not
-            # count against the job's limit on disk.
-            hidden = [place for option, place in pairwise(mounts) if option == "--tmpfs"]
-            for place in (*hidden, "/dev", "/"):
-                mounts += ["--remount-ro", place]
-            return ["bwrap", *walls.split(), *mounts, "--", *inner]
-        if self.kind == "unshare":
-            walls = "--user --map-root-user --mount --pid --ipc --uts --fork --kill-child"
-            walls += "" if filling else " --net"
-            setup = [sys.executable, "-I", "-S", confine.__file__, *mounts]
-            return ["unshare", *walls.split(), *setup, "--", *inner]
+            maker, own_network = _NAMESPACE_MAKERS[self.kind]
+            words = [*maker.split(), *([] if filling else [own_network]), "--"]
+            words += [sys.executable, "-I", "-S", confine.__file__, *self._mounts(scratch, filling)]
+            return [*words, "--", "prlimit", f"--nproc={self._thread_ceiling()}", "--", *inner]
         if self.kind.startswith("user:"):
             user = pwd.getpwnam(self.kind.removeprefix("user:"))
             identity = [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
@@ -144,7 +154,7 @@ class Sandbox:
         for path in (*system, *python_paths(), installs_folder(), *self.readable):
             mounts.show(path)
         for path in (*self.writable, *filter(None, [filling])):
-            mounts.show(path, is_writable=True)
+            mounts.show(path, "shared")
         for secret in (self.folder, locks_folder(), *self.secrets):
             mounts.hide(secret)
         return mounts.words()
@@ -236,7 +246,7 @@ def choose_sandbox(
         sandbox.require_room()  # a full disk is no reason to settle for less
         flaws.append(f"{kind}: {flaw}")
     raise BadInputError(
-        f"the sandbox does not work on this machine ({'; '.join(flaws)}). Install bubblewrap and "
-        'allow user namespaces; or set "sandbox": "none" in the configuration, if all who may '
+        f"the sandbox does not work on this machine ({'; '.join(flaws)}). "
+        'Allow user namespaces; or set "sandbox": "none" in the configuration, if all who may '
         "submit may also read this worker's files and use its network"
     )
