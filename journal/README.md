@@ -20,6 +20,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Winnow's own CPU time in a replay](winnows-own-cpu.md)
 - [Knowing when a black box has finished](knowing-when-it-is-done.md)
 - [When "no violation" means nothing](runs-with-no-verdict.md)
+- [One outcome for every run](one-outcome.md)
 - [Following one cause](following-one-cause.md)
 - [What a starved replay may prove](starved-replays.md)
 - [Long turns on one core](long-turns.md)

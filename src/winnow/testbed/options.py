@@ -59,5 +59,9 @@ class Options(Struct, frozen=True):
     probes: bool = False
     # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False
+    # Whether a run that raises ControllerError still leaves its trace, for a finding against the
+    # build. It is off so that a mistyped target replaces no earlier trace. A worker turns it on.
+    # See journal/one-outcome.md.
+    keeps_unfinished: bool = False
     # Whether some line orders the timers. The controller is then traced, even in real time.
     orders_timers: bool = False

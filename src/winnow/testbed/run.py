@@ -37,6 +37,7 @@ from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.trace import crashes
+from winnow.trace.blocks import TraceTooLargeError
 from winnow.trace.errors import InvariantError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
@@ -409,6 +410,20 @@ class Run:
             self._writer.finish(summary, {OUTPUT: output, **(attachments or {})})
         return summary
 
+    def finish_early(self, outcome: RunOutcome) -> bool:
+        """Completes the trace of a run that an error has ended, and returns whether it could."""
+        self.testbed.recording.write_all()
+        if self._writer is None or self.testbed.recording.loss:
+            return False
+        # An exit while the controller starts is a failed start, and no crash.
+        violation = None if outcome.is_at_start else self.violation
+        summary = replace(self.summary(), violation=violation, obstacle=outcome)
+        try:
+            self._writer.finish(summary, {OUTPUT: pack_output(self.testbed.recording.output)})
+        except (OSError, TraceTooLargeError):
+            return False
+        return True
+
 
 def new_header(
     made_by: Literal["record", "fuzz", "replay"],
@@ -453,7 +468,11 @@ def open_run(
         except (InvariantError, ControllerError) as error:
             explained = _explained_error(run, error)
             explained.is_at_start = not testbed.has_started
-            raise explained from error
+            if not (options.keeps_unfinished and run.finish_early(explained.outcome)):
+                raise explained from error
+        else:
+            return
+    raise explained  # only now, since the trace is put in its place as `resources` are closed
 
 
 def _explained_error(run: Run, error: InvariantError | ControllerError) -> ControllerError:
