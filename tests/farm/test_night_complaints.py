@@ -9,6 +9,7 @@ from winnow.farm.night_complaints import complaints_about
 from winnow.night.book import Book
 from winnow.night.coverage import coverage_of
 from winnow.night.shift import ShiftCounts
+from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
 NIGHT = Night(plans={}, seed=1, events=1000, fuzz_until_unix_s=3600, until_unix_s=4000, book="")
 JOB = Job(
@@ -29,7 +30,11 @@ def report_of(*large: ShiftCounts, small: ShiftCounts = SOUND) -> NightReport:
     book.take_shift("small", small)
     for counts in large:
         book.take_shift("large", counts)
-    return NightReport(JOB, coverage_of(book), [], 0, [], 0, book.total.runs)
+    total, outcomes = book.total, OutcomeTally()
+    outcomes.add(CLEAN, total.runs)
+    outcomes.add(RunOutcome(Reason.HANG, total.why_unfinished), total.unfinished)
+    outcomes.add(RunOutcome(Reason.OVERLOADED), total.unjudged - total.unfinished)
+    return NightReport(JOB, coverage_of(book), [], 0, [], 0, total.runs, outcomes=outcomes)
 
 
 def _starved(runs: int) -> ShiftCounts:

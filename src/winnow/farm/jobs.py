@@ -1,15 +1,16 @@
 """The record of a job, as the farm stores it and as clients see it."""
 
 import hashlib
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
-from msgspec.structs import replace
+from msgspec import Meta, Struct
+from msgspec.structs import force_setattr, replace
 
 from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.entries import SearchProgress
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
+from winnow.trace.outcome import OutcomeTally, Reason, Verdict, verdict_of
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -93,6 +94,37 @@ class HeldRun(Struct, frozen=True):
     worker: str = ""  # which makes the retries while it is there, since it alone may be sick
 
 
+class JobVerdict(Struct, frozen=True):
+    """What a campaign or a night that has ended says of its build."""
+
+    name: Literal["passed", "failed", "unjudged"]
+    exit_status: int
+    headline: str = ""  # of a night: how much was judged, and what was found
+    complaints: tuple[str, ...] = ()  # what speaks against a night, besides its bugs
+    alarms: tuple[str, ...] = ()  # the bugs for which a night fails
+
+    @classmethod
+    def of(cls, verdict: Verdict) -> "JobVerdict":
+        return cls(verdict.name, verdict.exit_status)
+
+
+_Name = Annotated[str, Meta(max_length=200)]
+LONGEST_UNTOLD, MOST_UNTOLD = 300, 100
+
+
+class NightTerms(Struct, frozen=True):
+    """What a night's verdict rests on besides its own runs, as its client has said."""
+
+    fail_on: Literal["any", "new"] = "any"
+    # The topologies that the user chose, each of which must have judged runs.
+    asked: Annotated[tuple[_Name, ...], Meta(max_length=32)] = ()
+    # The known bugs that the build has, and those for which replays could not tell, with why not.
+    present: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()
+    untold: Annotated[
+        dict[_Name, Annotated[str, Meta(max_length=LONGEST_UNTOLD)]], Meta(max_length=MOST_UNTOLD)
+    ] = {}
+
+
 class Night(Struct, frozen=True, kw_only=True):
     """The settings and the progress of an overnight job, which keeps the workers fuzzing
     for hours.
@@ -115,6 +147,8 @@ class Night(Struct, frozen=True, kw_only=True):
     faults: int = 0
     situations: int = 0
     failures: int = 0  # those whose jobs have ended
+    terms: NightTerms = NightTerms()
+    judged_failures: int = 0  # how many failing traces it had when it got its verdict
 
 
 class Replaying(Struct, frozen=True):
@@ -191,6 +225,16 @@ class Job(Struct, frozen=True, kw_only=True):
     held_runs: tuple[HeldRun, ...] = ()  # of a campaign, at most one for each machine
     has_turned_away: bool = False  # the farm did not take a trace that this campaign found
     turned_away: tuple[str, ...] = ()  # the latest of the traces that a coordinator did not take
+    outcomes: OutcomeTally | None = None  # of a campaign's runs, as its workers reported them
+    judged_s: float = 0.0  # the part of `worker_s` that went to runs which were judged
+    verdict: JobVerdict | None = None  # of a campaign or a night, once it has ended
+
+    def __post_init__(self) -> None:
+        # No coordinator gave a verdict to a campaign that was cancelled, or of an earlier release.
+        if self.campaign and self.verdict is None and not self.is_open:
+            reason = Reason.INVARIANTS_HELD if self.state == "done" else Reason.UNEXPLAINED
+            verdict = verdict_of(Reason.VIOLATION if self.invariant else reason)
+            force_setattr(self, "verdict", JobVerdict.of(verdict))
 
     @property
     def is_open(self) -> bool:

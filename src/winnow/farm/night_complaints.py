@@ -1,13 +1,8 @@
-"""Decides whether a night's lack of bugs is good news. No I/O.
+"""Finds the gaps in a night's evidence. No I/O.
 
-It is only if the work that was asked for was done, and could have failed. `winnow night`,
-`winnow fuzz --keep-going` and a night's page all go by this one list of what may speak against it.
-
-Every run ends in one of four ways. It is clean; it fails; the controller keeps it from coming to a
-verdict, as by hanging or flooding; or the machine does, as by being overloaded. One run of the
-third kind is enough for a complaint, since it may be the only sign of a bug. The fourth kind says
-nothing about the controller, and matters only if too few runs are left. A machine that is so sick
-that the controller cannot start on it is told apart by the counts of all (night/sickness.py).
+A lack of bugs is good news only if the work that was asked for was done, and could have failed. One
+run that ended unknown is a gap, since it may be the only sign of a bug. Lost runs say nothing about
+the build, and a large farm always has some, so they matter only if they are many.
 """
 
 from collections.abc import Collection, Iterator
@@ -15,11 +10,28 @@ from collections.abc import Collection, Iterator
 from winnow.farm.api.shapes import NightReport
 from winnow.farm.jobs import Night
 from winnow.night.coverage import TopologyShare
+from winnow.trace.outcome import Reason
 from winnow.trace.words import counted
 
 # A night may wait for workers, stores or coordinators for this part of its time. A short one gets
 # some seconds more, since its workers take a moment to begin.
 _MOST_IDLE_SHARE, _SLACK_S = 0.25, 15.0
+ALLOWED_LOST_SHARE = 0.15
+
+
+def allowed_lost_share(report: NightReport) -> float:
+    """A night with a count of runs makes each lost one again, so it may lose any number."""
+    night = report.job.night
+    return 1.0 if night and night.most_campaigns else ALLOWED_LOST_SHARE
+
+
+def findings_of(report: NightReport) -> list[str]:
+    """Says what the night holds against its build that is no bug with a violation."""
+    runs = report.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
+    example = report.outcomes.examples.get(Reason.BUILD_AT_FAULT, "")
+    traces = [f"`winnow fetch {job}` gives the trace of such a run." for job in report.faults[:1]]
+    finding = f"The build was at fault in {counted(runs, 'run')}, such as: {example}"
+    return [finding, *traces] if runs else []
 
 
 def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[str]:
@@ -30,17 +42,16 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
     job, coverage = report.job, report.coverage
     if job.state != "done" or job.night is None:
         return [f"The night is {job.state}: {job.reason}"]
-    complaints = [*_about_the_amount(report, job.night)]
+    complaints = [
+        f"{counted(runs, 'run')} could not be finished, such as: "
+        + report.outcomes.examples.get(reason, reason)
+        for reason, runs in report.outcomes.runs.items()
+        if reason.ending == "unknown"
+    ]
+    complaints += _about_the_amount(report, job.night)
     for at, share in enumerate(coverage.topologies):
         if at == 0 or share.topology in asked:
             complaints += _about_a_topology(share, job.night)
-    if coverage.unfinished:
-        runs = counted(coverage.unfinished, "run")
-        complaints.append(f"{runs} could not be finished, such as: {coverage.why_unfinished}")
-    # A true bug that never replays looks the same, but it does not leave most runs clean.
-    blamed = sum(times for bug, times in report.bugs if bug.freeze == "blamed")
-    if blamed > report.clean_runs:
-        complaints.append("Most runs failed after a pause of their machine, and prove nothing.")
     if job.night.events:
         idle = coverage.idle_invariants
         complaints += [f'The invariant "{name}" had nothing to judge in any run.' for name in idle]
@@ -50,13 +61,6 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
     ]
     if report.missing_failures:
         complaints.append(f"The farm lacks {counted(report.missing_failures, 'failing trace')}.")
-    # A failure that Winnow's own clock may have caused is no bug, and yet its run was not clean.
-    complaints += [
-        f"The failures under {bug.bug} came back only while idle time was skipped, and never in "
-        "real time. Fuzz this controller in real time (WINNOW_REAL_TIME=1)."
-        for bug, _ in report.bugs
-        if bug.is_by_skipping
-    ]
     failed = (f"{counted(times, 'campaign')} failed: {why}" for why, times in report.setbacks)
     return [*complaints, *failed]
 
@@ -67,7 +71,7 @@ def remarks_on(report: NightReport) -> list[str]:
     if report.lost_reports:
         lines.append(
             f"{counted(report.lost_reports, 'time')}, a worker's fuzzing was cut off before it had "
-            "reported. Its failures are kept, but its other runs are not counted."
+            "finished a run. That run is counted as lost."
         )
     return lines
 
@@ -78,8 +82,19 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
     if night.most_campaigns is not None:
         if runs < night.most_campaigns:
             yield f"Only {runs:,} of its {night.most_campaigns:,} runs came to a verdict."
-    elif report.idle_s > _MOST_IDLE_SHARE * planned_s + _SLACK_S:
+        return
+    if report.idle_s > _MOST_IDLE_SHARE * planned_s + _SLACK_S:
         yield f"No worker reported any work for {report.idle_s:,.0f} of its {planned_s:,.0f} s."
+    if report.spent_s > 2 * report.judged_s + _SLACK_S:
+        yield (
+            f"Most of the workers' time went unreported: judged runs cover only "
+            f"{report.judged_s:,.0f} of the {report.spent_s:,.0f} s that they spent on fuzzing."
+        )
+    lost, total = report.outcomes.count("lost"), report.outcomes.total
+    if lost > ALLOWED_LOST_SHARE * total:
+        reasons = ((it, n) for it, n in report.outcomes.runs.items() if it.ending == "lost")
+        why = ", ".join(f"{times:,} {reason}" for reason, times in reasons)
+        yield f"{lost:,} of its {total:,} runs were lost ({why}), which is too many."
 
 
 def _about_a_topology(share: TopologyShare, night: Night) -> Iterator[str]:

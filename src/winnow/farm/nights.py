@@ -16,17 +16,17 @@ report is lost, some counts are lost with it. No failure is, since each has a jo
 
 import asyncio
 import logging
-from collections import Counter, defaultdict
-from collections.abc import Container, Iterable
+from collections import defaultdict
+from collections.abc import Container
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 
 import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.api.shapes import NightReport, NightRequest
-from winnow.farm.coordinator.setbacks import IN_A_ROW
 from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import (
     CAMPAIGNS,
@@ -37,14 +37,15 @@ from winnow.farm.jobs import (
     CampaignPlan,
     Job,
     Night,
+    NightTerms,
     NotFoundError,
     State,
     job_id_for,
     night_id_for,
 )
+from winnow.farm.night_report import is_known_in, report_on
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
-from winnow.farm.run_tally import tally_runs
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.sorting import Sorter
 from winnow.fuzz.drawing import usable_weights
@@ -116,16 +117,16 @@ class Nights:
         self._open_parts: dict[str, dict[str, Job]] = {}  # by night and job
         self._searches_s: dict[str, dict[str, float]] = defaultdict(dict)  # workers' time, likewise
         self._drafts: dict[str, _Draft] = {}
+        self._late: set[str] = set()  # nights that got a failure after their end
         # Our own writes count only once we have read them. Otherwise we might see a shift end, and
         # so end its night, before we have seen the failure that it found.
         catalog.on_read.append(self._take_job)
 
     @property
     def to_tend(self) -> list[str]:
-        """The nights that are open, and those that have ended and left shifts to be cancelled."""
-        return sorted(
-            self.open.union(it for it in self._open_parts if self._open_in(it, "campaign"))
-        )
+        """The nights that are open, have left shifts to be cancelled, or have a late failure."""
+        with_shifts = (it for it in self._open_parts if self._open_in(it, "campaign"))
+        return sorted(self.open.union(self._late, with_shifts))
 
     def _take_job(self, job: Job) -> None:
         if job.night and job.is_open:
@@ -134,6 +135,9 @@ class Nights:
             self.open.discard(job.job)
             self._drafts.pop(job.job, None)
             self._searches_s.pop(job.job, None)
+        is_new_failure = job.kind == "minimize" and job.version == 1
+        if is_new_failure and job.part_of and job.part_of not in self.open:
+            self._late.add(job.part_of)
         if job.part_of in self.open and job.kind == "minimize" and job.worker_s:
             self._searches_s[job.part_of or ""][job.job] = job.worker_s
         if job.part_of and (job.is_open or job.owner):
@@ -175,7 +179,7 @@ class Nights:
                 for name, earlier in job.night.plans.items() if job.night else ():
                     if await holds_the_same(blobs, earlier, plans.get(name, ""), CampaignPlan):
                         plans[name] = earlier
-                return _if_it_is(wanted, plans, job)
+                return await self._judge_again(_if_it_is(wanted, plans, job), wanted.terms)
         kinds = [  # of each topology, since this refuses one on which no fault is possible
             await asyncio.to_thread(usable_weights, target, each)
             for each in wanted.topologies.values()
@@ -203,6 +207,7 @@ class Nights:
             submitted_by=by,
             submitted_unix_s=now_unix_s,
         )
+        job = self._with_terms(job, wanted.terms)
         async with claiming or nullcontext():
             return _if_it_is(wanted, plans, await self._catalog.create(job))
 
@@ -211,44 +216,39 @@ class Nights:
         if job.night is None:
             raise NotFoundError(f"job {job.job} is not a night")
         book = await self._book_at(job.night.book) or Book.opened(list(job.night.plans))
+        return await self._report(job, book)
+
+    async def _report(self, job: Job, book: Book) -> NightReport:
+        assert job.night is not None
         coverage = await asyncio.to_thread(coverage_of, book, job.night.kinds, job.night.states)
-        found = self._catalog.ids_in(job.job, "minimize")
-        times = Counter(filter(None, map(self._sorter.bug_of, found)))
-        bugs = [bug for bug in self._sorter.bugs(job.submitted_unix_s) if bug.bug in times]
-        shifts = list(self._catalog.jobs(part_of=job.job, kind="campaign"))
-        is_timed = job.night.most_campaigns is None
-        # The runs of a shift that has reported them are judged one by one, from the book.
-        failed = [
-            it.reason
-            for it in shifts
-            if it.state == "failed" and not (is_timed and it.unjudged_runs)
-        ]
-        # A run that was held back counts in the end, unless its machine was shown to be sick.
-        held = (run for it in shifts if it.state != "failed" for run in it.held_runs)
-        if not job.is_open:
-            failed += (f"no verdict: {run.why}" for run in held if run.retries < IN_A_ROW)
-        tally = tally_runs(self._catalog, shifts)
-        cut_off = ("cancelled",) if job.is_open else ("cancelled", "running")
-        lost = (it.lost_reports + bool(it.started_unix_s and it.state in cut_off) for it in shifts)
-        reported = (it for it in shifts if it.state == "done")
-        undelivered = sum(map(self._catalog.lacks_a_finding, shifts))
-        searches = filter(None, map(self._catalog.get, self._sorter.searched_among(found)))
-        return NightReport(
-            job,
-            coverage,
-            [(bug, times[bug.bug]) for bug in bugs],
-            unsettled=len(self._open_in(job.job, "minimize")),
-            setbacks=Counter(failed).most_common(5),
-            failing_runs=tally.failing,
-            clean_runs=tally.clean,
-            unjudged_runs=tally.unjudged,
-            lost_reports=sum(lost) if is_timed else 0,
-            unlike_any=tuple(sorted(self._sorter.unlike_any_result(found))),
-            missing_failures=max(self._missing(job.job, book), undelivered),
-            idle_s=_idle_s(
-                job.submitted_unix_s, job.night.fuzz_until_unix_s, [*reported, *searches]
-            ),
-        )
+        return report_on(job, coverage, book.total.knowledge.failures, self._catalog, self._sorter)
+
+    def _with_terms(self, job: Job, terms: NightTerms) -> Job:
+        """Adds the bugs that the farm knows the build to have, since later builds hide that."""
+        assert job.night is not None
+        known = (bug.bug for bug in self._sorter.bugs(0.0) if is_known_in(bug, job))
+        present = tuple(sorted({*terms.present, *known}))
+        return replace(job, night=replace(job.night, terms=replace(terms, present=present)))
+
+    async def _with_verdict(self, job: Job, book: Book | None = None) -> Job:
+        assert job.night is not None
+        if job.is_open:
+            return job
+        failures = len(self._catalog.ids_in(job.job, "minimize"))
+        job = replace(job, verdict=None, night=replace(job.night, judged_failures=failures))
+        report = await (self._report(job, book) if book else self.report(job))
+        return replace(job, verdict=report.verdict)
+
+    async def _judge_again(self, job: Job, terms: NightTerms | None = None) -> Job:
+        """A verdict is kept in the night's record, so that it does not change when a bug is fixed
+        or muted later. It is given anew if the request is repeated, or a failure arrives late.
+        """
+        while True:
+            judged = await self._with_verdict(self._with_terms(job, terms) if terms else job)
+            latest = await self._catalog.update(job.job, partial(_swapped, job, judged))
+            if replace(latest, version=judged.version) == judged:
+                return latest
+            job = latest
 
     # Keeping it going
 
@@ -280,6 +280,12 @@ class Nights:
         assert job is not None and job.night is not None
         if not job.is_open:
             await self._cancel(self._open_in(night_id, "campaign"), OPEN_STATES, now_unix_s)
+            if job.verdict and job.night.judged_failures != len(
+                self._catalog.ids_in(night_id, "minimize")
+            ):
+                await self._judge_again(job)
+            else:
+                self._late.discard(night_id)
             return
         night, draft = job.night, await self._draft_of(job)
         draft.book.workers = workers
@@ -415,20 +421,18 @@ class Nights:
             failures=sum(book.failures.values()),
         )
 
-        def change(job: Job) -> Job:
-            if job.night != before.night or not job.is_open:
-                return job
-            return replace(
-                job,
-                state=state,
-                reason=reason,
-                night=night,
-                worker_s=round(coverage.fuzzing_s + sum(book.settling_s.values()), 1),
-                started_unix_s=job.started_unix_s or now_unix_s,
-                ended_unix_s=None if state == "running" else now_unix_s,
-            )
-
-        if (await self._catalog.update(before.job, change)).night != night:
+        after = replace(
+            before,
+            state=state,
+            reason=reason,
+            night=night,
+            worker_s=round(coverage.fuzzing_s + sum(book.settling_s.values()), 1),
+            started_unix_s=before.started_unix_s or now_unix_s,
+            ended_unix_s=None if state == "running" else now_unix_s,
+        )
+        after = await self._with_verdict(after, book)
+        saved = await self._catalog.update(before.job, partial(_swapped, before, after))
+        if saved.night != after.night:
             return  # another coordinator's book counts, and we start again from that
         used_up, draft.reports = [*draft.reports, before.night.earlier_book], []
         draft.blob, draft.saved_unix_s = night.book, now_unix_s
@@ -494,27 +498,13 @@ def _if_it_is(wanted: NightRequest, plans: dict[str, str], job: Job) -> Job:
     return job
 
 
+def _swapped(old: Job, new: Job, current: Job) -> Job:
+    return new if current == old else current
+
+
 def _may_fuzz(night: Night, book: Book, now_unix_s: float) -> bool:
     is_futile = book.is_futile or sum(book.failures.values()) >= MOST_FAILURES
     return now_unix_s < night.fuzz_until_unix_s and not is_futile
-
-
-def _idle_s(start_unix_s: float, end_unix_s: float, jobs: Iterable[Job]) -> float:
-    """For how long between these times no worker was at work on any of the jobs.
-
-    A record has only the sum of its workers' time. That is taken to lie just before the job's end,
-    or just after its start if it is still open.
-    """
-    spans = []
-    for job in jobs:
-        if job.started_unix_s is not None:
-            until_unix_s = job.ended_unix_s or job.started_unix_s + job.worker_s
-            spans.append((max(until_unix_s - job.worker_s, job.submitted_unix_s), until_unix_s))
-    idle_s, busy_unix_s = 0.0, start_unix_s
-    for began_unix_s, ended_unix_s in [*sorted(spans), (end_unix_s, end_unix_s)]:
-        idle_s += max(min(began_unix_s, end_unix_s) - busy_unix_s, 0)
-        busy_unix_s = max(busy_unix_s, ended_unix_s)
-    return idle_s
 
 
 def _ending(book: Book, unsettled: int) -> tuple[State, str]:

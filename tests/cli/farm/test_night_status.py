@@ -198,7 +198,7 @@ def test_failures_that_never_came_in_real_time_are_no_bug_and_no_clean_night(
         assert "never in real time" in said["complaints"][0]
 
 
-def test_a_failure_that_only_a_pause_of_its_machine_brought_about_fails_no_night(
+def test_a_failure_that_a_pause_may_have_brought_about_leaves_a_night_unjudged(
     farm: LocalFarm, tmp_path: Path
 ) -> None:
     """The trace is of a sound build, and has a crash that no input can bring back."""
@@ -221,7 +221,10 @@ def test_a_failure_that_only_a_pause_of_its_machine_brought_about_fails_no_night
 
     # The night has ended when it is given the failure, and the same command reports it again.
     night = _night(target, *NO_FUZZING)["job"]
-    for name, state, status in (("one", "not-certified", 0), ("two", "cancelled", 3)):
+    for name, state, freeze in (
+        ("one", "not-certified", "blamed"),
+        ("two", "cancelled", "suspected"),
+    ):
         asyncio.run(put(replace(searched, job=name, state=state, part_of=night, owner=None)))
-        said = _night(target, *NO_FUZZING, status=status)
-        assert [each["freeze"] for each in said["bugs"]] == ["suspected" if status else "blamed"]
+        said = _night(target, *NO_FUZZING, status=3)
+        assert [each["freeze"] for each in said["bugs"]] == [freeze]

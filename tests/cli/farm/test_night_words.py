@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from winnow.cli.farm.night import _describe, _Night
+from winnow.cli.farm.night import _describe
 from winnow.farm.api.shapes import NightReport
 from winnow.farm.jobs import Job
-from winnow.farm.rechecks.known_bugs import fails_a_night
+from winnow.farm.night_verdict import fails_a_night, judge_night
 from winnow.farm.triage.records import Bug, BugState
 from winnow.night.book import Book
 from winnow.night.coverage import coverage_of
@@ -54,4 +54,6 @@ def test_the_first_line_names_whatever_fails_a_night_that_fails_only_on_news(
         state="done",
     )
     report = NightReport(job, coverage_of(Book.opened(["ring"]), [], []), [(bug, 2)], 0, [], 2)
-    assert words in _describe(_Night(report, [(bug, 2)], [], [], {bug.bug})).splitlines()[0]
+    verdict = judge_night(report, [bug])
+    assert verdict.exit_status == 1
+    assert words in _describe(report, verdict, [], []).splitlines()[0]

@@ -9,12 +9,9 @@ from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY
 from tests.farm.store.memory import MemoryStorage
-from winnow.farm.api.shapes import NightRequest
 from winnow.farm.frontend import Frontend, KeyInUseError
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.records.catalog import Catalog
-from winnow.trace.targets.target import Target
-from winnow.trace.topologies.topology_file import load_topology
 
 
 def test_a_campaign_keeps_its_key_though_an_earlier_release_encoded_its_plan() -> None:
@@ -38,11 +35,3 @@ def test_a_campaign_keeps_its_key_though_an_earlier_release_encoded_its_plan() -
             await frontend.start_campaign(other, range(2), 100, "key", "ci")
 
     asyncio.run(story())
-
-
-def test_the_night_of_an_earlier_client_is_not_refused() -> None:
-    request = NightRequest(Target("test", ("true",)), {"ring": load_topology("ring:4")}, 60, 1)
-    sent = msgspec.json.decode(msgspec.json.encode(request))
-    assert "runs_per_core" not in sent
-    earlier = msgspec.json.encode(sent | {"runs_per_core": 4})
-    assert msgspec.json.decode(earlier, type=NightRequest).seconds == 60

@@ -17,7 +17,6 @@ from tests.farm.simulation.world import World
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
-from winnow.farm.night_complaints import complaints_about
 from winnow.farm.worker.node import Permit
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.outcome import Reason, Trouble
@@ -115,32 +114,30 @@ def test_a_takeover_while_it_waits_for_that_search_does_not_change_the_answer(
     assert (ended.state, bool(ended.found_job)) == ("done", replays == "alike")
 
 
-@pytest.mark.parametrize(("count", "is_clean"), [(1, False), (4, True)])
 def test_a_night_whose_only_run_is_blamed_on_a_pause_is_not_called_clean(
-    world: World, monkeypatch: pytest.MonkeyPatch, count: int, is_clean: bool
+    world: World, monkeypatch: pytest.MonkeyPatch
 ) -> None:
 
     async def story() -> None:
         await world.start(coordinators=1, workers=4)
-        report = await _night_ended(world, await _start_night(world, replace(REQUEST, count=count)))
+        report = await _night_ended(world, await _start_night(world, replace(REQUEST, count=1)))
         assert [bug.freeze for bug, _ in report.bugs] == ["blamed"]
-        assert (not complaints_about(report)) == is_clean
+        assert report.verdict and report.verdict.exit_status == 3
 
     _fail_in_doubt(world, monkeypatch, 1, 0.3, "clean")
     world.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-paused-worker-failed-a-night.md")
 def test_a_true_bug_that_showed_once_across_a_pause_and_never_replays_fails_its_night(
     world: World,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """Nothing tells it from the sound controller of the test above."""
+    """Its other three runs are clean."""
 
     async def story() -> None:
         await world.start(coordinators=1, workers=4)
         report = await _night_ended(world, await _start_night(world, replace(REQUEST, count=4)))
-        assert complaints_about(report) or not all(bug.freeze for bug, _ in report.bugs)
+        assert report.clean_runs == 3 and report.verdict and report.verdict.exit_status == 3
 
     _fail_in_doubt(world, monkeypatch, 1, 0.3, "clean")
     world.run(story())

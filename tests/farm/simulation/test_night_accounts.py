@@ -381,6 +381,7 @@ def test_a_timed_night_does_not_hold_the_runs_of_a_sick_machine_against_the_cont
         runs = deaf[[each.machine is current_machine() for each in world.workers].index(True)]
         counts = ShiftCounts.of_unjudged(runs, "at the start, it kept no switch")
         counts = replace(counts, name=task.job, runs=10 - runs, unfinished_at_start=runs)
+        counts.seconds = task.work.seconds
         await asyncio.sleep(task.work.seconds)
         lesson, why = (
             await self._blobs.put(pack(counts)),

@@ -6,8 +6,6 @@ import random
 import sys
 import time
 from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -15,15 +13,15 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
-from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.bug_line import describe_bug
 from winnow.cli.connection import connect, patiently
 from winnow.cli.farm.jobs import follow
 from winnow.cli.output import Status, example, finish, invocation, note
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
 from winnow.farm.triage.records import Bug
+from winnow.trace.outcome import FAILED, PASSED, UNJUDGED, Reason
 from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
@@ -39,25 +37,6 @@ PROGRESS_EVERY_S = 15.0
 # The known bugs are replayed before the fuzzing begins, but for no longer than this, in case the
 # build hangs. The bisections at the end have the same limit.
 RECHECK_WITHIN_S = 1200.0
-
-
-@dataclass(frozen=True)
-class _Night:
-    """All that `winnow night` reports at its end: the runs, the bugs, and the checks of
-    old bugs.
-    """
-
-    report: "NightReport"
-    bugs: list[tuple[Bug, int]]  # each with its count of this night's failures
-    rechecks: list["Recheck"]
-    origins: list["Origin"]
-    alarms: set[str]  # the bugs for which the night fails
-    # What went wrong with the fuzzing or the replays, so that a lack of bugs proves little.
-    complaints: Sequence[str] = ()
-
-    @property
-    def runs(self) -> int:
-        return self.report.clean_runs + self.report.failing_runs
 
 
 @app.command(
@@ -99,12 +78,12 @@ def night(
     If you run the command again on the same day with the same build and options, it follows the
     same job.
 
-    It exits with 1 if the build has a bug that is not muted. Otherwise it exits with 3 if too few
-    runs were made, if one could not be finished, or if a known bug could not be judged.
+    It exits with 1 if the build has a bug that is not muted, or if it did not start, hung or filled
+    the disk on a healthy worker. Otherwise it exits with 3 if too little was judged, if a run could
+    not be finished, or if a known bug could not be judged.
     """
     from winnow.farm.api.shapes import NightRequest
-    from winnow.farm.night_complaints import complaints_about
-    from winnow.farm.rechecks.known_bugs import KnownBugs, fails_a_night
+    from winnow.farm.rechecks.known_bugs import KnownBugs
     from winnow.night.topologies import with_smaller
     from winnow.trace.topologies.topology_file import load_topology
 
@@ -120,66 +99,48 @@ def night(
     known = KnownBugs(client, target, f"night {digest}")
     rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
-    request = NightRequest(target, topologies, left_s, seed, events, count)
+    terms = _terms(fail_on, [spec[-200:] for spec in topology_specs], rechecks)
+    request = NightRequest(target, topologies, left_s, seed, events, count, terms)
     report = _follow(client, client.start_night(request, digest))
-    every = patiently(partial(client.bugs, report.job.submitted_unix_s)).bugs
-    origins = known.bisect([bug for bug, _ in report.bugs], time.monotonic() + RECHECK_WITHIN_S)
-    fuzzed = {bug.bug for bug, _ in report.bugs}
-    others = (bug for bug in known.in_this_build(every, rechecks) if bug.bug not in fuzzed)
-    unreported = patiently(partial(known.unreported, every, report.job))
-    bugs = [
-        (replace(bug, state="new") if bug.state == "ongoing" and bug.bug in unreported else bug, n)
-        for bug, n in [*report.bugs, *((bug, 0) for bug in others)]
-    ]
-    only_news = fail_on == "new"
-    alarms = {
-        bug.bug
-        for bug, _ in bugs
-        if fails_a_night(bug, every, only_news and not _is_unheard_of(bug, report))
-    }
-    complaints = complaints_about(report, [spec[-200:] for spec in topology_specs])
-    complaints += [
-        f"Whether this build has bug {each.bug.bug} could not be told: {each.reason}"
-        for each in rechecks
-        if each.finding == "inconclusive" and each.bug.bug not in fuzzed
-        if fails_a_night(each.bug, every, only_news) and not (only_news and each.bug.state == "new")
-    ]
-    # A pause of a worker's machine can make a sound controller fail, so only a replay can tell.
-    complaints += [
-        f"The failures under {bug.bug} were all recorded while their machines stood still or "
-        "were short of CPU, and no replay has shown whose doing they were."
-        for bug, _ in bugs
-        if bug.freeze == "suspected" and bug.bug in alarms
-    ]
-    alarms -= {bug.bug for bug, _ in bugs if bug.freeze}
-    outcome = _Night(report, bugs, rechecks, origins, alarms, complaints)
-
-    seconds = time.monotonic() - began_s
+    fuzzed = [bug for bug, times in report.bugs if times]
+    origins = known.bisect(fuzzed, time.monotonic() + RECHECK_WITHIN_S)
+    verdict, seconds = report.verdict, time.monotonic() - began_s
+    assert verdict is not None
     if junit is not None:
-        _write_junit(junit, target.name, outcome, seconds)
+        _write_junit(junit, report, verdict, seconds)
     result = {
         "job": report.job.job,
-        "runs": outcome.runs,
+        "verdict": verdict.name,
+        "headline": verdict.headline,
+        "runs": report.outcomes.judged,
         "clean": report.clean_runs,
         "failing": report.failing_runs,
         "unfinished": report.unjudged_runs,
+        "outcomes": report.outcomes.runs,
         "unsettled": report.unsettled,
-        "complaints": outcome.complaints,
+        "complaints": verdict.complaints,
         "coverage": report.coverage,
-        "bugs": [msgspec.structs.asdict(bug) | {"tonight": times} for bug, times in outcome.bugs],
+        "bugs": [msgspec.structs.asdict(bug) | {"tonight": times} for bug, times in report.bugs],
         "known": rechecks,
         "bisected": origins,
         "build": build_of(target),
         "seed": seed,
         "seconds": round(seconds, 1),
     }
-    status = Status.REFUSED if outcome.complaints else Status.DONE
-    finish(_describe(outcome), result, Status.VIOLATION if alarms else status)
+    finish(_describe(report, verdict, rechecks, origins), result, Status(verdict.exit_status))
 
 
-def _is_unheard_of(bug: Bug, report: "NightReport") -> bool:
-    """Whether these are failures with no result, one of which looks like no result of any build."""
-    return bug.state == "unsorted" and bug.bug in report.unlike_any
+def _terms(
+    fail_on: Literal["any", "new"], asked: list[str], rechecks: list["Recheck"]
+) -> NightTerms:
+    present = (each.bug.bug for each in rechecks if each.finding in ("back", "still-there"))
+    untold = [each for each in rechecks if each.finding == "inconclusive"]
+    # One is enough to cost the night its verdict, so those that can do so most surely are kept.
+    untold.sort(
+        key=lambda each: (bool(each.bug.muted), each.bug.state not in ("fixed", "came-back"))
+    )
+    reasons = {each.bug.bug: each.reason[:LONGEST_UNTOLD] for each in untold[:MOST_UNTOLD]}
+    return NightTerms(fail_on, tuple(dict.fromkeys(asked)), tuple(present), reasons)
 
 
 def _follow(client: "Client", job: Job) -> "NightReport":
@@ -223,55 +184,45 @@ def _page_of(bug: Bug) -> str:
     return f"{_address()}/bugs/{bug.bug}"
 
 
-def _describe(outcome: _Night) -> str:
+def _describe(
+    report: "NightReport", verdict: JobVerdict, rechecks: list["Recheck"], origins: list["Origin"]
+) -> str:
     from winnow.farm.night_complaints import remarks_on
 
-    bugs = [bug for bug, _ in outcome.bugs if bug.state != "unsorted"]
-    states = Counter(bug.state for bug in bugs)
-    # The first line names everything for which the command may exit with 1.
-    news = f"{states['new']:,} new"
-    news += f" and {states['came-back']:,} back after a fix" if states["came-back"] else ""
-    news += f" and {states['fixed']:,} fixed only in another build" if states["fixed"] else ""
-    unsorted = [(bug, times) for bug, times in outcome.bugs if bug.state == "unsorted"]
-    if unknown := sum(times for bug, times in unsorted if bug.bug in outcome.alarms):
-        news += f"; and {counted(unknown, 'failure')} with no result yet, which may be new"
-    lines = [
-        f"{counted(outcome.runs, 'run')}: {outcome.report.clean_runs:,} clean, "
-        f"{outcome.report.failing_runs:,} failing. {counted(len(bugs), 'bug')}, of which {news}.",
-        *remarks_on(outcome.report),
-        f"What it covered: {_address()}/jobs/{outcome.report.job.job}",
-    ]
-    for bug, times in outcome.bugs:
+    page = f"What it covered: {_address()}/jobs/{report.job.job}"
+    lines = [verdict.headline, *remarks_on(report), page]
+    for bug, times in report.bugs:
         lines += ["", describe_bug(bug), f"  {times:,} tonight. {_page_of(bug)}"]
-        lines += [f"  Bisected: {each.reason}." for each in outcome.origins if each.bug == bug.bug]
-    if outcome.rechecks:
-        findings = Counter(each.finding.replace("-", " ") for each in outcome.rechecks)
+        lines += [f"  Bisected: {each.reason}." for each in origins if each.bug == bug.bug]
+    if rechecks:
+        findings = Counter(each.finding.replace("-", " ") for each in rechecks)
         told = ", ".join(f"{times} {finding}" for finding, times in sorted(findings.items()))
-        lines += ["", f"{counted(len(outcome.rechecks), 'known bug')} replayed: {told}."]
+        lines += ["", f"{counted(len(rechecks), 'known bug')} replayed: {told}."]
         lines += [
             f"{describe_bug(each.bug)}\n  {each.finding.capitalize()}: {each.reason}"
-            for each in outcome.rechecks
+            for each in rechecks
             if not each.finding.startswith("still")
         ]
-    return "\n".join([*lines, *outcome.complaints])
+    return "\n".join([*lines, *verdict.complaints])
 
 
-def _write_junit(path: Path, target: str, outcome: _Night, seconds: float) -> None:
+def _write_junit(path: Path, report: "NightReport", verdict: JobVerdict, seconds: float) -> None:
     from winnow.report.junit import Case, junit_of
 
     # A bug's case has the same name every night, so that a CI server can show its history.
     cases = [
         Case(
             f"{bug.bug} {bug.invariant}: {bug.mistake or bug.shape or 'not sorted'}",
-            "failure" if bug.bug in outcome.alarms else "passed",
+            (FAILED if bug.bug in verdict.alarms else PASSED).junit,
             bug.symptom,
             f"{bug.state}; {times:,} tonight, {bug.failures:,} in all\n{_page_of(bug)}",
         )
-        for bug, times in outcome.bugs
+        for bug, times in report.bugs
     ]
-    clean = f"{outcome.report.clean_runs:,} of {outcome.runs:,} were clean"
-    if complaints := outcome.complaints:
-        cases.append(Case("every run ends", "error", complaints[0], "\n".join(complaints)))
+    if complaints := verdict.complaints:
+        is_at_fault = Reason.BUILD_AT_FAULT in report.outcomes.runs
+        ending = (FAILED if is_at_fault else UNJUDGED).junit
+        cases.append(Case("every run ends", ending, complaints[0], "\n".join(complaints)))
     else:
-        cases.append(Case("every run ends", "passed", clean))
-    save(path, junit_of(f"winnow.night.{target}", cases, seconds))
+        cases.append(Case("every run ends", PASSED.junit, verdict.headline))
+    save(path, junit_of(f"winnow.night.{report.job.target}", cases, seconds))

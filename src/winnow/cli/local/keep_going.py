@@ -20,12 +20,14 @@ from winnow.cli.bug_line import describe_bug
 from winnow.cli.output import Status, finish, note
 from winnow.farm.api.shapes import LONGEST_NIGHT_S, NightRequest
 from winnow.farm.jobs import Job
-from winnow.farm.night_complaints import complaints_about, remarks_on
+from winnow.farm.night_complaints import remarks_on
+from winnow.farm.night_verdict import judge_night
 from winnow.farm.operate.one_process import OneProcessNight
 from winnow.fuzz.campaign import fuzz
 from winnow.night.topologies import with_smaller
 from winnow.testbed.options import Options
 from winnow.trace.events import Summary
+from winnow.trace.outcome import VERDICTS
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
@@ -73,11 +75,11 @@ def keep_going(
     traces = {bug.bug: night.file_of(bug.job) for bug in bugs}
     unsettled = sum(job.is_open for job in night.failures.values())
     # These bugs include what an earlier command in this folder left unfinished.
-    complaints = complaints_about(replace(report, bugs=[(it, it.recent_failures) for it in bugs]))
     if trial.outcome.ending == "unknown":
-        complaints.append(f"The first run could not be finished: {trial.unjudged}")
-    alarms = [bug for bug in bugs if not bug.is_by_skipping]
-    lines = [*remarks_on(report), *complaints]
+        report.outcomes.add(trial.outcome)
+    verdict = judge_night(replace(report, bugs=[(it, it.recent_failures) for it in bugs]))
+    alarms, complaints = [bug for bug in bugs if bug.bug in verdict.alarms], verdict.complaints
+    lines = [verdict.headline, *remarks_on(report), *complaints]
     for bug in bugs:
         lines += ["", describe_bug(bug), f"  {bug.recent_failures:,} tonight. {traces[bug.bug]}"]
     if unsettled:
@@ -95,9 +97,9 @@ def keep_going(
         "folder": str(folder),
         "failures": [str(night.original_of(job)) for job in night.failures],
     }
-    status = Status.NOT_CERTIFIED if complaints else Status.DONE
+    status = next(it.exit_status for it in VERDICTS.values() if it.name == verdict.name)
     try:
-        finish("\n".join(lines), result, Status.VIOLATION if alarms else status)
+        finish("\n".join(lines), result, Status(status))
     except typer.Exit:
         night.mark_reported()
         raise

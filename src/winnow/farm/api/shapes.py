@@ -2,15 +2,16 @@
 
 from typing import Annotated, Literal
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import Meta, Struct, field
 
 from winnow.farm.config import Right
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import Job, JobVerdict, NightTerms
 from winnow.farm.records.roster import WorkerState
 from winnow.farm.store.interface import StoreHealth
 from winnow.farm.triage.records import Bug, StoredBuild
 from winnow.night.coverage import Coverage
 from winnow.replay.attempt import Attempt
+from winnow.trace.outcome import OutcomeTally
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -73,7 +74,7 @@ class NightRequest(Struct, frozen=True, forbid_unknown_fields=True):
     seed: Annotated[int, Meta(ge=-(2**62), le=2**62)]
     events: Annotated[int, Meta(ge=0, le=10**9)] = 200_000  # of one run, at most
     count: Annotated[int, Meta(ge=1, le=10**9)] | None = None  # of runs, at most
-    runs_per_core: int | UnsetType = UNSET  # ignored; earlier clients send it
+    terms: NightTerms = NightTerms()
 
 
 class NightReport(Struct, frozen=True):
@@ -90,6 +91,15 @@ class NightReport(Struct, frozen=True):
     idle_s: float = 0.0  # of its time for fuzzing: when no work was done that has been reported
     # Those of `bugs` that are unsorted, and hold a failure of tonight's that is like no result.
     unlike_any: tuple[str, ...] = ()
+    outcomes: OutcomeTally = field(default_factory=OutcomeTally)  # all its runs, by reason
+    spent_s: float = 0.0  # the workers' time that went to fuzzing
+    judged_s: float = 0.0  # the part of that which went to runs that were judged
+    faults: tuple[str, ...] = ()  # a few campaigns whose trace shows the build at fault
+    verdict: JobVerdict | None = None  # None while it is open
+
+    @property
+    def terms(self) -> NightTerms:
+        return self.job.night.terms if self.job.night else NightTerms()
 
 
 class CampaignReceipt(Struct, frozen=True):

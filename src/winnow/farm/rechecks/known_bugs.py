@@ -21,7 +21,6 @@ from typing import Literal, TypeVar
 from msgspec import Struct
 
 from winnow.farm.client import Client, FarmError, TokenError
-from winnow.farm.jobs import Job
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road, sort_leftovers
@@ -108,38 +107,6 @@ class KnownBugs:
 
         new = [bug for bug in bugs if bug.shape and bug.first_build == self._stored.build]
         return _for_each(new, origin_of, deadline_s) if len(builds) > 1 else []
-
-    def in_this_build(self, bugs: Sequence[Bug], rechecks: Sequence[Recheck]) -> list[Bug]:
-        """Those of the bugs that this build is known to have, whether or not fuzzing found them.
-
-        It mostly does not, since it steers round known bugs. Either a replay has just shown them,
-        or they were not replayed because they had already been seen in this very build.
-        """
-        seen = {each.bug.bug for each in rechecks if each.finding in ("back", "still-there")}
-        return [
-            bug
-            for bug in bugs
-            if bug.bug in seen or (bug.state != "unsorted" and not self._is_in_doubt(bug))
-        ]
-
-    def unreported(self, bugs: Sequence[Bug], tonight: Job) -> set[str]:
-        """The ids of the bugs that were still unsorted failures when the night before ended, or
-        were still taken for part of another bug.
-
-        That night could not tell that they were new, so this one must.
-        """
-        ends = (
-            job.ended_unix_s
-            for job in self._client.jobs(kind="night")
-            if job.target == tonight.target and job.state == "done"
-        )
-        end = next((it for it in ends if it and it <= tonight.submitted_unix_s), -math.inf)
-        return {
-            bug.bug
-            for bug in bugs
-            if bug.first_unix_s <= end < (bug.listed_unix_s or 0)
-            or end < (bug.split_unix_s or -math.inf)
-        }
 
     def _is_in_doubt(self, bug: Bug) -> bool:
         """Whether a known bug needs replaying on this build.
@@ -297,21 +264,3 @@ def _for_each(
     # This pool's threads are daemons, so Ctrl-C need not wait for the farm.
     with ThreadPool(BUGS_AT_ONCE) as threads:
         return threads.map(insist, bugs, chunksize=1)
-
-
-def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
-    """Whether a bug that tonight's build has should make `winnow night` exit with 1.
-
-    With `only_news`, it must be new or have come back. In `bug` and in all the `known` bugs, the
-    state `new` must mean first seen since the night began.
-    """
-    if bug.muted or bug.state == "muted":
-        return False
-    if bug.is_by_skipping:
-        return False  # the night has a complaint for it, and so does not pass either
-    if bug.state == "unsorted" and only_news:
-        # A failure with no result may be any bug. It counts as new if no old bug looks like it.
-        old = ("ongoing", "muted")
-        return not any(each.group == bug.group and each.state in old for each in known)
-    # A bug may be fixed in another build, such as a branch, and is then still news in this one.
-    return not only_news or bug.state in ("new", "came-back", "fixed")

@@ -1,0 +1,117 @@
+"""Gives a night its verdict, which the command, the pages, the webhook and JUnit all show. No I/O.
+
+The table in trace/outcome.py decides. It is given the night's runs, with two changes. A failing run
+counts through its bug, since a user may have muted that, or may have asked only for news. And each
+gap in the night's evidence (night_complaints.py) counts as a run that could not be judged.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from winnow.farm.api.shapes import NightReport
+from winnow.farm.jobs import JobVerdict
+from winnow.farm.night_complaints import allowed_lost_share, complaints_about, findings_of
+from winnow.farm.triage.records import Bug
+from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
+from winnow.trace.words import counted
+
+_MOST_COMPLAINTS = 30  # a verdict must fit in its job's record
+
+
+def judge_night(report: NightReport, known: Sequence[Bug] = ()) -> JobVerdict:
+    """The verdict on a night that has ended. `known` has every bug of the farm."""
+    terms = report.terms
+    only_news = terms.fail_on == "new"
+    failing = [
+        bug
+        for bug, _ in report.bugs
+        if fails_a_night(bug, known, only_news and not _is_unheard_of(bug, report))
+    ]
+    alarms = tuple(bug.bug for bug in failing if not _doubt_about(bug))
+    listed = {bug.bug for bug, times in report.bugs if times}
+    complaints = [*complaints_about(report, terms.asked), *filter(None, map(_doubt_about, failing))]
+    complaints += [
+        f"Whether this build has bug {bug.bug} could not be told: {terms.untold[bug.bug]}"
+        for bug in known
+        if bug.bug in terms.untold.keys() - listed and fails_a_night(bug, known, only_news)
+    ]
+
+    weighed = OutcomeTally()
+    for reason, runs in report.outcomes.runs.items():
+        weighed.add(CLEAN if reason is Reason.VIOLATION else RunOutcome(reason), runs)
+    weighed.add(RunOutcome(Reason.VIOLATION), len(alarms))
+    weighed.add(RunOutcome(Reason.NOTHING_JUDGED), len(complaints))
+    verdict = weighed.verdict(allowed_lost_share(report))
+    return JobVerdict(
+        verdict.name,
+        verdict.night_exit_status,
+        f"{verdict.name.capitalize()}: {_amount_judged(report)} {_bugs_found(report, alarms)}",
+        complaints=(*findings_of(report), *complaints[:_MOST_COMPLAINTS]),
+        alarms=alarms,
+    )
+
+
+def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
+    """Whether a bug that tonight's build has keeps the night from passing.
+
+    With `only_news`, it must be new or have come back. In `bug` and in all the `known` bugs, the
+    state `new` must mean first seen since the night began.
+    """
+    if bug.muted or bug.state == "muted":
+        return False
+    if bug.state == "unsorted" and only_news:
+        # A failure with no result may be any bug. It counts as new if no old bug looks like it.
+        old = ("ongoing", "muted")
+        is_like_old = any(each.group == bug.group and each.state in old for each in known)
+        return bug.is_by_skipping or not is_like_old
+    # A bug may be fixed in another build, such as a branch, and is then still news in this one.
+    return not only_news or bug.state in ("new", "came-back", "fixed")
+
+
+def _is_unheard_of(bug: Bug, report: NightReport) -> bool:
+    """Whether these are failures with no result, one of which looks like no result of any build."""
+    return bug.state == "unsorted" and bug.bug in report.unlike_any
+
+
+def _doubt_about(bug: Bug) -> str:
+    """Why these failures may not be the controller's doing. They then leave the night unjudged."""
+    if bug.is_by_skipping:
+        return (
+            f"The failures under {bug.bug} came back only while idle time was skipped, and never "
+            "in real time. Fuzz this controller in real time (WINNOW_REAL_TIME=1)."
+        )
+    if bug.freeze:
+        return (
+            f"The failures under {bug.bug} were all recorded while their machines stood still or "
+            "were short of CPU, and no replay has shown whose doing they were."
+        )
+    return ""
+
+
+def _amount_judged(report: NightReport) -> str:
+    runs = report.outcomes
+    text = f"{runs.judged:,} of {counted(runs.total, 'run')} judged"
+    if report.spent_s:
+        text += f", covering {report.judged_s / report.spent_s:.0%} of the time spent on fuzzing"
+    text += f" ({report.clean_runs:,} clean, {report.failing_runs:,} failing"
+    if unknown := runs.count("unknown"):
+        text += f", {unknown:,} unknown"
+    if lost := runs.count("lost"):
+        allowed = allowed_lost_share(report)
+        share = f": {lost / runs.total:.1%}, where {allowed:.0%} may be" if allowed < 1 else ""
+        text += f", {lost:,} lost{share}"
+    return f"{text})."
+
+
+def _bugs_found(report: NightReport, alarms: Sequence[str]) -> str:
+    """Names everything for which the night may fail."""
+    states = Counter(bug.state for bug, _ in report.bugs if bug.state != "unsorted")
+    news = f"{states['new']:,} new"
+    news += f" and {states['came-back']:,} back after a fix" if states["came-back"] else ""
+    news += f" and {states['fixed']:,} fixed only in another build" if states["fixed"] else ""
+    unsorted = (times for bug, times in report.bugs if bug.state == "unsorted" if bug.bug in alarms)
+    if failures := sum(unsorted):
+        news += f"; and {counted(failures, 'failure')} with no result yet, which may be new"
+    if faults := report.outcomes.runs.get(Reason.BUILD_AT_FAULT):
+        news += f"; and {counted(faults, 'run')} in which the build did not start or finish"
+    return f"{counted(states.total(), 'bug')}, of which {news}."
