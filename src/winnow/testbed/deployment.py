@@ -6,7 +6,7 @@ Nothing here waits. The loop that moves the messages is in testbed.py.
 
 import resource
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 
 from winnow.fabric.checking.invariants import Checker
@@ -23,6 +23,7 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes import diverting
@@ -73,6 +74,9 @@ class Deployment:
         self.exchange = Exchange(
             self.poller, self.recording, self.network, self.quiet, self.policy, layout.controller
         )
+        self.namespaces: Namespaces | None = None  # if the system denies them
+        with suppress(NamespacesDeniedError):
+            self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
         self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
         self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
@@ -108,6 +112,7 @@ class Deployment:
             self._note_output,
             self.clock,
             self._note_lost_state,
+            self.namespaces.entrance() if self.namespaces else "",
         )
         self.machines = [
             resources.enter_context(closing(Machine(number, workspace, addresses, around)))

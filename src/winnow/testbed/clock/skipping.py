@@ -10,9 +10,11 @@ on the controller's clock.
 
 import logging
 import os
+import secrets
 import socket
 import struct
 import subprocess
+import tempfile
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from functools import cache
@@ -49,6 +51,8 @@ class SkippingClock:
         self.obstacle = ""  # why time is not skipped, though it was asked for
         self.waited_s = 0.0  # by the timekeeper, for a core; known once it is closed
         self._is_real_time = False
+        # The timekeeper makes this file if a process reads /proc/uptime. See native/uptime.c.
+        self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
         self._paces: dict[Hashable, int] = {None: 0}  # the timekeeper's number for each owner
         self.speeds: dict[Hashable, float] = {}  # of the owners whose clocks are fast or slow
 
@@ -68,7 +72,7 @@ class SkippingClock:
         try:
             with self._far_end:
                 self._timekeeper = subprocess.Popen(
-                    [TIMEKEEPER, "serve", str(epoll), *map(str, winnows_ports)],
+                    [TIMEKEEPER, "serve", str(epoll), self._uptime, *map(str, winnows_ports)],
                     stdin=self._far_end.fileno(),
                     stdout=subprocess.DEVNULL,
                     pass_fds=[epoll],
@@ -191,6 +195,7 @@ class SkippingClock:
             self._timekeeper.kill()
             self._timekeeper.wait()
             self._timekeeper = None
+            self._uptime.unlink(missing_ok=True)
 
 
 @cache

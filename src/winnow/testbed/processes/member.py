@@ -31,6 +31,7 @@ class Surroundings(NamedTuple):
     on_output: Callable[[ProcessId, str], None]
     clock: SkippingClock
     on_lost_state: Callable[[ProcessId, str], None]
+    entrance: str
 
 
 class CommandContext(NamedTuple):
@@ -143,7 +144,8 @@ class Member:
         words = [expand(word, values) for word in written]
         on_line = self._read_line if is_own else lambda line: None
         poller, clock = self.around.poller, self.around.clock
-        return Process(words, env, context.folder, poller, clock, on_line, owner=self.id)
+        entrance = self.around.entrance
+        return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance)
 
     def start(self) -> None:
         self.started_s = self.around.poller.tick()

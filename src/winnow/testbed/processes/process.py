@@ -43,12 +43,15 @@ class Process:
         clock: SkippingClock,
         on_line: Callable[[str], None] = lambda line: None,
         owner: Hashable = None,
+        entrance: str = "",
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
         All processes that are started with the same `owner` share a monotonic clock, whose speed
-        Winnow can change.
+        Winnow can change. `entrance` names the namespaces to run in; see `Namespaces.entrance`.
         """
+        if entrance:  # the folder may exist only there
+            env, folder = {**env, reaper.ENTRANCE_VARIABLE: f"{entrance}:{folder}"}, Path("/")
         self._poller = poller
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()

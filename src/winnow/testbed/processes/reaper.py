@@ -20,8 +20,13 @@ if TYPE_CHECKING:
 else:
     import _signal as signal  # the same without the enums, which take a fifth of a start
 
-_PR_SET_PDEATHSIG = 1
-_PR_SET_CHILD_SUBREAPER = 36
+# It holds what `Namespaces.entrance` returns. Without it the command stays in Winnow's namespaces.
+ENTRANCE_VARIABLE = "WINNOW_ENTRANCE"
+
+_PR_SET_PDEATHSIG, _PR_CAPBSET_DROP, _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 1, 24, 36, 38
+_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE = 47, 2
+_CAPABILITY_VERSION = 0x20080522
+_NEW_HOST_NAME = 0x4000000
 _LIFELINE = 0
 _CANNOT_RUN = 127
 
@@ -57,14 +62,53 @@ def send_signal(pids: list[int], number: int) -> None:
             continue
 
 
+def _check(status: int) -> None:
+    if status:
+        why = os.strerror(ctypes.get_errno())
+        raise OSError(ctypes.get_errno(), f"it cannot enter the run's namespaces ({why})")
+
+
+def _enter(entrance: str, libc: ctypes.CDLL) -> None:
+    """Moves into the run's namespaces. That gives every right there, so most are given up again."""
+    keeper, network, kept_rights, host_name, folder = entrance.split(":", 4)
+    paths = ["ns/user", "ns/mnt", *([f"fd/{network}"] if network else [])]
+    for namespace in [os.open(f"/proc/{keeper}/{path}", os.O_RDONLY) for path in paths]:
+        _check(libc.setns(namespace, 0))
+    if host_name:
+        _check(libc.unshare(_NEW_HOST_NAME))
+        _check(libc.sethostname(host_name.encode(), len(host_name)))
+    os.chdir(folder)
+    _keep_only(int(kept_rights), libc)
+
+
+def _keep_only(rights: int, libc: ctypes.CDLL) -> None:
+    """Gives up all capabilities but these, for this process and all that it may start."""
+
+    def prctl(option: int, first: int, second: int = 0) -> int:
+        status: int = libc.prctl(option, *map(ctypes.c_ulong, (first, second, 0, 0)))
+        return status
+
+    _check(prctl(_PR_SET_NO_NEW_PRIVS, 1))
+    for right in range(64):
+        if not rights >> right & 1 and prctl(_PR_CAPBSET_DROP, right):
+            break  # this kernel knows no more
+    header = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION)
+    _check(libc.capset(header, (ctypes.c_uint32 * 6)(rights, rights, rights)))
+    for right in range(rights.bit_length()):
+        if rights >> right & 1:  # only ambient ones outlast an exec
+            _check(prctl(_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE, right))
+
+
 def _become(command: list[str], libc: ctypes.CDLL) -> None:
-    libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     os.setsid()
     os.dup2(os.open(os.devnull, os.O_RDONLY), _LIFELINE)
     # Python ignores these two signals, and the command must not inherit that.
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
     try:
+        if entrance := os.environ.pop(ENTRANCE_VARIABLE, ""):
+            _enter(entrance, libc)
+        libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         os.execvp(command[0], command)
     except OSError as error:
         os.write(2, f"cannot run {command[0]}: {error.strerror}\n".encode())
@@ -115,7 +159,7 @@ def _tell(news: bytes) -> None:
 
 
 def main(command: list[str]) -> None:
-    libc = ctypes.CDLL(None)
+    libc = ctypes.CDLL(None, use_errno=True)
     libc.prctl(_PR_SET_CHILD_SUBREAPER, 1)
     wakeups, waker = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
     signal.set_wakeup_fd(waker)

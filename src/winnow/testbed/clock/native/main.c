@@ -1,6 +1,6 @@
 /* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
  *
- *     timekeeper serve EPOLL PORT...      standard input is a socket to Winnow, whose these are
+ *     timekeeper serve EPOLL FILE PORT... standard input is a socket to Winnow, whose these are
  *     timekeeper launch PID COMMAND...    becomes the command, traced by the timekeeper PID
  *     timekeeper pace PID COMMAND...      the same, for a run in which nothing will be skipped
  *
@@ -204,9 +204,10 @@ static int serve(void)
 
 int main(int count, char **words)
 {
-    if (count >= 3 && !strcmp(words[1], "serve")) {
+    if (count >= 4 && !strcmp(words[1], "serve")) {
         winnows = atoi(words[2]);
-        for (int at = 3; at < count; at++)
+        uptime_path = words[3];
+        for (int at = 4; at < count; at++)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
         return serve();
     }

@@ -39,7 +39,7 @@
 
 #define SECOND_NS 1000000000L
 #define NEVER INT64_MAX
-#define BORROWED_STACK_BYTES 32
+#define BORROWED_STACK_BYTES 128
 #define COUNT_OF(array) (sizeof(array) / sizeof *(array))
 
 typedef struct user_regs_struct registers;
@@ -161,6 +161,7 @@ bool begin_file_call(struct thread *thread, registers *call);
 bool finish_file_call(struct thread *thread, registers *call);
 
 /* uptime.c */
+extern const char *uptime_path;
 void refresh_uptime(void);
 bool begin_open(struct thread *thread, registers *call);
 bool finish_open(struct thread *thread, registers *call);

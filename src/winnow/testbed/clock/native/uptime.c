@@ -8,7 +8,6 @@
 
 #include <fcntl.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
 
@@ -16,7 +15,8 @@
 #define SYSCALL_LENGTH 2 /* of the instruction, in bytes */
 
 static int kernels = -1, stand_in = -1; /* neither is opened until some process asks */
-static char stand_in_path[BORROWED_STACK_BYTES];
+/* Winnow chooses it. A process in the run's user namespace could not open one under /proc. */
+const char *uptime_path;
 static int64_t shown_hundredths;
 
 void refresh_uptime(void)
@@ -38,15 +38,14 @@ void refresh_uptime(void)
  * another namespace. */
 static bool has_stand_in_for(struct thread *thread)
 {
-    if (kernels < 0 && (kernels = open(UPTIME, O_RDONLY)) >= 0) {
-        stand_in = memfd_create("uptime", MFD_CLOEXEC);
-        fchmod(stand_in, 0444);
-        snprintf(stand_in_path, sizeof stand_in_path, "/proc/%d/fd/%d", getpid(), stand_in);
-    }
+    if (strlen(uptime_path) >= BORROWED_STACK_BYTES)
+        return false;
+    if (kernels < 0 && (kernels = open(UPTIME, O_RDONLY)) >= 0)
+        stand_in = open(uptime_path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0444);
     refresh_uptime();
-    char path[96];
+    char path[32 + BORROWED_STACK_BYTES];
     struct stat ours, theirs;
-    snprintf(path, sizeof path, "/proc/%d/root%s", thread->id, stand_in_path);
+    snprintf(path, sizeof path, "/proc/%d/root%s", thread->id, uptime_path);
     return !fstat(stand_in, &ours) && !stat(path, &theirs) && ours.st_ino == theirs.st_ino &&
            ours.st_dev == theirs.st_dev;
 }
@@ -76,7 +75,7 @@ bool begin_open(struct thread *thread, registers *call)
     long place = call->rsp - BORROWED_STACK_BYTES;
     if (!has_stand_in_for(thread) ||
         !read_memory(thread, place, thread->borrowed_stack, BORROWED_STACK_BYTES) ||
-        !write_memory(thread, place, stand_in_path, BORROWED_STACK_BYTES)) {
+        !write_memory(thread, place, uptime_path, strlen(uptime_path) + 1)) {
         give_up(thread);
         return true;
     }

@@ -1,0 +1,153 @@
+"""The user and mount namespaces that all commands of one run share, and the networks inside them.
+
+They are held by the keeper (see keeper.py), and need no root. A command enters them, and then gives
+up its rights, in processes/reaper.py.
+"""
+
+import errno
+import marshal
+import os
+import socket
+import subprocess
+import sys
+from contextlib import closing
+from functools import cache
+from pathlib import Path
+
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.isolation import keeper
+from winnow.trace.outcome import Reason
+
+HOW_TO_ALLOW = (
+    "In Docker, add `--security-opt seccomp=unconfined --security-opt apparmor=unconfined "
+    "--security-opt systempaths=unconfined`. On Ubuntu 24.04, run "
+    "`sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0`"
+)
+
+# With these errors a system says that it does not allow something. Any other may pass, and must not
+# quietly change how a run is made.
+_DENIALS = (errno.EPERM, errno.EACCES, errno.EINVAL, errno.ENOSYS, errno.ENOSPC, errno.EROFS)
+_DENIALS_OF_A_SMALL_KERNEL = (errno.ENOENT, errno.EUSERS)
+_MOST_SOCKETS = 250  # that one message can carry
+# Bits of capabilities(7). The first eight let root use anybody's files, and become another user.
+_RIGHTS_OVER_FILES_AND_USERS = 0xFF
+_RIGHT_TO_LOW_PORTS = 1 << 10
+
+
+class NamespacesDeniedError(Exception):
+    """This system does not let an ordinary user make namespaces."""
+
+
+class Namespaces:
+    def __init__(self) -> None:
+        """Only starts the keeper. Use `open`."""
+        self._socket, keepers_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with keepers_end:
+            self._keeper = subprocess.Popen(
+                [sys.executable, "-I", "-S", keeper.__file__],
+                stdin=keepers_end.fileno(),
+                stdout=subprocess.DEVNULL,
+                cwd="/",
+                start_new_session=True,  # Ctrl-C is for Winnow alone
+            )
+        self.pid = self._keeper.pid
+
+    @classmethod
+    def open(cls) -> "Namespaces":
+        """Makes the namespaces of a run, or raises NamespacesDeniedError."""
+        namespaces = cls()
+        try:
+            namespaces._ask("leave_the_machine")
+            namespaces._map_users()
+            namespaces._ask("forbid_user_namespaces")
+        except OSError as error:
+            namespaces.close()
+            if error.errno in (*_DENIALS, *_DENIALS_OF_A_SMALL_KERNEL):
+                why = f"this system denies user namespaces ({error.strerror})"
+                raise NamespacesDeniedError(why) from error
+            raise testbed_failure(f"the run's namespaces cannot be made: {error}") from error
+        return namespaces
+
+    def _map_users(self) -> None:
+        """Gives users the same numbers inside as outside. Only root may map others than itself."""
+        process = Path(f"/proc/{self.pid}")
+        for table, own in (("uid_map", os.geteuid()), ("gid_map", os.getegid())):
+            known = map(str.split, Path("/proc/self", table).read_text().splitlines())
+            try:
+                (process / table).write_text("".join(f"{at} {at} {n}\n" for at, _, n in known))
+            except PermissionError:
+                (process / "setgroups").write_text("deny")
+                (process / table).write_text(f"{own} {own} 1")
+
+    def mount(
+        self,
+        source: Path | str,
+        target: Path | str,
+        kind: str = "",
+        flags: int = 0,
+        options: str = "",
+    ) -> None:
+        """Calls mount(2) for all commands of the run. Raises OSError if that fails."""
+        words = map(os.fsencode, (source, target, kind))
+        self._ask("mount", *words, flags, os.fsencode(options))
+
+    def seen_from_outside(self, path: Path) -> Path:
+        """The path by which Winnow itself finds what the run's commands see at `path`."""
+        return Path(f"/proc/{self.pid}/root{path.absolute()}")
+
+    def make_network(self) -> int:
+        """Makes an empty network namespace, and returns its number."""
+        return self._ask("make_network")[0]
+
+    def make_sockets(
+        self, network: int, family: int, kind: int, protocol: int, count: int
+    ) -> list[int]:
+        """Returns the descriptors of up to `count` new sockets that belong to this network."""
+        count = min(count, _MOST_SOCKETS)
+        request = map(int, (network, family, kind, protocol, count))
+        descriptors = self._ask("make_sockets", *request)[1]
+        if not descriptors:
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+        return descriptors
+
+    def entrance(self, network: int | None = None, host_name: str = "") -> str:
+        """Tells a reaper which namespaces its command is to enter, and which rights it keeps."""
+        return f"{self.pid}:{'' if network is None else network}:{_kept_rights()}:{host_name}"
+
+    def _ask(self, *request: str | bytes | int) -> tuple[int, list[int]]:
+        room_bytes = socket.CMSG_SPACE(4 * _MOST_SOCKETS)
+        try:
+            self._socket.send(marshal.dumps(request))
+            answer, attached, _, _ = self._socket.recvmsg(64, room_bytes, socket.MSG_CMSG_CLOEXEC)
+            error_number, result = marshal.loads(answer)
+        except (OSError, EOFError) as error:
+            raise testbed_failure("the keeper of the run's namespaces has died") from error
+        if error_number:
+            raise OSError(error_number, os.strerror(error_number))
+        return result, [each for _, _, rights in attached for each in memoryview(rights).cast("i")]
+
+    def close(self) -> None:
+        self._socket.close()
+        self._keeper.kill()
+        self._keeper.wait()
+
+
+@cache
+def why_denied() -> str:
+    """Why no run on this machine can have namespaces, or "" if they can."""
+    try:
+        with closing(Namespaces.open()):
+            return ""
+    except NamespacesDeniedError as error:
+        return str(error)
+
+
+def testbed_failure(what: str) -> ControllerError:
+    return ControllerError(what, Reason.TESTBED_FAILED)
+
+
+@cache
+def _kept_rights() -> int:
+    """A command may use files as Winnow's user may, and listen on any port of its own network."""
+    own = Path("/proc/self/status").read_text().partition("\nCapEff:")[2].split()[0]
+    return int(own, 16) & _RIGHTS_OVER_FILES_AND_USERS | _RIGHT_TO_LOW_PORTS
