@@ -23,7 +23,9 @@ inputs:
     description: A token of the farm. One that may only read will do.
     default: ""
   build-command:
-    description: A shell command that builds the controller in a clone, to judge earlier commits.
+    description: >-
+      A shell command that builds and installs the controller in a clone, to judge earlier commits,
+      or "true" if nothing is built. Without it, no bug is put down to the base.
     default: ""
   base:
     description: The commit that the change builds on. A bug that it has too does not fail the job.

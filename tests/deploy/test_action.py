@@ -148,11 +148,11 @@ def test_the_trace_that_is_kept_replays_once_the_runner_is_gone(
 @pytest.mark.usefixtures("trace")
 def test_a_fuzzer_that_dies_with_no_answer_fails_the_change(tmp_path: Path) -> None:
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), base="v1")
-    assert (status, "could not judge" in summary) == (1, True), summary
+    assert (status, "could not judge" in summary) == (4, True), summary
 
 
 @pytest.mark.usefixtures("trace")
-@pytest.mark.parametrize("how", ["installed", "bundled"])
+@pytest.mark.parametrize("how", ["installed", "bundled", "started by a carried program"])
 def test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program(
     tmp_path: Path, how: str
 ) -> None:
@@ -163,6 +163,10 @@ def test_a_new_bug_fails_the_change_though_its_target_runs_an_installed_program(
     if how == "bundled":
         settings = settings.replace("{here}/toy.py", "{bundle}/installed.py")
         settings = f'bundle = "{installed.parent}"\n{settings}'
+    elif how != "installed":
+        launcher = f"import os, sys; os.execl(*2 * [sys.executable], '{installed}', *sys.argv[1:])"
+        Path("controller/launcher.py").write_text(launcher)
+        settings = settings.replace("{here}/toy.py", "{here}/launcher.py")
     target.write_text(settings.replace("{here}/toy.py", str(installed)))
     source = Path(toy.__file__).read_text()
     Path("program.py").write_text(source)
@@ -191,7 +195,7 @@ def test_an_old_bug_fails_no_change_to_a_controller_that_its_target_carries(tmp_
     old = record_cuts(Path("target.toml"), tmp_path / "old.trace", (1, 2))
     found = {"bugs": [{"bug": "one", "trace": str(old)}], "failures": [str(old)]}
     (tmp_path / "found.json").write_text(json.dumps(found))
-    given = {"base": base, "build_command": "", "target": "target.toml"}
+    given = {"base": base, "build_command": "true", "target": "target.toml"}
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), **given)
     assert (status, "the base has too" in summary) == (0, True), summary
 

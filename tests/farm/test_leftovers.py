@@ -60,11 +60,6 @@ def test_a_failure_that_now_breaks_otherwise_in_the_same_place_has_not_passed(
     assert after(attempts) == expected
 
 
-def test_one_that_another_bug_always_cuts_short_is_not_passed_in_silence() -> None:
+def test_a_failure_that_another_bug_always_cuts_short_has_no_verdict() -> None:
     left = after([crashing(40)])
-    assert [*left.unjudged, *left.cut_short] == ["job"]
-
-
-@pytest.mark.xfail(strict=True, reason="no bug could then be closed until every other was fixed")
-def test_nor_is_its_bug_closed_while_that_failure_has_no_verdict() -> None:
-    assert after([crashing(40)]).unjudged == ["job"]
+    assert left.unjudged == left.cut_short == ["job"]

@@ -60,11 +60,6 @@ class Repository:
     def _parents_of(self, commit: str) -> list[str]:
         return _git(self._top, "rev-parse", f"{commit}^@").split()
 
-    def changed_between(self, good: str, bad: str) -> list[str]:
-        """Lists the files in which two commits differ."""
-        listed = _git(self._top, "diff", "--name-only", "--no-renames", "-z", good, bad, "--")
-        return [*filter(None, listed.split("\0"))]
-
     def describe(self, commit: str) -> str:
         return _git(self._top, "log", "-1", "--format=%h (%s)", "--abbrev=10", commit)
 
@@ -151,7 +146,7 @@ class Repository:
 
         The commit's own links lead there. Today's count only if it has none that stay in the clone.
         """
-        own, todays = self._clone / target_file, self._clone / self.behind_links(target_file)
+        own, todays = self._clone / target_file, self._clone / self._behind_links(target_file)
         usable = [path for path in (own, todays) if self._is_in_the_clone(path)]
         if not usable:
             return own
@@ -161,23 +156,28 @@ class Repository:
     def _is_in_the_clone(self, path: Path) -> bool:
         return path.resolve().is_relative_to(self._clone.resolve())
 
-    def behind_links(self, target_file: Path) -> Path:
+    def _behind_links(self, target_file: Path) -> Path:
         """Where a path leads today, unless that is outside. Both are relative to the top."""
         path = (self._top / target_file).resolve()
         return path.relative_to(self._top) if path.is_relative_to(self._top) else target_file
 
-    def taken_from_outside(self, path: Path, target: Target, command: str | None) -> str:
-        """Names the bundle or a file of the commit just built, if it lies outside the clone.
+    def doubt_about(self, path: Path, target: Target, command: str | None) -> str:
+        """Says why the commit just built may run a program that was made from today's source.
 
-        A build command answers for what it installs elsewhere, and `true` says that nothing is
-        built. But what a command leaves untouched in today's working tree is today's.
+        Nothing in a target shows all that its processes start or load. So only a build command can
+        answer for that, and `true` says that nothing is built. But what another command leaves
+        untouched in today's working tree is today's.
         """
+        if not command:
+            return "no build command was given"
         bundle = tomllib.loads(read_text(path, "target")).get("bundle", "")
         names = (bundle, *(file.path for file in target.files))
         places = ((path.parent / name).resolve() for name in names)
         outside = (place for place in places if not self._is_in_the_clone(place))
-        doubted = (place for place in outside if not command or self._is_left_as_it_is_today(place))
-        return "" if command == "true" else str(next(doubted, ""))
+        todays = (
+            None if command == "true" else next(filter(self._is_left_as_it_is_today, outside), None)
+        )
+        return f"its build has left {todays} as it is" if todays else ""
 
     def _is_left_as_it_is_today(self, place: Path) -> bool:
         return place.is_relative_to(self._top) and all(

@@ -233,6 +233,29 @@ def test_the_result_of_a_failure_is_replayed_if_its_original_was_deleted(
     assert client.bug("job1").bug.bug != client.bug("job2").bug.bug
 
 
+@pytest.mark.parametrize(("cut_short", "is_closed"), [(True, True), (False, False)])
+def test_a_failure_that_was_not_tested_stays_open_when_its_bug_is_fixed(
+    client: Client,
+    contents: Contents,
+    monkeypatch: pytest.MonkeyPatch,
+    cut_short: bool,
+    is_closed: bool,
+) -> None:
+    """If another bug cuts it short it is split off. With no verdict otherwise, it keeps its bug."""
+    _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
+    bug = client.bug("job1").bug
+    (other,) = {"job1", "job2"} - {bug.job}
+
+    def still_failing(_: object, blobs: dict[str, str], *__: object) -> Leftovers:
+        return Leftovers([], [*blobs], [], [*blobs] if cut_short else [])
+
+    monkeypatch.setattr(FarmReplays, "still_failing", still_failing)
+    monkeypatch.setattr(Client, "farm", lambda _: SimpleNamespace(workers=1))
+    _tell(client, bug.bug, Target("t", ("t",)))
+    assert (client.bug(bug.bug).bug.state == "fixed") == is_closed
+    assert client.bug(other).bug.state in ("new", "ongoing")
+
+
 def test_a_bug_that_a_fix_has_set_apart_is_news(client: Client, contents: Contents) -> None:
     """A night does that with nobody watching."""
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))

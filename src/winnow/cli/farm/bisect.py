@@ -3,7 +3,7 @@
 import tempfile
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -18,12 +18,15 @@ from winnow.fixes import bisecting
 from winnow.fixes.bisecting import Bisection
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import PASSED, UNJUDGED
 from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
     from winnow.fixes.commits import Repository
 
 app = typer.Typer()
+
+_REMEDY = "give a --build-command that builds and installs it, or `true` if nothing is built"
 
 
 @app.command(
@@ -68,7 +71,6 @@ def bisect(
     from winnow.fixes.clearing import check_build
     from winnow.fixes.commits import Repository
     from winnow.fixes.comparable import comparable_build
-    from winnow.fixes.outside_programs import doubt_about
 
     if (good and builds) or (not good and (target or build_command or bad != "HEAD")):
         raise BadInputError("give either the builds, or --good REV for a git repository")
@@ -94,21 +96,17 @@ def bisect(
         repository = Repository(Path.cwd(), Path(scratch))
         path = repository.path_of(target) if target else repository.find_target(recorded)
 
-        from_outside: dict[str, str] = {}
+        doubts: dict[str, str] = {}
 
         def load(commit: str) -> Target:
             place = repository.build(commit, path, build_command)
             built = load_target_with(place, env)
-            from_outside[commit] = repository.taken_from_outside(place, built, build_command)
+            doubts[commit] = repository.doubt_about(place, built, build_command)
             return built
 
         found, commits = _bisect_commits(repository, good, bad, lambda commit: check(load(commit)))
-        words, doubt = [*map(repository.describe, commits)], ""
-        outside = from_outside.get(commits[0], "")
-        if found.suspects == [0] and (outside or not build_command):
-            changed = repository.changed_between(commits[0], repository.commit_of(bad))
-            todays = PurePosixPath(repository.behind_links(path))
-            doubt = doubt_about(recorded, todays, changed, outside)
+        words = [*map(repository.describe, commits)]
+        doubt = doubts.get(commits[0], "") if found.suspects == [0] else ""
     return _finish(found, commits, words, has_good=True, doubt=doubt)
 
 
@@ -175,10 +173,10 @@ def _finish(
             msgspec.structs.asdict(probe) | {"build": names[probe.build]} for probe in found.probes
         ],
     }
-    status = Status.DONE if is_named else Status.NOT_CERTIFIED
+    status = Status((PASSED if is_named else UNJUDGED).exit_status)
     text = _describe_bisection(found, words)
     if doubt:
-        text += f" But it may have run today's program: {doubt} (have --build-command install it)."
+        text += f" But it may have run today's program, since {doubt} ({_REMEDY})."
     finish(text, result, status)
 
 

@@ -40,7 +40,8 @@ class Leftovers(NamedTuple):
     unjudged: list[str]
     # Those that were deleted, or recorded with replicas or inputs that this build lacks.
     unreplayable: Sequence[str] = ()
-    cut_short: Sequence[str] = ()  # by another bug, before the inputs that led to their failures
+    # Those of the unjudged that another bug ends before the inputs that led to their failures.
+    cut_short: Sequence[str] = ()
 
 
 class FarmReplays:
@@ -109,8 +110,8 @@ class FarmReplays:
         failing = [name for name in blobs if outcomes[name]["reproduced"]]
         unjudged = [*filter(is_unjudged, blobs)]
         unclean = {name for name in blobs if not outcomes[name]["missed"]}
-        cut_short = unclean.difference(failing, unjudged, unreplayable)
-        return Leftovers(failing, unjudged, sorted(unreplayable), sorted(cut_short))
+        cut_short = sorted(unclean.difference(failing, unjudged, unreplayable))
+        return Leftovers(failing, [*unjudged, *cut_short], sorted(unreplayable), cut_short)
 
     def _outcome_of(self, attempt: Attempt, blob: str) -> str:
         """Another violation that ends a replay where the recorded one came may be the same bug in a

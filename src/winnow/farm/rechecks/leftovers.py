@@ -8,6 +8,8 @@ the fixed build:
   inputs (the same *road*) join them.
 - So do the other failures whose original traces still fail. Either their searches had slipped to
   the bug that is now fixed, or they were taken for its duplicates. Those are also minimized now.
+- The failures whose every replay another bug cuts short have not been tested. They become an open
+  bug too. To keep the first one open for them would close no common bug until all were fixed.
 """
 
 from collections.abc import Sequence
@@ -62,6 +64,7 @@ def sort_leftovers(
     """
     build, told = build_of(fixed), []
     owed: list[str] = []
+    cut_short_ones: list[str] = []
 
     def set_apart(
         blobs: dict[str, str], times: int, what: str, stand_ins: dict[str, str] | None = None
@@ -94,8 +97,7 @@ def sort_leftovers(
             told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
         if unreplayable:
             told.append(f"Deleted, or not comparable with it: {counted(len(unreplayable), what)}.")
-        if cut_short:
-            told.append(f"Cut short by another bug: {counted(len(cut_short), what)}.")
+        cut_short_ones.extend(cut_short)
         return jobs
 
     failures = client.bug(bug.bug).failures
@@ -112,10 +114,20 @@ def sort_leftovers(
         if others[job].state == "duplicate":
             with suppress(BadInputError):  # only its result is left
                 client.submit(client.fetch(traces[job]), f"leftover {job}")
-    if owed:
+    untested = sorted({*owed} & {each.job for each in client.bug(bug.bug).failures})
+    # While any other is owed a verdict the bug stays open, and these may as well stay in it.
+    if untested and may_split and {*untested} <= {*cut_short_ones}:
+        with suppress(BadInputError):  # they may be all that the bug had before a merge
+            made = client.split(bug.bug, untested[:MAX_SPLIT_JOBS], f"untested {untested[0]}")
+            failures_left = counted(len(untested[:MAX_SPLIT_JOBS]), "failure")
+            told.append(
+                f"Cut short by another bug, and left open as bug {made.bug}: {failures_left}."
+            )
+            untested = untested[MAX_SPLIT_JOBS:]
+    if untested:
         reason = (
-            f"{counted(len(set(owed)), 'other failure')} of the bug got no verdict on this build, "
-            f"such as that of job {owed[0]} (`winnow fixed` replays them with no limit of time, "
+            f"{counted(len(untested), 'other failure')} of the bug got no verdict on this build, "
+            f"such as that of job {untested[0]} (`winnow fixed` replays them with no time limit, "
             "and `winnow split` takes one out)"
         )
         raise NotFixedError("inconclusive", ". ".join([reason, *told]).rstrip("."))
