@@ -20,7 +20,7 @@ from typing import Any
 from unittest import mock
 
 from bench.farm.rig import local_farm
-from winnow.builds.bundles import INSTALLS_VARIABLE
+from winnow.builds.store import INSTALLS_VARIABLE
 
 KESTREL = Path(__file__).parents[1] / "targets" / "kestrel"
 WINNOW = str(Path(sys.executable).with_name("winnow"))

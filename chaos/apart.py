@@ -53,7 +53,7 @@ def serve(role: str, name: str, config: Path, disk: Disk, notes: Path) -> None:
     if role == "worker":
         _STARTS.touch()
         _STARTS.chmod(0o666)
-        settings = json.loads((config / "worker.json").read_text()) | {"writable": [str(_STARTS)]}
+        settings = json.loads((config / "worker.json").read_text()) | {"shared": [str(_STARTS)]}
         own.mkdir(0o700, exist_ok=True)
         (own / "worker.json").write_text(json.dumps(settings))
         shutil.copy(config / "machines" / f"{socket.gethostname()}.key", own / "machine.key")

@@ -274,7 +274,7 @@ class Lab:
         _add_setting(config / "coordinator.json", "retention_days", _RETENTION_DAYS)
         self.starts.touch()
         self.starts.chmod(0o666)
-        _add_setting(config / "worker.json", "writable", [str(self.starts)])
+        _add_setting(config / "worker.json", "shared", [str(self.starts)])
         _add_setting(config / "worker.json", "limits", LIMITS)
         for worker in self.workers:
             (config / worker.name).mkdir()

@@ -10,6 +10,7 @@ import pytest
 import zstandard
 
 from winnow.builds import archive, bundles
+from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Bundle
 from winnow.trace.targets.target_file import load_target
@@ -17,7 +18,7 @@ from winnow.trace.targets.target_file import load_target
 
 @pytest.fixture(autouse=True)
 def own_installs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv(bundles.INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
 
 
 def _unpacked(folder: Path, content: bytes) -> Bundle:

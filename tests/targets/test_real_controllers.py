@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from bench.farm.rig import local_farm, wait_until
 from tests.cli.test_commands import as_json, winnow
-from winnow.builds.bundles import INSTALLS_VARIABLE
+from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.minimize.certificate import verify
 from winnow.testbed.recorder import record

@@ -24,6 +24,7 @@ MEMBER_BYTES = 4096
 # Enough for a member's name and link, of 4 KiB each, and for what `tarfile` reads ahead.
 _HEADER_BYTES = 2**15
 _COPY_BYTES = 2**20
+_MTIME_NS = "WINNOW.mtime_ns"
 _DAMAGE = (tarfile.TarError, zstandard.ZstdError, ValueError, OverflowError, RecursionError)
 # With these errors the file system objects to the archive. Any other is the machine's trouble.
 _REFUSALS = (errno.EEXIST, errno.ENAMETOOLONG, errno.EMLINK, errno.EILSEQ, errno.EINVAL)
@@ -70,14 +71,17 @@ def real_path(path: Path) -> Path:
     return Path(os.path.realpath(path))
 
 
-def pack(folder: Path, archive: Path) -> int:
+def pack(folder: Path, archive: Path, *, is_exact: bool = False) -> int:
     """Packs a folder into an archive, and returns how many bytes it will need when unpacked.
 
     The same folder always gives the same archive. The files' times are kept, because Python and the
-    JVM distrust their caches without them.
+    JVM distrust their caches without them. An archive that `is_exact` never leaves its machine, and
+    also keeps permissions, fractions of seconds and links just as they are.
     """
     unpacked_bytes = 0
-    compressor = zstandard.ZstdCompressor(level=3, threads=max(len(os.sched_getaffinity(0)), 1))
+    compressor = zstandard.ZstdCompressor(
+        level=3, write_checksum=is_exact, threads=max(len(os.sched_getaffinity(0)), 1)
+    )
     with (
         compressor.stream_writer(archive.open("wb")) as stream,
         tarfile.open(fileobj=stream, mode="w|", bufsize=_COPY_BYTES) as tar,
@@ -85,10 +89,11 @@ def pack(folder: Path, archive: Path) -> int:
         for entry in members_of(folder):
             member = tar.gettarinfo(entry.path, os.path.relpath(entry.path, folder))
             member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
-            member.mode = _plain_mode(member)
-            if member.issym() and (inner := inner_destination(Path(entry.path), folder)):
-                member.linkname = inner
-            member.mtime = int(member.mtime) if member.isfile() else 0
+            if is_exact:
+                mtime_ns = entry.stat(follow_symlinks=False).st_mtime_ns
+                member.pax_headers = {_MTIME_NS: str(mtime_ns)}
+            else:
+                _make_portable(member, Path(entry.path), folder)
             unpacked_bytes += member.size + MEMBER_BYTES
             if member.isfile():
                 with Path(entry.path).open("rb") as content:
@@ -101,20 +106,29 @@ def pack(folder: Path, archive: Path) -> int:
     return unpacked_bytes
 
 
-def unpack(archive: Path, folder: Path, most_bytes: int) -> None:
+def _make_portable(member: tarfile.TarInfo, path: Path, folder: Path) -> None:
+    member.mode = _plain_mode(member)
+    member.mtime = int(member.mtime) if member.isfile() else 0
+    if member.issym() and (inner := inner_destination(path, folder)):
+        member.linkname = inner
+
+
+def unpack(archive: Path, folder: Path, most_bytes: int, *, is_exact: bool = False) -> None:
     """Unpacks an archive into a new folder. It is refused if it would take over `most_bytes`."""
     folder.mkdir()
     folder.chmod(0o755)
     try:
         with zstandard.ZstdDecompressor().stream_reader(archive.open("rb")) as stream:
-            _unpack_members(_Bounded(stream), folder.resolve(), most_bytes)
+            _unpack_members(_Bounded(stream), folder.resolve(), most_bytes, is_exact)
+            if is_exact:
+                stream.readall()  # the checksum comes last
     except (*_DAMAGE, OSError) as error:
         if isinstance(error, OSError) and error.errno not in _REFUSALS:
             raise
         raise BadInputError(f"the build's bundle cannot be unpacked: {error}") from error
 
 
-def _unpack_members(stream: "_Bounded", folder: Path, most_bytes: int) -> None:
+def _unpack_members(stream: "_Bounded", folder: Path, most_bytes: int, is_exact: bool) -> None:
     """Unpacks each member in turn. It remembers none, so its memory is the same for millions."""
     with tarfile.open(fileobj=stream, mode="r|") as tar:  # type: ignore[call-overload]
         while member := tar.next():
@@ -134,6 +148,9 @@ def _unpack_members(stream: "_Bounded", folder: Path, most_bytes: int) -> None:
             elif member.isfile():
                 stream.left_bytes = member.size + _HEADER_BYTES
                 _write(tar, member, path)
+                if is_exact:
+                    path.chmod(member.mode & 0o777)
+                    os.utime(path, ns=(0, int(member.pax_headers.get(_MTIME_NS, ""))))
             else:
                 raise ValueError(f"{member.name!r} is no file, folder or link within it")
             stream.left_bytes = _HEADER_BYTES

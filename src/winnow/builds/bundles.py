@@ -2,48 +2,35 @@
 A trace names a bundle by its hash, and each machine keeps one copy of it.
 
 A target's `bundle = "venv"` is packed once, when the target is read, and every run gets it unpacked
-as `{bundle}`. In the folder of installs:
-
-    bundles/ID.tar.zst     the archive. It may be the only copy, so Winnow never deletes it
-    bundles/ID/            unpacked. Deleted when it has been idle for long, or room is short
-    bundles/ID.hashes      the hash of each unpacked file, by which a worker notices damage
-    bundles/ID.mended      touched whenever such damage is mended
-    bundles/packed/HASH    which archive a folder gave, by the hash of its files' sizes and times
-    locks/NAME.lock        held while a build is unpacked or installed
-
-A worker keeps only the unpacked folder, since the farm has the archive.
+as `{bundle}`. The archive may be the only copy, so Winnow never deletes it. The unpacked folder is
+deleted when it has been idle for long, or room is short. A worker keeps only that folder, since the
+farm has the archive.
 """
 
 import fcntl
 import hashlib
-import json
 import os
 import re
-import secrets
 import shutil
-import stat
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from urllib.parse import unquote
 
 import msgspec
 
 from winnow.builds import archive
+from winnow.builds.layers import Layer
 from winnow.builds.records import Bundle
+from winnow.builds.store import SPARE_BYTES, draft_file, installs_folder
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id, is_blob_id
 from winnow.trace.removal import locked, remove_folder
 
-INSTALLS_VARIABLE = "WINNOW_INSTALLS"
-
 # Before a bundle is unpacked, those that no run has used for the first of these times are deleted.
 # If the disk is short of room, the second time applies. A bundle that a run holds is never deleted.
 IDLE_S = (3 * 86400.0, 600.0)
-# So much of the disk must stay free after a bundle is unpacked, for the runs themselves.
-SPARE_BYTES = 2**30
-_END_OF_HASHES = "end"
 
 # Where Python's installers note the folder from which a package is imported in place.
 _PATH_LINE = re.compile(r"^(/.*?)\s*$", re.MULTILINE)
@@ -51,28 +38,17 @@ _EDITABLE = re.compile(r'"editable":\s*true')
 _FILE_URL = re.compile(r'"file://(/[^"]*)"')
 
 
-def installs_folder() -> Path:
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    return Path(os.environ.get(INSTALLS_VARIABLE) or cache / "winnow" / "installs").resolve()
-
-
-def locks_folder() -> Path:
-    """No sandbox shows this folder, since whoever can read a file can also lock it."""
-    return installs_folder() / "locks"
-
-
-def install_lock(name: str) -> AbstractContextManager[None]:
-    locks_folder().mkdir(parents=True, exist_ok=True)
-    return locked(locks_folder() / f"{name}.lock", fcntl.LOCK_EX)
-
-
 def unpacked_folder(bundle: Bundle) -> Path:
     return installs_folder() / "bundles" / bundle.blob_id
 
 
+def layer_of(bundle: Bundle) -> Layer:
+    return Layer(unpacked_folder(bundle))
+
+
 def archive_of(bundle: Bundle) -> Path:
     """The path at which this machine keeps the archive of a large build. The file may not exist."""
-    return unpacked_folder(bundle).with_suffix(".tar.zst")
+    return layer_of(bundle).archive
 
 
 def require_archive(bundle: Bundle) -> Path:
@@ -137,35 +113,12 @@ def editable_installs_of(tree: Path, folder: Path) -> Iterator[tuple[Path, Path]
                 yield Path(entry.path), place
 
 
-@contextmanager
-def draft_file() -> Iterator[Path]:
-    """Gives a temporary path for an archive that is being written, and removes it afterwards."""
-    drafts = installs_folder() / "bundles" / "drafts"
-    drafts.mkdir(parents=True, exist_ok=True)
-    for abandoned in drafts.iterdir():
-        with suppress(OSError):
-            if time.time() - abandoned.stat().st_mtime > IDLE_S[1]:
-                abandoned.unlink()
-    draft = drafts / secrets.token_hex(8)
-    try:
-        yield draft
-    finally:
-        draft.unlink(missing_ok=True)
-
-
 def keep_archive(draft: Path, bundle: Bundle) -> None:
     """Stores the archive of a large build that came from a farm or from a file, after checking it
     against its hash.
     """
-    if blob_id(draft) != bundle.blob_id:
-        raise BadInputError(f"the bundle {bundle.blob_id[:12]} is damaged (copy or fetch it again)")
+    _require_hash(draft, bundle)
     _keep(draft, bundle)
-
-
-def unpacking_lock(bundle: Bundle) -> AbstractContextManager[None]:
-    """A lock that lets only one run or worker on this machine unpack this build at a time."""
-    unpacked_folder(bundle).parent.mkdir(parents=True, exist_ok=True)
-    return install_lock(bundle.blob_id)
 
 
 def is_unpacked(bundle: Bundle) -> bool:
@@ -179,95 +132,33 @@ def is_unpacked(bundle: Bundle) -> bool:
 
 
 def unpack_bundle(bundle: Bundle, source: Path) -> None:
-    """Unpacks a large build from the archive at `source`. The caller must hold `unpacking_lock`."""
-    with _fresh_copy(bundle, source) as fresh:
-        fresh.rename(unpacked_folder(bundle))
+    """Makes or repairs a bundle's layer from the archive at `source`.
 
-
-def is_undamaged(bundle: Bundle) -> bool:
-    """Whether every file of an unpacked build is known to be as it was. It reads them all."""
-    folder = unpacked_folder(bundle)
-    with suppress(OSError, ValueError, TypeError):
-        return all(_hash_of(folder / name) == hashed for name, hashed in _listed_hashes(folder))
-    return False
-
-
-def mend_bundle(bundle: Bundle, source: Path) -> None:
-    """Puts back the damaged files of an unpacked build.
-
-    The folder stays in place, since other runs may be using it. The caller must hold
-    `unpacking_lock`.
+    The caller must hold the layer's lock.
     """
-    folder = unpacked_folder(bundle)
-    with _fresh_copy(bundle, source) as fresh:
-        for name, hashed in _listed_hashes(folder):
-            if _hash_of(folder / name) != hashed:
-                (folder / name).parent.mkdir(parents=True, exist_ok=True)
-                # Before and after, for the runs that end or begin meanwhile.
-                folder.with_suffix(".mended").touch()
-                (fresh / name).replace(folder / name)
-                folder.with_suffix(".mended").touch()
-
-
-def last_mended_ns(folder: Path) -> int | None:
-    """When a file was last put back in the folder of a bundle or of an install."""
-    with suppress(OSError):
-        return folder.with_suffix(".mended").stat().st_mtime_ns
-    return None
-
-
-@contextmanager
-def _fresh_copy(bundle: Bundle, source: Path) -> Iterator[Path]:
-    """Unpacks a build beside its folder, and lists the hashes of its files."""
-    folder = unpacked_folder(bundle)
-    partial = folder.with_suffix(".partial")
-    remove_folder(partial)
-    _make_room(folder.parent, bundle.unpacked_bytes + SPARE_BYTES)
+    _require_hash(source, bundle)
+    layer = layer_of(bundle)
+    copy = layer.folder.with_suffix(".partial")
+    remove_folder(copy)
+    _make_room(layer.folder.parent, bundle.unpacked_bytes + SPARE_BYTES)
     try:
-        archive.unpack(source, partial, bundle.unpacked_bytes)
-        with draft_file() as draft:
-            with draft.open("w") as hashes:
-                for path in files_in(partial):
-                    print(json.dumps([str(path.relative_to(partial)), _hash_of(path)]), file=hashes)
-                print(_END_OF_HASHES, file=hashes)
-            draft.rename(folder.with_suffix(".hashes"))
-        os.sync()  # or a power cut could leave the folder without its files
-        yield partial
+        archive.unpack(source, copy, bundle.unpacked_bytes)
+        if layer.folder.exists():
+            layer.repair(copy)
+        else:
+            layer.list_files(copy)
+            os.sync()  # or a power cut could leave the folder without its files
+            copy.rename(layer.folder)
     finally:
-        remove_folder(partial)
+        remove_folder(copy)
 
 
-def files_in(folder: Path) -> Iterator[Path]:
-    """It does not recurse, since an archive may nest its folders very deeply."""
-    waiting = [folder]
-    while waiting:
-        with os.scandir(waiting.pop()) as entries:
-            for entry in entries:
-                if entry.is_dir(follow_symlinks=False):
-                    waiting.append(Path(entry.path))
-                else:
-                    yield Path(entry.path)
-
-
-def _listed_hashes(folder: Path) -> Iterator[tuple[str, str]]:
-    with folder.with_suffix(".hashes").open() as lines:
-        for line in lines:
-            if line.strip() == _END_OF_HASHES:
-                return
-            name, hashed = map(str, json.loads(line))
-            yield name, hashed
-    raise ValueError("the list of hashes is cut short")
-
-
-def _hash_of(path: Path) -> str:
-    try:
-        if path.is_symlink():
-            return f"link to {path.readlink()}"
-        with path.open("rb") as stream:
-            hashed = hashlib.file_digest(stream, "sha256").hexdigest()
-        return f"executable {hashed}" if path.stat().st_mode & stat.S_IXUSR else hashed
-    except OSError:
-        return "unreadable"
+def _require_hash(source: Path, bundle: Bundle) -> None:
+    """A damaged archive is set aside, so that the bundle can be packed or fetched again."""
+    if blob_id(source) != bundle.blob_id:
+        if source == archive_of(bundle):
+            source.rename(source.with_suffix(".damaged"))
+        raise BadInputError(f"the bundle {bundle.blob_id[:12]} is damaged (copy or fetch it again)")
 
 
 @contextmanager
@@ -311,6 +202,7 @@ def _make_room(bundles: Path, needed_bytes: int) -> None:
                 with locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
                     # It is renamed first, so that no run can take a half-deleted bundle for whole.
                     remove_folder(folder.rename(folder.with_suffix(".gone")))
-                    folder.with_suffix(".hashes").unlink(missing_ok=True)
+                    for suffix in (".hashes", ".checked"):
+                        folder.with_suffix(suffix).unlink(missing_ok=True)
     if (free_bytes := shutil.disk_usage(bundles).free) < needed_bytes:
         raise OSError(0, f"it needs {needed_bytes >> 20} MiB, and {free_bytes >> 20} are free")

@@ -1,5 +1,7 @@
 """The parts of a build that a target holds or names."""
 
+from collections.abc import Iterable
+from pathlib import Path
 from typing import Annotated
 
 from msgspec import Struct
@@ -23,3 +25,12 @@ class Bundle(Struct, frozen=True):
     blob_id: Annotated[str, limited("is no hash", pattern=r"^[0-9a-f]{64}\Z")]
     size_bytes: _BundleBytes
     unpacked_bytes: _BundleBytes
+
+
+def write_files(files: Iterable[TargetFile], folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    for file in files:
+        path = folder / file.path
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(file.content)
+        path.chmod(0o755 if file.executable else 0o644)

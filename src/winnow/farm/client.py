@@ -16,6 +16,7 @@ import httpx
 import msgspec
 
 from winnow.builds import bundles
+from winnow.builds.store import draft_file
 from winnow.farm.api import shapes
 from winnow.farm.config import Right
 from winnow.farm.jobs import Job, Receipt
@@ -191,7 +192,7 @@ class Client:
         """Downloads the large build that the trace names by its hash, unless it is here already."""
         for bundle in _bundles_named_in(trace):
             if not bundles.archive_of(bundle).exists():
-                with bundles.draft_file() as draft:
+                with draft_file() as draft:
                     self._request(_Call("GET", f"traces/{bundle.blob_id}", into=draft))
                     bundles.keep_archive(draft, bundle)
 

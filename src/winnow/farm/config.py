@@ -184,11 +184,11 @@ class WorkerConfig(Struct, forbid_unknown_fields=True):
     sandbox: str = "auto"
     # What controllers see besides the system's programs, and what they must not see even in those.
     readable: tuple[str, ...] = ()
-    # A writable folder lets controllers keep files between runs; that gain was not measured. There
-    # is none by default, because all jobs share it and no limit counts it. Name one only for a
-    # controller that cannot run without it. See
-    # journal/bug-a-controller-hid-files-from-the-disk-limit.md.
-    writable: tuple[str, ...] = ()
+    writable: tuple[str, ...] = ()  # but what a job writes there is its own, and ends with it
+    # A shared folder lets controllers keep files between jobs; that gain was not measured. There is
+    # none by default, because one job can spoil another through it, and no limit counts it. Name
+    # one only to get files out of the sandbox. See journal/a-build-is-a-frozen-tree.md.
+    shared: tuple[str, ...] = ()
     hide: tuple[str, ...] = ()
     # Whether to run a target's `install` command. A worker can then replay a controller whose
     # software is too large for a trace (157 MB for Faucet, installed once in about 30 s). It is off

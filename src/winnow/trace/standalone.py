@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from winnow.builds import bundles
+from winnow.builds.store import draft_file
 from winnow.trace.saving import save, saving
 from winnow.trace.targets.target import Bundle
 
@@ -36,7 +37,7 @@ def keep_enclosed_bundles(stream: BinaryIO, named: list[Bundle]) -> None:
     for number, bundle in enumerate(named):
         if all(bundles.archive_of(each).exists() for each in named[number:]):
             return
-        with bundles.draft_file() as draft:
+        with draft_file() as draft:
             with draft.open("wb") as copy:
                 while piece := stream.read(min(bundle.size_bytes - copy.tell(), _PIECE_BYTES)):
                     copy.write(piece)

@@ -12,6 +12,7 @@ import zstandard
 
 from bench.farm.rig import Rig, local_farm, memory_mib, wait_until
 from winnow.builds import bundles
+from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.client import Client
 from winnow.trace.hashing import blob_id
@@ -21,7 +22,7 @@ from winnow.trace.topologies.topology_file import load_topology
 
 @pytest.fixture(autouse=True)
 def installs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv(bundles.INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
 
 
 def _start_campaign(rig: Rig, archive: bytes, unpacked_bytes: int) -> str:

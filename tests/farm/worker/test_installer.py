@@ -7,11 +7,9 @@ from typing import cast
 
 import pytest
 
-from bench.farm.standin import TARGET
 from tests.farm.store.memory import MemoryStorage
-from winnow.builds import bundles
-from winnow.builds.bundles import INSTALLS_VARIABLE, installs_folder
-from winnow.farm.worker import installer as installers
+from winnow.builds import bundles, layers
+from winnow.builds.store import INSTALLS_VARIABLE, installs_folder
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
@@ -68,17 +66,16 @@ def test_a_workers_advice_names_the_folder_to_install_in(
 ) -> None:
     """Its user may have no home, and its unit may set a folder that a shell does not."""
     monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path))
-    monkeypatch.setattr("winnow.farm.worker.installer.is_installed", lambda _: False)
     installer = Installer(cast(Sandbox, None), MemoryStorage().blobs, may_install=False)
     with pytest.raises(ChildFailedError, match=f"WINNOW_INSTALLS={tmp_path.resolve()}"):
-        asyncio.run(installer.provide(TARGET))
+        asyncio.run(installer.provide(installing("true")))
 
 
 @pytest.fixture
 def bundled(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> tuple[Target, Path, MemoryStorage]:
     """A target, the program in its unpacked bundle, and stores that have the archive."""
     monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
-    monkeypatch.setattr(installers, "CHECKING_SHARE", 1e9, raising=False)
+    monkeypatch.setattr(layers, "READING_SHARE", 1e9)
     (tmp_path / "dist" / "bin").mkdir(parents=True)
     (tmp_path / "dist" / "bin" / "program").write_text("add")
     (tmp_path / "dist" / "link").symlink_to("/nowhere")
@@ -170,7 +167,7 @@ def installed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> tuple[Target, 
 def test_no_worker_hands_in_a_failure_of_a_damaged_install_however_lately_it_was_read(
     installed: tuple[Target, Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, harm: str
 ) -> None:
-    monkeypatch.setattr(installers, "CHECKING_SHARE", 1e-9)
+    monkeypatch.setattr(layers, "READING_SHARE", 1e-9)
     target, folder = installed
     file = folder / ("__pycache__/a.pyc" if "cache" in harm else "program")
     text, before = file.read_text(), file.stat()
@@ -193,25 +190,40 @@ def test_no_worker_hands_in_a_failure_of_a_damaged_install_however_lately_it_was
     assert len(list(folder.with_suffix(".damaged").iterdir())) == (harm != "removed")
 
 
-@pytest.mark.parametrize("change", ["cache", "no copy", "bad copy", "writable", "user:me", "none"])
-def test_but_an_install_may_change_in_ways_that_are_no_damage(
-    installed: tuple[Target, Path], tmp_path: Path, change: str
+@pytest.mark.parametrize("kind", ["bubblewrap", "user:me", "none"])
+def test_a_controller_that_can_write_in_its_install_loses_no_failure_by_that(
+    installed: tuple[Target, Path], tmp_path: Path, kind: str
 ) -> None:
     target, folder = installed
-    kind = change if change in ("user:me", "none") else "bubblewrap"
-    sandbox = Sandbox(kind, (), tmp_path, writable=(folder,) if change == "writable" else ())
+    sandbox = Sandbox(kind, (), tmp_path, shared=(folder,) if kind == "bubblewrap" else ())
     worker = Installer(sandbox, MemoryStorage().blobs, may_install=False)
     asyncio.run(worker.provide(target))
-    if change == "no copy":
-        folder.with_suffix(".zip").unlink()
-    elif change == "bad copy":
-        folder.with_suffix(".zip").write_text("junk")
-    changed = folder / ("__pycache__/a.pyc" if change == "cache" else "program")
-    changed.write_text("new")
+    (changed := folder / "program").write_text("new")
     os.utime(changed, (1, 1))
     (folder / "added").touch()
     asyncio.run(worker.require_undamaged())
     assert changed.read_text() == "new" and (folder / "added").exists()
+
+
+@pytest.mark.parametrize("copy", ["missing", "junk", "flipped"])
+def test_a_damaged_install_that_cannot_be_repaired_is_not_used(
+    installed: tuple[Target, Path], tmp_path: Path, copy: str
+) -> None:
+    target, folder = installed
+    worker = Installer(Sandbox("unshare", (), tmp_path), MemoryStorage().blobs, may_install=False)
+    asyncio.run(worker.provide(target))
+    data = (archive := folder.with_suffix(".tar.zst")).read_bytes()
+    archive.write_bytes(data[:-1] + bytes([data[-1] ^ 1]) if copy == "flipped" else b"junk")
+    if copy == "missing":
+        archive.unlink()
+    (folder / "program").write_text("new")
+    with pytest.raises(OSError, match="damaged"):
+        asyncio.run(worker.require_undamaged())
+    with pytest.raises(ChildFailedError, match="winnow install"):
+        asyncio.run(worker.provide(target))
+    install(target)
+    asyncio.run(worker.provide(target))
+    assert (folder / "program").read_text() != "new"
 
 
 @pytest.mark.parametrize("trouble", ["cannot be made", "has a bad checksum"])
@@ -219,20 +231,19 @@ def test_a_sound_install_is_used_whatever_is_wrong_with_its_copy(
     installed: tuple[Target, Path], tmp_path: Path, trouble: str
 ) -> None:
     target, folder = installed
-    copy = folder.with_suffix(".zip")
+    copy = folder.with_suffix(".tar.zst")
     if trouble == "cannot be made":  # as in a read-only folder, which would not stop root
         copy.unlink()
         copy.mkdir()
     else:
         data = bytearray(copy.read_bytes())
-        data[data.rindex(b"PK\1\2") + 16] ^= 1
+        data[-1] ^= 1
         copy.write_bytes(data)
     worker = new_installer(MemoryStorage(), tmp_path)
     asyncio.run(worker.provide(target))
     asyncio.run(worker.require_undamaged())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-damaged-bundle-failed-a-sound-build.md")
 def test_a_damaged_install_is_mended_where_there_is_no_sandbox_too(
     installed: tuple[Target, Path], tmp_path: Path
 ) -> None:
@@ -244,7 +255,6 @@ def test_a_damaged_install_is_mended_where_there_is_no_sandbox_too(
     assert (folder / "program").read_text() != "aed"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-damaged-bundle-failed-a-sound-build.md")
 @pytest.mark.parametrize("case", ["a link", "writable", "of an earlier release", "lately read"])
 def test_a_damaged_install_is_mended_before_any_task_of_a_worker_with_a_sandbox(
     installed: tuple[Target, Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, case: str
@@ -253,9 +263,10 @@ def test_a_damaged_install_is_mended_before_any_task_of_a_worker_with_a_sandbox(
     sandbox = Sandbox("bubblewrap", (), tmp_path, writable=(folder,) if case == "writable" else ())
     worker = Installer(sandbox, MemoryStorage().blobs, may_install=True)
     if case == "of an earlier release":
-        folder.with_suffix(".zip").unlink()
+        for suffix in (".tar.zst", ".hashes", ".checked"):
+            folder.with_suffix(suffix).unlink()
     elif case == "lately read":
-        monkeypatch.setattr(installers, "CHECKING_SHARE", 1e-9)
+        monkeypatch.setattr(layers, "READING_SHARE", 1e-9)
         asyncio.run(worker.provide(target))
     if case == "a link":
         (folder / "link").unlink()

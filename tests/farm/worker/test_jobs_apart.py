@@ -15,6 +15,7 @@ import pytest
 from tests.docs.guides import ROOT
 from tests.farm.store.memory import MemoryStorage
 from winnow.builds import bundles
+from winnow.builds.store import INSTALLS_VARIABLE, installs_folder, locks_folder
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
 from winnow.farm.store.interface import Blobs
@@ -34,7 +35,7 @@ NEVER_FAILS = {"WIRES": "0:0", "CHANCE": "0"}
 
 @pytest.fixture(autouse=True)
 def installs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv(bundles.INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
 
 
 def _worker(kind: str, blobs: Blobs, folder: Path) -> SandboxedPerformer:
@@ -215,7 +216,7 @@ def test_a_job_runs_after_the_folder_of_installs_was_removed_to_free_its_room(
         try:
             before = await _fuzz(worker, blobs, "first", target, 120)
             await asyncio.sleep(1)  # for the spare to start
-            remove_folder(bundles.installs_folder())
+            remove_folder(installs_folder())
             return [before, await _fuzz(worker, blobs, job, target, 120)]
         finally:
             await worker.close()
@@ -224,7 +225,7 @@ def test_a_job_runs_after_the_folder_of_installs_was_removed_to_free_its_room(
 
 
 def test_the_locks_stay_hidden_after_the_folder_of_installs_was_emptied(tmp_path: Path) -> None:
-    locks = bundles.locks_folder()
+    locks = locks_folder()
     spy = Target("spy", ("sh", "-c", f"echo it sees: $(ls {locks}).; exit 2"))
 
     async def story() -> Outcome:

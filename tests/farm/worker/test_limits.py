@@ -246,7 +246,6 @@ def test_a_folder_that_the_controller_has_made_unreadable_is_measured(tmp_path: 
     assert measured.stdout.split() == ["False", "True"], measured.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="all jobs share such a folder, so none is charged for it")
 def test_what_a_controller_writes_in_a_shared_folder_counts_too(tmp_path: Path) -> None:
     shared, own = tmp_path / "shared", tmp_path / "worker"
     shared.mkdir()

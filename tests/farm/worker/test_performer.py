@@ -13,6 +13,7 @@ from bench.corpus import make_case
 from tests.farm.store.memory import MemoryStorage
 from tests.minimize.test_certificate import CLAIM, LOGS, batch
 from winnow.builds import bundles
+from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis, first_guess_in
 from winnow.farm.jobs import Campaign, CampaignPlan, Receipt
@@ -115,7 +116,7 @@ def test_a_replay_runs_with_its_study_and_also_if_that_is_lost_or_unreadable(
 def test_a_bundle_that_was_cleared_away_between_two_replays_is_fetched_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setenv(bundles.INSTALLS_VARIABLE, str(tmp_path / "installs"))
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
     (tmp_path / "build").mkdir()
     bundle = bundles.pack_bundle(tmp_path / "build")
     listen = "import socket; s = socket.create_server(('', {openflow_port})); s.accept(); exit(3)"

@@ -127,7 +127,9 @@ def test_a_shown_folder_gives_away_no_key_even_once_the_configuration_is_written
 
 
 @pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
-def test_nor_does_a_folder_inside_a_writable_one(kind: str, secret: Path, tmp_path: Path) -> None:
+def test_a_folder_inside_a_writable_one_gives_away_no_key(
+    kind: str, secret: Path, tmp_path: Path
+) -> None:
     config = WorkerConfig(access=cast(Any, None), sandbox=kind, writable=(str(tmp_path),))
     sandbox = sandbox_for(config, secret, tmp_path / "worker")
     scratch, script = sandbox.make_scratch(), f"echo; read _; cat {secret}"
@@ -205,3 +207,17 @@ def test_a_sandbox_ends_when_its_worker_is_killed(kind: str, tmp_path: Path) -> 
         assert worker.stdout and worker.stdout.readline()
         worker.kill()
         assert worker.stdout.read() == b""
+
+
+@pytest.mark.parametrize("kind", TIGHT)
+def test_only_a_shared_folder_keeps_what_a_job_writes(kind: str, tmp_path: Path) -> None:
+    folders = own, writable, shared = [tmp_path / name for name in ("own", "a,b: c", "shared")]
+    for folder in folders:
+        folder.mkdir()
+    files = (writable / "file", tmp_path / "file", shared / "file")
+    for file in files:
+        file.write_text("old ")
+    sandbox = Sandbox(kind, (), own, writable=(writable, files[1]), shared=(shared,))
+    script = "; ".join(f"echo new >> '{file}'; cat '{file}'" for file in files)
+    assert _output_of(script, sandbox) == "old new\n" * 3
+    assert [file.read_text() for file in files] == ["old ", "old ", "old new\n"]

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import run, toy
-from winnow.builds.bundles import INSTALLS_VARIABLE
+from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.installs import install, installed_folder, is_installed
 from winnow.trace.targets.target import Target, TargetFile

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from winnow.builds.bundles import locks_folder
+from winnow.builds.store import locks_folder
 from winnow.farm.tasks import start_watched
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest

@@ -204,6 +204,8 @@ class SandboxedPerformer:
                 raise ChildFailedError(attempt.reason)
             if not is_well_formed(attempt, task.limit_s):
                 raise ChildFailedError("its report of the replay is malformed or far too long")
+            if attempt.violation or attempt.outcome != "missed":
+                await self._installer.require_undamaged("if-due")
             ending = attempt.outcome
         finally:
             self._log.write("end", task.job, replay, time.time(), outcome=ending)

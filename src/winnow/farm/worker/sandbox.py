@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from winnow.builds.bundles import INSTALLS_VARIABLE, installs_folder, locks_folder
+from winnow.builds.store import INSTALLS_VARIABLE, PROVIDED_VARIABLE, installs_folder, locks_folder
 from winnow.farm.config import JobLimits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
@@ -64,8 +64,9 @@ class Sandbox:
     secrets: tuple[Path, ...]
     folder: Path  # the worker's own
     readable: tuple[Path, ...] = ()
-    writable: tuple[Path, ...] = ()
+    writable: tuple[Path, ...] = ()  # each under an overlay, which ends with the job
     limits: JobLimits = field(default_factory=JobLimits)
+    shared: tuple[Path, ...] = ()
 
     @property
     def warning(self) -> str:
@@ -73,6 +74,12 @@ class Sandbox:
             return ""
         files = "every file of the worker's" if self.kind == "none" else "all that anyone may read"
         return f"NO SANDBOX ({self.kind}): a controller can use the network, and read {files}"
+
+    def protects(self, folder: Path) -> bool:
+        """Whether no controller can change this folder of the machine's."""
+        shared = (each.resolve() for each in self.shared)
+        is_shared = any(folder.is_relative_to(it) or it.is_relative_to(folder) for it in shared)
+        return self.kind in TIGHT and not is_shared
 
     def require_room(self, wanted_bytes: int = LEAST_FREE_BYTES) -> int:
         """Gives the room on the disk of the scratch folders, which must be `wanted_bytes`."""
@@ -118,7 +125,12 @@ class Sandbox:
     def environment(self, scratch: Path) -> dict[str, str]:
         home = SCRATCH_INSIDE if self.kind in TIGHT else str(scratch)
         passed_on = {name: os.environ[name] for name in _PASSED_ON if name in os.environ}
-        return passed_on | {"HOME": home, "TMPDIR": home, INSTALLS_VARIABLE: str(installs_folder())}
+        return passed_on | {
+            "HOME": home,
+            "TMPDIR": home,
+            INSTALLS_VARIABLE: str(installs_folder()),
+            PROVIDED_VARIABLE: "1",
+        }
 
     def command(
         self, scratch: Path, inner: Sequence[str], filling: Path | None = None
@@ -153,7 +165,9 @@ class Sandbox:
         system = system_paths(for_an_install=filling is not None)
         for path in (*system, *python_paths(), installs_folder(), *self.readable):
             mounts.show(path)
-        for path in (*self.writable, *filter(None, [filling])):
+        for path in self.writable:
+            mounts.show(path, "private")
+        for path in (*self.shared, *filter(None, [filling])):
             mounts.show(path, "shared")
         for secret in (self.folder, locks_folder(), *self.secrets):
             mounts.hide(secret)
@@ -218,7 +232,8 @@ def sandbox_for(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbo
     neighbours = map(config_path.with_name, _OTHER_ROLES_FILES)
     secrets = [config_path, *neighbours, *map(Path, config.hide)]
     readable, writable = list(map(Path, config.readable)), list(map(Path, config.writable))
-    sandbox = choose_sandbox(config.sandbox, secrets, folder, readable, writable)
+    shared = list(map(Path, config.shared))
+    sandbox = choose_sandbox(config.sandbox, secrets, folder, readable, writable, shared)
     return replace(sandbox, limits=config.limits)
 
 
@@ -228,6 +243,7 @@ def choose_sandbox(
     folder: Path,
     readable: Sequence[Path] = (),
     writable: Sequence[Path] = (),
+    shared: Sequence[Path] = (),
 ) -> Sandbox:
     """Gives the sandbox that the configuration asks for, or raises BadInputError if none works.
 
@@ -240,7 +256,9 @@ def choose_sandbox(
     resolved = tuple(path.resolve() for path in secrets)
     flaws = []
     for kind in _TRIED_FOR.get(wanted, (wanted,)):
-        sandbox = Sandbox(kind, resolved, folder.resolve(), tuple(readable), tuple(writable))
+        sandbox = Sandbox(
+            kind, resolved, folder.resolve(), tuple(readable), tuple(writable), shared=tuple(shared)
+        )
         if (flaw := sandbox.flaw()) is None:
             return sandbox
         sandbox.require_room()  # a full disk is no reason to settle for less

@@ -1,31 +1,22 @@
-"""Installs a controller, once on each machine: unpacks its large build, if it has one, and runs the
-`install` command of its target file.
+"""Says which layers a target's build has, and runs its `install` command. See winnow.builds."""
 
-A trace carries the command and not the software that it installs, which may be far too large. The
-folder that the command fills is named by a hash of the command and of the files that it reads, so
-one target cannot spoil what another has installed.
-"""
-
-import hashlib
 import os
 import sys
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
-import msgspec
-
 from winnow.builds import bundles
-from winnow.builds.bundles import INSTALLS_VARIABLE, installs_folder
-from winnow.builds.install_copies import keep_copy
+from winnow.builds.recipes import Recipe
+from winnow.builds.store import INSTALLS_VARIABLE, PROVIDED_VARIABLE, installs_folder
+from winnow.builds.trees import ProvidedTree, Supplies, Tree
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.process import Process
-from winnow.trace.removal import remove_folder
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.target import Target
-from winnow.trace.targets.target_file import files_named_in, unpack_files
+from winnow.trace.targets.target_file import files_named_in
 
 _LONGEST_S = 1800
 
@@ -34,55 +25,35 @@ _LONGEST_S = 1800
 Confinement = Callable[[Path, Sequence[str]], tuple[Sequence[str], Mapping[str, str]]]
 
 
-def installed_folder(target: Target) -> Path:
-    recipe = _recipe(target)
-    # A virtual environment works only with the Python that made it.
-    parts = (recipe.install, recipe.files, sys.base_prefix, sys.version_info[:2])
-    return installs_folder() / hashlib.sha256(msgspec.msgpack.encode(parts)).hexdigest()[:24]
-
-
-def is_installed(target: Target) -> bool:
-    return all(map(bundles.is_unpacked, target.bundles)) and all(
-        map(_has_run_recipe, _builds_to_install(target))
-    )
-
-
-def installed_folders(target: Target) -> list[Path]:
-    """The folders that `install` commands fill for a run of this target."""
-    return [installed_folder(build) for build in _builds_to_install(target) if build.install]
+def tree_of(target: Target) -> Tree:
+    recipes = (_recipe_of(build) for build in _builds_to_install(target) if build.install)
+    return Tree(tuple(target.bundles), tuple(dict.fromkeys(recipes)))
 
 
 def _builds_to_install(target: Target) -> list[Target]:
     return [target, *(each for each in target.earlier_builds if each.judges_with("installed"))]
 
 
-def _has_run_recipe(target: Target) -> bool:
-    return not target.install or installed_folder(target).with_suffix(".done").exists()
+def _recipe_of(target: Target) -> Recipe:
+    named = {path for word in target.install for path in files_named_in(word)}
+    return Recipe(target.install, tuple(file for file in target.files if file.path in named))
 
 
-def _unconfined(folder: Path, command: Sequence[str]) -> tuple[Sequence[str], Mapping[str, str]]:
-    return command, os.environ
+def installed_folder(target: Target) -> Path:
+    return _recipe_of(target).layer.folder
 
 
-def install(target: Target, confine: Confinement = _unconfined) -> None:
-    """Installs the target, unless that has been done. If several runs start at once, one of them
+def is_installed(target: Target) -> bool:
+    return tree_of(target).is_present
+
+
+def install(target: Target) -> ProvidedTree:
+    """Makes the target's build whole on this machine. If several runs start at once, one of them
     does it while the others wait.
     """
-    if is_installed(target):
-        return
+    tree = Tree() if os.environ.get(PROVIDED_VARIABLE) else tree_of(target)
     try:
-        for bundle in target.bundles:
-            with bundles.unpacking_lock(bundle):
-                if not bundles.is_unpacked(bundle):
-                    bundles.unpack_bundle(bundle, bundles.require_archive(bundle))
-        for build in _builds_to_install(target):
-            folder = installed_folder(build)
-            with bundles.install_lock(folder.name):
-                if not _has_run_recipe(build):
-                    _fill(folder, _recipe(build), confine)
-                    keep_copy(folder)
-                    os.sync()  # or a power cut could leave the mark without the installed files
-                    folder.with_suffix(".done").write_text(f"{build.name}\n")
+        return tree.provide(local_supplies(), reading="never")
     except OSError as error:
         raise StartError(
             f"cannot install {target.name} in {installs_folder()}: {error.strerror} "
@@ -90,25 +61,21 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
         ) from error
 
 
-def _recipe(target: Target) -> Target:
-    """A copy of the target with only the files that its `install` command names.
-
-    The command sees no others, so a change to any other file does not cause a new install.
-    """
-    named = {path for word in target.install for path in files_named_in(word)}
-    files = tuple(file for file in target.files if file.path in named)
-    return Target(target.name, target.command, install=target.install, files=files)
+def local_supplies() -> Supplies:
+    return Supplies(lambda bundle: nullcontext(bundles.require_archive(bundle)), run_install)
 
 
-def _fill(folder: Path, recipe: Target, confine: Confinement) -> None:
-    remove_folder(folder)
-    here = folder / ".recipe"
-    unpack_files(recipe, here)
+def _unconfined(folder: Path, command: Sequence[str]) -> tuple[Sequence[str], Mapping[str, str]]:
+    return command, os.environ
+
+
+def run_install(
+    command: Sequence[str], here: Path, folder: Path, confine: Confinement = _unconfined
+) -> None:
     values = {"python": sys.executable, "here": here, "installed": folder}
-    words = [expand(word, values) for word in recipe.install]
+    words = [expand(word, values) for word in command]
     process = _run(*confine(folder, ["env", "--chdir", str(here), *words]))
     if process.exit_status != 0:
-        remove_folder(folder)
         what = f"`install` {process.ending}. The end of its output:"
         raise StartError("\n".join([what, *process.tail]))
 

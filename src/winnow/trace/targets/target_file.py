@@ -11,7 +11,7 @@ from typing import Any, Literal
 from msgspec import Struct, field, structs
 
 from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
-from winnow.builds.records import MAX_BUNDLE_BYTES
+from winnow.builds.records import MAX_BUNDLE_BYTES, write_files
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
 from winnow.trace.positions import toml_line
@@ -116,12 +116,7 @@ def unpack_files(target: Target, folder: Path) -> None:
         _check_files(target.files)
     except FlawError as flaw:
         raise BadInputError(f"target {target.name}: {flaw}") from flaw
-    folder.mkdir(parents=True, exist_ok=True)
-    for file in target.files:
-        path = folder / file.path
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(file.content)
-        path.chmod(0o755 if file.executable else 0o644)
+    write_files(target.files, folder)
 
 
 def check_target(target: Target) -> None:
