@@ -68,7 +68,7 @@ __all__ = [
 ]
 
 _scratch = partial(tempfile.TemporaryDirectory, prefix="winnow-api-")
-_WATCHFUL = Options(watches_out_grace=True)
+_WATCHFUL = Options(watches_out_grace=True, stands_alone=True)
 
 PathLike = str | os.PathLike[str]
 
@@ -232,5 +232,4 @@ def _traced(out: PathLike | None, run: Callable[[Path], object]) -> Trace:
     with _scratch() as name:
         path = Path(name) / "run.trace" if out is None else Path(out)
         run(path)
-        trace = file.read_trace(path)
-        return replace(trace, summary=trace.summary.minding_commands())
+        return file.read_trace(path)

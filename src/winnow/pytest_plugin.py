@@ -22,7 +22,6 @@ from typing import TYPE_CHECKING, Any
 import pytest
 
 if TYPE_CHECKING:
-    from winnow.trace.events import Trace
     from winnow.trace.targets.target import Target
 
 _SCENARIO = ".scenario.jsonl"
@@ -146,24 +145,6 @@ class ResultTest(_WinnowTest):
             pytest.fail(f"{what}: {found.reason}\n{advice}", pytrace=False)
 
 
-def _ruled_out(trace: "Trace") -> set[str]:
-    """The invariants that may be idle because they need more than a majority of the replicas.
-
-    A scenario that leaves one down could otherwise never pass. Some other must have judged it.
-    """
-    from winnow.trace.events import StateChange
-
-    check = trace.header.target.check
-    names = {*check.invariants, *(each.name for each in check.declared)}
-    from winnow.trace.targets.target import AT_ONCE
-
-    if names <= {*AT_ONCE, *trace.summary.idle_invariants}:
-        return set()
-    seen = {each.name for each in trace.records if isinstance(each, StateChange)}
-    demanding = (each for each in check.declared if each.needs != "majority")
-    return {each.name for each in demanding if each.command or each.state in seen}
-
-
 class ScenarioTest(_WinnowTest):
     def runtest(self) -> None:
         from winnow import api
@@ -174,21 +155,15 @@ class ScenarioTest(_WinnowTest):
         for replica, tail in enumerate(summary.log_tails):
             self.add_report_section("call", f"output of replica {replica}", tail)
         self.add_report_section("call", "warnings", "\n".join(summary.warnings))
+        if not summary.outcome.is_judged:
+            why = "\n".join([summary.outcome.detail, *summary.warnings])
+            pytest.fail(f"It could not be judged: {why}", pytrace=False)
         if violation := summary.violation:
             lines = [describe_violation(violation), *describe_evidence(violation.witnesses[0])]
             pytest.fail("\n".join(lines), pytrace=False)
-        if summary.unjudged:
-            pytest.fail(f"It could not be judged: {summary.unjudged}", pytrace=False)
-        ruled_out = _ruled_out(trace)
         for name in summary.idle_invariants:
-            if name in ruled_out:
-                warnings.warn(
-                    pytest.PytestWarning(f'"{name}" judged nothing under these faults'),
-                    stacklevel=1,
-                )
-                continue
-            why = "".join(f"\n{each}" for each in summary.warnings)
-            pytest.fail(f'It could not be judged: "{name}" judged nothing{why}', pytrace=False)
+            remark = pytest.PytestWarning(f'"{name}" judged nothing under these faults')
+            warnings.warn(remark, stacklevel=1)
         # A declared input is left out, since a sound controller may refuse one during a fault.
         for each in (record for record in trace.records if isinstance(record, api.Input)):
             if each.line.do == "run" and each.number in summary.failed_inputs:

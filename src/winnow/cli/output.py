@@ -15,6 +15,7 @@ import msgspec
 import typer
 
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Verdict
 
 # Control characters are never printed. Logs and traces come from other people's programs, and an
 # escape sequence in them must not act on the user's terminal.
@@ -30,6 +31,10 @@ class Status(IntEnum):
     INTERNAL_ERROR = 70  # EX_SOFTWARE
     INTERRUPTED = 130  # as a shell reports SIGINT
     OUTPUT_CLOSED = 141  # as a shell reports SIGPIPE
+
+    @classmethod
+    def of(cls, verdict: Verdict) -> "Status":
+        return cls(verdict.exit_status)
 
 
 class CommandError(Exception):

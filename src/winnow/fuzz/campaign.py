@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator
 from itertools import count
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from winnow.fabric.view import NetworkView
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.testbed.options import Options
@@ -54,6 +56,7 @@ def fuzz(
             yield from fuzzer.next_burst()
 
     seeds = _seeds_for(target, seed)
+    options = replace(options, stands_alone=options.stands_alone and events > 0)
     return record(target, topology, bursts, out, options, "fuzz", seed, seeds, on_verdict)
 
 

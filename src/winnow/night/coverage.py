@@ -172,7 +172,7 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
         is_full=is_full,
         sick_machines=tuple(sick),
         unrunnable_inputs=tuple(it for it, fate in fates if fate == "could not be run"),
-        failing_inputs=tuple(it for it, fate in fates if fate == "failed"),
+        failing_inputs=tuple(it for it, fate in fates if fate in ("failed", "refused")),
     )
 
 

@@ -73,8 +73,6 @@ class Replayer:
             # If an input's command fails only on this build, that must not pass for a fix.
             failures = RecordedFailures(_inputs_without_effect(trace), trace.summary.warnings)
             options = replace(options, may_fail=failures)
-            # Nor must a process that does not come back.
-            options = replace(options, known_warnings=frozenset(trace.summary.warnings))
         self._trace = trace
         self._target = target or recorded
         self._options = options

@@ -42,8 +42,6 @@ class Options(Struct, frozen=True):
     env: dict[str, str] = {}
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
     follows_real_frames: bool = False  # which `open_run` copies from the header too
-    # On another build, the recording's warnings. They say which processes may stay unready.
-    known_warnings: frozenset[str] | None = None  # None for any
     # The inputs whose commands may fail. If another does, the run gets no verdict.
     may_fail: RecordedFailures | None = None  # None for all
     way: Way = Way()
@@ -59,6 +57,10 @@ class Options(Struct, frozen=True):
     probes: bool = False
     # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False
+    # Whether the run is a verdict by itself, and so is unknown unless it had inputs, each of their
+    # commands worked, and each invariant had something to judge. It is off for a night's many runs,
+    # which make up for each other. See journal/one-outcome.md.
+    stands_alone: bool = False
     # Whether a run that raises ControllerError still leaves its trace, for a finding against the
     # build. It is off so that a mistyped target replaces no earlier trace. A worker turns it on.
     # See journal/one-outcome.md.

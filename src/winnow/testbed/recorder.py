@@ -82,6 +82,10 @@ def _record(
         # A fuzzer that has begun has learned from the run, and cannot start again.
         if run.testbed.clock.has_misled and may_begin_anew and isinstance(lines, list):
             raise SkippedTooSoonError
+        if options.stands_alone:
+            run.require_a_test(
+                needs_input=not (header.opening or (isinstance(lines, list) and lines))
+            )
         return run.finish(on_verdict=on_verdict)
 
 

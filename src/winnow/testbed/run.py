@@ -38,6 +38,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.trace import crashes
 from winnow.trace.blocks import TraceTooLargeError
+from winnow.trace.commands import never_worked
 from winnow.trace.errors import InvariantError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
@@ -45,7 +46,7 @@ from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import is_due_to_moves, with_followed_first
 from winnow.trace.saving import CannotSaveError, save, saving
-from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed, with_the_rest_drawn
 from winnow.trace.targets.target import AT_ONCE, Target
@@ -64,6 +65,10 @@ _LETS_DATAGRAMS_THROUGH = (
 _ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
     "`crash` was judged at its end"
+)
+_IS_EMPTY = 'the scenario is empty (to judge the start alone, give it the line {"do": "settle"})'
+_HEALED_AT_THE_END = (
+    "a partition was healed at the end, since a restarted process was not yet ready"
 )
 _SHORT_OF_MEMORY = Trouble(
     Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
@@ -283,7 +288,18 @@ class Run:
         was_plain = not any(KINDS[each.do].upsets for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):
             testbed.quiet.learn()
+        if is_last and not (settled.violation or settled.unjudged or self.obstacle):
+            self._heal_for_the_unready()
         self._end_settle(line, began_us, settled)
+
+    def _heal_for_the_unready(self) -> None:
+        """Only the end of a partition shows whether that is what a restarted process waits for."""
+        cuts = self.testbed.cuts_that_excuse_the_unready()
+        for heal in filter(None, (undo_of(replace(cut, alias=None)) for cut in cuts)):
+            inputs.act(self.testbed, heal)
+        if cuts:
+            self.testbed.recording.warn(_HEALED_AT_THE_END)
+            self.testbed.await_ready()
 
     def _patient_s(self) -> float:
         return min(
@@ -362,6 +378,25 @@ class Run:
         names = (*check.invariants, *(each.name for each in check.declared))
         judged = {*AT_ONCE, *self._checked_after} - {*testbed.idle_invariants}
         return tuple(name for name in names if name not in judged)
+
+    def require_a_test(self, *, needs_input: bool) -> None:
+        """Takes the verdict from a run that has ended, if a part of it could not have failed.
+
+        An invariant that needs more replicas than a scenario leaves does not apply, which is in
+        order as long as another one has judged the inputs.
+        """
+        testbed = self.testbed
+        if self.violation or self.obstacle:
+            return
+        lacks = [f'the invariant "{name}" judged nothing' for name in testbed.idle_invariants]
+        settled = [name for name in testbed.target.check.names if name not in AT_ONCE]
+        if settled and {*settled} <= {*self._idle_invariants()}:
+            lacks.append(f'the invariant "{settled[0]}" judged nothing: {_ENDED_UNJUDGED}')
+        if needs_input and not testbed.inputs:
+            is_fuzzing = self.header.made_by == "fuzz"
+            lacks.insert(0, "the run ended before its first input" if is_fuzzing else _IS_EMPTY)
+        self.obstacle = obstacle(Reason.INPUT_FAILED, "; ".join(never_worked(testbed.commands)))
+        self.obstacle = self.obstacle or obstacle(Reason.NOTHING_JUDGED, next(iter(lacks), ""))
 
     def summary(self) -> Summary:
         testbed = self.testbed

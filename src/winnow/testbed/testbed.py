@@ -30,6 +30,7 @@ from winnow.testbed.processes.member import CommandContext, Member
 from winnow.testbed.processes.process import Process
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.trace.commands import CommandFate, add_fates, fate_of
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Violation
 
 # How long to wait before looking whether the controller is idle: at first, and at most.
@@ -311,10 +312,7 @@ class Testbed(Deployment):
             return [each for each in unready if not self._is_hindered(each.id.machine)]
 
         is_in_vain = not (self.run_until(lambda: not awaited(), startup_s) or self.crash)
-        excuses = self.excuses_for_the_unready() if is_in_vain or self.crash else []
-        for excuse in excuses:
-            self.recording.warn(excuse)
-        if is_in_vain and not excuses:
+        if is_in_vain and not self.cuts_that_excuse_the_unready():
             for member in awaited():
                 member.is_overdue = True
                 why = member.why_unready
@@ -327,24 +325,14 @@ class Testbed(Deployment):
                 self.await_listening(replica.number)
         return True
 
-    def excuses_for_the_unready(self) -> list[str]:
-        """A warning for each restarted process that is not ready, if a partition of one channel or
-        process cuts some traffic, and so may explain them all. Such a process may keep voting for a
-        leader that it hears on one channel, and not on another.
-
-        They are counted and not named, since a replay may give the replicas other parts.
+    def cuts_that_excuse_the_unready(self) -> list[Line]:
+        """The partitions of one channel or process that cut some traffic, if a restarted process is
+        not ready. It may keep voting for a leader that it hears on one channel, and not on another.
         """
-        cuts = self.exchange.conditions.narrow_cuts
-        if not any(self.datagrams.may_be_cut_by(it) or self.proxy.is_in_use(it) for it in cuts):
+        if all(each.is_overdue for each in self.supervisor.unready()):
             return []
-        names = [it.id.name for it in self.supervisor.unready() if not it.is_overdue]
-        excuses = [
-            f'restarted process "{name}" ({names[: at + 1].count(name)} of that name) was not '
-            "ready while one channel or process was cut off"
-            for at, name in enumerate(names)
-        ]
-        known = self.options.known_warnings
-        return excuses if known is None or known.issuperset(excuses) else []
+        cuts = self.exchange.conditions.narrow_cuts
+        return [it for it in cuts if self.datagrams.may_be_cut_by(it) or self.proxy.is_in_use(it)]
 
     @property
     def why_absent(self) -> str:
@@ -463,12 +451,15 @@ class Testbed(Deployment):
             pid = next(iter(main.pids()), None)
         return self._await_command(main.run(command, pid, context=context), is_overdue)
 
-    def run_command_of(self, input_name: str, number: int, command: tuple[str, ...]) -> Process:
+    def run_command_of(
+        self, input_name: str, number: int, command: tuple[str, ...], is_refusable: bool = False
+    ) -> Process:
         """Runs an input's command as `run_command` does, and notes how it has fared."""
         was_running = self.machines[number].is_running
+        may_be_refused = is_refusable or not (self.is_whole() and self.are_all_in_service)
         process = self.run_command(number, command)
         if was_running or process.exit_status == 0:  # it may need a process that a fault has ended
-            add_fates(self.commands, [(input_name, fate_of(process.exit_status))])
+            add_fates(self.commands, [(input_name, fate_of(process.exit_status, may_be_refused))])
         return process
 
     def _await_command(

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import Literal
 
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from winnow.trace.commands import CommandFate
 from winnow.trace.outcome import CLEAN, Reason, RunOutcome, Trouble
@@ -167,10 +167,15 @@ class Summary(Struct, frozen=True):
 
     @property
     def outcome(self) -> RunOutcome:
-        """How the run ended. A violation outweighs whatever else went wrong."""
+        """How the run ended. A violation outweighs any obstacle. But a process that exits while the
+        kernel kills others for lack of memory may only have lost a child, and is not blamed.
+        """
         if self.violation is None:
             return self.obstacle or CLEAN
         is_at_start = self.violation.after_input is None
+        if self.trouble and self.trouble.reason is Reason.OUT_OF_MEMORY:
+            why = f"the controller exited when {self.trouble.detail}"
+            return RunOutcome(Reason.OUT_OF_MEMORY, why, is_at_start, self.trouble)
         return RunOutcome(Reason.VIOLATION, is_at_start=is_at_start, trouble=self.trouble)
 
     @property
@@ -182,20 +187,6 @@ class Summary(Struct, frozen=True):
     def doubt(self) -> str:
         """The trouble in words, or ""."""
         return self.trouble.detail if self.trouble else ""
-
-    def without_verdict(self, reason: Reason, detail: str) -> "Summary":
-        """The same, but a run that seemed clean has no verdict for this reason."""
-        if self.violation or self.obstacle:
-            return self
-        return structs.replace(self, obstacle=RunOutcome(reason, detail))
-
-    def minding_commands(self) -> "Summary":
-        """The same, but with no verdict if the command of one of its inputs could never be run."""
-        for name, fate in self.commands:
-            if fate == "could not be run":
-                why = f"the command of {name} could not be run"
-                return self.without_verdict(Reason.INPUT_FAILED, why)
-        return self
 
     @property
     def clock(self) -> Clock:

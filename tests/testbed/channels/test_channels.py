@@ -9,6 +9,7 @@ from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
 from winnow.replay.driver import Replayer
 from winnow.trace.events import Caught, Connection, Input, Message, StateChange, Trace
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
 from winnow.trace.targets.target import StatePattern, Target, TargetFile
 
@@ -203,6 +204,7 @@ def getting_ready(if_only: str) -> Target:
 
 ONLY_ONCE = getting_ready("test ! -e {data_dir}/began")
 RESTART = [{"do": f"controller-{do}", "replica": 1, "process": "once"} for do in ("crash", "start")]
+GIVE_UP = [SETTLE, RESTART[0]]  # so that the run's end has no process to wait for
 
 
 @pytest.mark.parametrize(
@@ -219,7 +221,7 @@ def test_half_a_partition_elsewhere_may_keep_a_restarted_process_from_getting_re
 ) -> None:
     """A member of a store may go on voting for a leader that it hears, but cannot follow."""
     heal = [{"do": "heal", "replica": 2}] if is_healed else []
-    lines = [{"do": "partition", "replica": 2, **fields}, *RESTART, SETTLE, *heal]
+    lines = [{"do": "partition", "replica": 2, **fields}, *RESTART, SETTLE, *heal, *GIVE_UP]
     assert bool(run(tmp_path, ONLY_ONCE, *lines).summary.unjudged) != is_excused
 
 
@@ -232,57 +234,41 @@ def test_a_socket_for_udp_makes_that_so_only_if_it_is_on_the_channel_that_is_cut
     once, counter = ONLY_ONCE.processes
     counter = replace(counter, command=("{python}", "-c", program), ready=once.ready)
     cut = {"do": "partition", "replica": 2, "channel": "count"}
-    trace = run(tmp_path, replace(ONLY_ONCE, processes=(once, counter)), cut, *RESTART)
+    trace = run(tmp_path, replace(ONLY_ONCE, processes=(once, counter)), cut, *RESTART, *GIVE_UP)
     assert bool(trace.summary.unjudged) != is_excused
-
-
-@pytest.mark.parametrize("did_so", [True, False])
-def test_but_on_another_build_only_if_it_did_so_in_the_recording(
-    tmp_path: Path, did_so: bool
-) -> None:
-    old = replace(ONLY_ONCE, label="old") if did_so else getting_ready("true")
-    trace = run(tmp_path, old, {"do": "partition", "replica": 2, "channel": "peer"}, *RESTART)
-    Replayer(trace, ONLY_ONCE).attempt(log=tmp_path / "log")
-    assert bool(read_trace(tmp_path / "log").summary.unjudged) != did_so
 
 
 NARROW_CUT = {"do": "partition", "replica": 2, "channel": "peer"}
 
 
-def test_and_no_more_processes_than_then(tmp_path: Path) -> None:
-    old = getting_ready("test {replica} = 0 -o ! -e {data_dir}/began")
-    both = [*RESTART, *(line | {"replica": 0} for line in RESTART)]
-    Replayer(run(tmp_path, old, NARROW_CUT, *both), ONLY_ONCE).attempt(log=tmp_path / "log")
-    assert read_trace(tmp_path / "log").summary.unjudged
-
-
-def test_though_the_recording_crashed_before_the_wait_was_over(tmp_path: Path) -> None:
-    old = getting_ready("(test ! -e {data_dir}/began || ! touch stuck)")
-    once, counter = old.processes
-    impatient = ("sh", "-c", "until test -e stuck; do sleep 0.1; done; sleep 1; exit 3")
-    old = replace(old, processes=(once, replace(counter, command=impatient)))
-    trace = run(tmp_path, old, NARROW_CUT, *RESTART)
-    Replayer(trace, ONLY_ONCE).attempt(log=tmp_path / "log")
-    assert trace.summary.violation and not read_trace(tmp_path / "log").summary.unjudged
-
-
-HALF_A_PARTITION = "journal/bug-half-a-partition-kept-a-process-from-getting-ready.md"
-
-
-@pytest.mark.xfail(strict=True, reason=HALF_A_PARTITION)
-def test_half_a_partition_excuses_a_process_in_the_trace_of_an_earlier_version_too(
-    tmp_path: Path,
-) -> None:
-    """Such a trace does not say which processes the partition kept from getting ready."""
-    trace = run(tmp_path, replace(ONLY_ONCE, label="old"), NARROW_CUT, *RESTART)
-    earlier = replace(trace, summary=replace(trace.summary, warnings=()))
-    Replayer(earlier, ONLY_ONCE).attempt(log=tmp_path / "log")
-    assert not read_trace(tmp_path / "log").summary.unjudged
-
-
-@pytest.mark.xfail(reason=HALF_A_PARTITION)
 def test_a_run_that_ends_under_half_a_partition_passes_no_process_that_hangs_at_every_restart(
     tmp_path: Path,
 ) -> None:
-    """Only healing the partition would show that it is not what the process waits for."""
+    """Only healing the partition shows that it is not what the process waits for."""
     assert run(tmp_path, ONLY_ONCE, NARROW_CUT, *RESTART).summary.unjudged
+
+
+@pytest.mark.parametrize("did_so", [True, False])
+def test_a_build_that_hangs_at_every_restart_passes_no_replay_under_half_a_partition(
+    tmp_path: Path, did_so: bool
+) -> None:
+    """`did_so` says whether the recorded build's process did not get ready either."""
+    old = replace(ONLY_ONCE, label="old") if did_so else getting_ready("true")
+    Replayer(run(tmp_path, old, NARROW_CUT, *RESTART), ONLY_ONCE).attempt(log=tmp_path / "log")
+    assert read_trace(tmp_path / "log").summary.outcome.reason is Reason.NOT_READY
+
+
+def test_a_process_that_only_waits_for_half_a_partition_to_heal_passes_and_so_does_its_fix(
+    tmp_path: Path,
+) -> None:
+    """A counter is ready once it has heard another. The replay needs no word of that from the
+    recording, which the trace of an earlier release does not have.
+    """
+    target = counting(LINES)
+    others = [{"do": "partition", "replica": replica, "channel": "count"} for replica in (0, 2)]
+    trace = run(tmp_path, target, *others, *(line | {"process": "counter"} for line in RESTART))
+    assert not trace.summary.unjudged
+    assert any("healed at the end" in each for each in trace.summary.warnings)
+    earlier = replace(trace, summary=replace(trace.summary, warnings=()))
+    Replayer(earlier, replace(target, label="new")).attempt(log=tmp_path / "log")
+    assert not read_trace(tmp_path / "log").summary.unjudged

@@ -4,14 +4,17 @@ import json
 from pathlib import Path
 
 import pytest
+import typer
 
 from tests.minimize.toy import make_target
+from winnow.cli.local import runs
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes import memory
 from winnow.testbed.recorder import record
 from winnow.trace.events import Summary
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -76,9 +79,12 @@ def test_an_exit_at_such_a_time_is_in_doubt_and_no_hit(counters: Path) -> None:
     assert attempt.outcome == "inconclusive" and "memory" in attempt.reason
 
 
-@pytest.mark.xfail(reason="its exit looks like any other", strict=True)
 def test_a_controller_that_exits_because_its_child_was_killed_has_not_crashed(
-    counters: Path,
+    counters: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:
-    with pytest.raises(ControllerError, match="memory had run out"):
-        run(counters, 2, "os._exit(bool(os.system('kill -9 $$')))")
+    summary = run(counters, 2, "os._exit(bool(os.system('kill -9 $$')))")
+    assert summary.outcome.reason is Reason.OUT_OF_MEMORY
+    assert read_trace(counters.with_name("run.trace")).summary.outcome == summary.outcome
+    with pytest.raises(typer.Exit) as ending:
+        runs._finish_run(summary, None)
+    assert ending.value.exit_code == 4 and "Violation:" not in "".join(capsys.readouterr())

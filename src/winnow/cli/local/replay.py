@@ -20,6 +20,8 @@ from winnow.fixes.evidence import unless_blind
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import OutcomeTally
+from winnow.trace.sameness import same_violation
 from winnow.trace.saving import CannotSaveError, check_output, save
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.words import counted, describe_doubt, describe_violation
@@ -68,8 +70,9 @@ def replay(
     """Replay a trace on a fresh controller, and see whether its violation comes back.
 
     Each replay reproduces the violation, misses it, or is inconclusive, as when the machine is
-    short of CPU. The command exits with 1 if any replay saw a violation, and with 4 if all were
-    inconclusive. A trace carries its controller, so replaying one runs its author's code.
+    short of CPU. The command exits with 1 if any replay saw a violation. It exits with 4 if none
+    could be judged, or if the build may have kept one from being judged. A trace carries its
+    controller, so replaying one runs its author's code.
     """
     from winnow.cli.local.step_prompt import StepPrompt
     from winnow.fixes.replaying import side_by_side
@@ -112,7 +115,13 @@ def replay(
             )
             attempts.append(attempt)
             note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
-            is_finding = attempt.violation is not None and attempt.outcome != "reproduced"
+            seen = attempt.violation or attempt.doubted_violation
+            is_sought = attempt.outcome == "reproduced" or (
+                attempt.doubted_violation
+                and sought
+                and same_violation(sought, attempt.doubted_violation)
+            )
+            is_finding = seen is not None and not is_sought
             kept = None
             if logs is not None and log.exists():
                 kept = logs / log.name
@@ -122,13 +131,16 @@ def replay(
             if is_finding:
                 if kept:
                     note(f"  That is a finding of its own: {kept}")
-                findings.append({"violation": attempt.violation, "log": kept and str(kept)})
+                findings.append({"violation": seen, "log": kept and str(kept)})
             log.unlink(missing_ok=True)
     if not any(each.has_run for each in attempts):
         raise BadInputError(attempts[-1].reason)
 
+    # The user chose the number of replays, and is told how many of them were lost.
+    verdict = OutcomeTally.of(each.run_outcome for each in attempts).verdict(allowed_lost_share=1)
     outcomes = Counter(attempt.outcome for attempt in attempts)
     result = {
+        "verdict": verdict.name,
         "replays": times,
         **{name: outcomes[name] for name in ("reproduced", "missed", "inconclusive")},
         "seconds": round(time.monotonic() - began_s, 3),
@@ -137,9 +149,7 @@ def replay(
     }
     text = f"Reproduced in {outcomes['reproduced']} of {counted(times, 'replay')}"
     text += f"; {outcomes['inconclusive']} inconclusive." if outcomes["inconclusive"] else "."
-    saw_violation = any(attempt.violation for attempt in attempts)
-    status = Status.NOT_CERTIFIED if outcomes["inconclusive"] == times else Status.DONE
-    finish(text, result, Status.VIOLATION if saw_violation else status)
+    finish(text, result, Status.of(verdict))
 
 
 def _default_jobs() -> int:
@@ -157,11 +167,23 @@ def _describe(attempt: Attempt) -> str:
         f"{attempt.outcome} in {attempt.seconds:.1f} s ({counted(attempt.orderings, 'ordering')}; "
         f"{tally.matched} awaited events came, {tally.given_up} did not)"
     )
-    return f"{text}\n  {attempt.reason}" if attempt.reason else text
+    text += f"\n  {attempt.reason}" if attempt.reason else ""
+    if seen := attempt.doubted_violation:
+        text += f"\n  That may have caused what it saw: {describe_violation(seen)}"
+    return text
 
 
 def _fields(attempt: Attempt) -> dict[str, object]:
-    names = ("outcome", "reason", "violation", "seconds", "skipped_s", "tally")
+    names = (
+        "outcome",
+        "reason",
+        "cause",
+        "violation",
+        "doubted_violation",
+        "seconds",
+        "skipped_s",
+        "tally",
+    )
     return {name: getattr(attempt, name) for name in names}
 
 

@@ -18,7 +18,7 @@ from winnow.cli.output import Status, example, finish, note, printable
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
-from winnow.trace.outcome import Reason
+from winnow.trace.outcome import verdict_of
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.words import counted, describe_length
@@ -66,7 +66,7 @@ def record(
     if lines and 0 < len(lines[0].only) < len(topology.switches):
         note(f"The scenario runs on {len(lines[0].only)} of the switches, as its first line says.")
     options.install_aloud(target)
-    settings = Options(switch_processes, watches_out_grace=True)
+    settings = Options(switch_processes, watches_out_grace=True, stands_alone=True)
     with _told_though_unsaved(out) as on_verdict:
         summary = recorder.record(target, topology, lines, out, settings, on_verdict=on_verdict)
     _finish_run(summary, out)
@@ -163,13 +163,9 @@ def fuzz(
             bar.update(int(1000 * min(done, 1)) - bar.pos)
             return is_due and not is_interrupted()
 
-        settings = Options(switch_processes, watches_out_grace=True)
+        settings = Options(switch_processes, watches_out_grace=True, stands_alone=wants_inputs)
         summary = campaign.fuzz(
             target, topology, seed, events, out, settings, on_burst, on_verdict=on_verdict
-        )
-    if wants_inputs and not summary.inputs:
-        summary = summary.without_verdict(
-            Reason.NOTHING_JUDGED, "the run ended before its first input"
         )
     _finish_run(summary, out, is_interrupted(), seed=seed)
 
@@ -208,13 +204,13 @@ def _told_though_unsaved(out: Path | None) -> Iterator[Callable[[Summary], None]
         problem = f"The trace could not be saved in {out}: {why}"
         text = "\n".join([*verdict_lines(summary), *doubt_lines(summary), problem])
         result = {**summary_fields(summary), "trace": None, "error": printable(problem)}
-        finish(text, result, Status.VIOLATION if summary.violation else Status.BAD_INPUT)
+        status = Status.of(verdict_of(summary.outcome))
+        finish(text, result, status if summary.violation else Status.BAD_INPUT)
 
 
 def _finish_run(
     summary: Summary, out: Path | None, was_interrupted: bool = False, **more: object
 ) -> NoReturn:
-    summary = summary.minding_commands()
     for warning in warning_lines(summary):
         note(warning)
     saved = f"The trace is in {out}." if out else "No trace was kept (-o names a file for it)."
@@ -225,6 +221,6 @@ def _finish_run(
         f"in {describe_length(summary)}. {saved}",
     ]
     result = {**summary_fields(summary), "trace": out and str(out), **more}
-    status = Status.NOT_CERTIFIED if summary.unjudged else Status.DONE
-    status = Status.INTERRUPTED if was_interrupted else status
-    finish("\n".join(lines), result, Status.VIOLATION if summary.violation else status)
+    status = Status.of(verdict_of(summary.outcome))
+    is_cut_short = was_interrupted and not summary.violation
+    finish("\n".join(lines), result, Status.INTERRUPTED if is_cut_short else status)

@@ -10,6 +10,8 @@ _WARNINGS_SHOWN = 10
 def summary_fields(summary: Summary) -> dict[str, object]:
     violation = summary.violation
     return {
+        "outcome": summary.outcome.ending,
+        "reason": summary.outcome.reason,
         "events": summary.events,
         "inputs": summary.inputs,
         "seconds": round(summary.seconds - summary.skipped_s, 3),
@@ -36,7 +38,8 @@ def verdict_lines(summary: Summary) -> list[str]:
         return [f"No verdict: {summary.unjudged}." if summary.unjudged else "No violation."]
     first, *others = summary.violation.witnesses
     details = _at_most(_WITNESSES_SHOWN, [f"also: {each.text}" for each in others])
-    lines = [f"Violation: {describe_violation(summary.violation)}"]
+    outcome, seen = summary.outcome, describe_violation(summary.violation)
+    lines = [f"Violation: {seen}" if outcome.is_judged else f"No verdict: {outcome.detail}: {seen}"]
     lines += [f"  {part}" for part in (*describe_evidence(first), *details)]
     return [*lines, f"Before that, {summary.unjudged}."] if summary.unjudged else lines
 

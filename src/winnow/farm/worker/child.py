@@ -43,6 +43,7 @@ from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_trace, skim_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.target import Target
 
 LONGEST_BURST_S = 1800
@@ -144,7 +145,7 @@ class Child:
     def _fuzz(self, plan: CampaignPlan, seed: int, events: int) -> ChildAnswer:
         _expect_a_burst(0)
         target, topology = plan.target, plan.topology
-        options = Options(watches_out_grace=True)
+        options = Options(watches_out_grace=True, stands_alone=True)
         has_begun = False
 
         def goes_on(events_so_far: int) -> bool:
@@ -163,10 +164,11 @@ class Child:
         answer = ChildAnswer(events=summary.events, unjudged=summary.unjudged)
         if summary.violation:
             return replace(answer, file=self._file.read_bytes())
+        is_missing = "could not be run" in dict(summary.commands).values()
+        if is_missing and summary.outcome.reason is Reason.INPUT_FAILED:
+            return ChildAnswer(complaint=summary.unjudged)  # another worker may have the program
         if summary.unjudged:
             return replace(answer, is_machines_doing=summary.outcome.ending == "lost")
-        if why := summary.minding_commands().unjudged:  # another worker may have the program
-            return ChildAnswer(complaint=why)
         return replace(answer, clean_trace=self._file.read_bytes())
 
     def _load(self, data: bytes, packed_study: bytes | None, target: Target | None) -> None:

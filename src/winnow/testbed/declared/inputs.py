@@ -49,7 +49,7 @@ class DeclaredInputs:
         has_failed = False
         for machine in self._machines(declared, line):
             name, command = f'{line.do} "{line.name}"', declared.command_for(line)
-            process = testbed.run_command_of(name, machine, command)
+            process = testbed.run_command_of(name, machine, command, declared.refusable)
             if process.exit_status != 0:
                 has_failed = True
                 ending = process.ending_and_last_line

@@ -279,7 +279,7 @@ def _why_unconnected(testbed: Testbed) -> str:
     """
     if testbed.is_majority(testbed.is_reachable) and not testbed.has_majority():
         for member in testbed.supervisor.unready():
-            is_excused = testbed.excuses_for_the_unready() and not member.is_overdue
+            is_excused = testbed.cuts_that_excuse_the_unready() and not member.is_overdue
             return "" if is_excused else f"{member} was not ready: {member.why_unready}"
         return "the switches could not stay connected to a majority of the replicas"
     if 2 * sum(port.is_flapping for port in testbed.control_ports) > len(testbed.control_ports):

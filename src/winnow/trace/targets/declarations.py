@@ -42,6 +42,7 @@ class DeclaredInput(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     reach: tuple[ReachRule, ...] = ()  # in force from the command until its undo
     # How often the fuzzer chooses this input, compared with the other inputs of the target.
     weight: Annotated[float, limited("is no weight (use 0 or more)", ge=0, le=FINITE)] = 1.0
+    refusable: bool = False  # a correct controller may make its command fail every time
 
     @property
     def action(self) -> Action:
