@@ -73,7 +73,7 @@ class World:
         self.workers: list[Node] = []
         self.sightings: list[Sighting] = []
         self.campaign_s = 5.0
-        self.trusts_one_machine = True
+        self.trusts_one_machine = False
         self.is_electing = False  # the bus works meanwhile, and the ledger takes no write
         self._limits = limits
         self._machines: list[Machine] = []

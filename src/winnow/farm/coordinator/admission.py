@@ -6,11 +6,12 @@ take one job, and the farm's replicated log accepts only one of their claims.
 
 import hashlib
 import heapq
+import math
 from collections import Counter
 from collections.abc import Collection, Iterable
 from itertools import filterfalse, islice
 
-from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog
+from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog, night_of
 from winnow.farm.jobs import CAMPAIGNS, Job, Lane
 
 # A coordinator loses its jobs after the first of these silences, and gets no new ones after the
@@ -96,10 +97,11 @@ def admit(held: Collection[Job], backlog: Backlog, workers: int) -> dict[str, La
     While there is room for all the traces that users have submitted, they share the farm evenly,
     and none of them is moved to the front.
     """
-    going = Counter((job.group, job.lane) for job in held if job.is_active)
-    campaign_room = max(workers + FIRST_FEW - going.pop((CAMPAIGNS, "ordinary"), 0), 0)
-    campaigns = islice(backlog.lines.get(CAMPAIGNS, ()), campaign_room)
-    lines = {group: line for group, line in backlog.lines.items() if group != CAMPAIGNS}
+    active = [job for job in held if job.is_active]
+    going = Counter((job.group, job.lane) for job in active if job.group != CAMPAIGNS)
+    fuzzing = Counter(night_of(job) for job in active if job.group == CAMPAIGNS)
+    campaigns = _next_campaigns(fuzzing, backlog.campaigns, workers + FIRST_FEW)
+    lines = backlog.lines
     most = min(workers // WORKERS_FOR_EACH_JOB, MANY_ACTIVE)
     room = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY) - going.total()
     is_crowded = sum(map(len, lines.values())) > room
@@ -131,6 +133,24 @@ def room_for_checks(held: Collection[Job], workers: int) -> int:
     """How many more failures may have their first diagnosis checked now (job_runs/guess_run.py)."""
     going = sum(job.lane == "probing" for job in held if job.is_active)
     return max(FIRST_FEW + workers // WORKERS_FOR_EACH_CHOSEN - going, 0)
+
+
+def _next_campaigns(
+    going: Counter[str], lines: dict[str, dict[str, None]], places: int
+) -> list[str]:
+    """Deals `places` out evenly among the nights, and picks the waiting campaigns that fill them.
+
+    A night that has more campaigns going than it is dealt keeps no other night waiting. The
+    scheduler takes the surplus workers from it.
+    """
+    nights = list(dict.fromkeys([*going, *lines]))[:places]
+    wanted = {night: going[night] + len(lines.get(night, ())) for night in nights}
+    admitted: list[str] = []
+    for dealt, night in enumerate(sorted(nights, key=wanted.__getitem__)):
+        due = min(wanted[night], math.ceil(places / (len(nights) - dealt)))
+        places -= due
+        admitted += islice(lines.get(night, ()), max(due - going[night], 0))
+    return admitted
 
 
 def _by_turns(

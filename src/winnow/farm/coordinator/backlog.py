@@ -12,6 +12,10 @@ each trace gets before minimizing (`triage/explaining.py`):
    and 45 of 1,000.
 3. The rest end without being minimized, once a second machine has come to the same diagnosis
    (job_runs/guess_run.py). Their traces are kept, and their jobs say that they were never examined.
+
+Each coordinator claims only its own among the first few jobs of a queue. If their queues were in
+different orders, each could wait for ever for the others. So a backlog must be given the records in
+the ledger's order, and never a coordinator's own writes ahead of that.
 """
 
 from collections import Counter, defaultdict
@@ -20,7 +24,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from statistics import fmean
 
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import CAMPAIGNS, Job
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 
 # After so many searches of look-alikes with no result, further ones count as part of the sample.
@@ -35,6 +39,24 @@ REPLAYS_IN_A_TURN = 400
 WAIT_FOR_SAMPLE_S = 60.0
 # A search of a known bug is given up at this many times the usual cost of its results.
 _PATIENCE = 3
+
+
+def night_of(job: Job) -> str:
+    """The night whose share of the workers a fuzzing job uses. It is empty for any other job.
+
+    Campaigns outside a night count as one night if they fuzz the same build on the same network.
+    """
+    return (job.part_of or job.campaign.plan) if job.campaign else ""
+
+
+def _line_up(lines: dict[str, dict[str, None]], key: str, job: Job, is_in_line: bool) -> None:
+    """Takes the job out of the line `key`, and puts it at the end if it belongs there."""
+    line = lines.setdefault(key, {})
+    line.pop(job.job, None)
+    if is_in_line:
+        line[job.job] = None
+    if not line:
+        del lines[key]
 
 
 @dataclass
@@ -81,8 +103,10 @@ class _Pile:
 
 class Backlog:
     def __init__(self) -> None:
-        # By group, the oldest first: the jobs that must all be done, campaigns among them.
+        # By group, the oldest first: the searches and replays that must all be done.
         self.lines: dict[str, dict[str, None]] = {}
+        self.campaigns: dict[str, dict[str, None]] = {}  # the waiting ones, by `night_of`
+        self.held: dict[str, Job] = {}  # the jobs that some coordinator is at work on
         self._piles: dict[LookAlikes, _Pile] = defaultdict(_Pile)
         self._with_waiting: dict[LookAlikes, _Pile] = {}
         self._searched: dict[str, set[str]] = defaultdict(set)  # jobs, by group
@@ -93,12 +117,14 @@ class Backlog:
 
     def take_job(self, job: Job) -> None:
         is_waiting = job.is_open and job.owner is None and not job.night
-        line = self.lines.setdefault(job.group, {})
-        line.pop(job.job, None)
-        if is_waiting and not job.needs_no_search:
-            line[job.job] = None
-        if not line:
-            del self.lines[job.group]
+        if job.owner is None:
+            self.held.pop(job.job, None)
+        else:
+            self.held[job.job] = job
+        if job.group == CAMPAIGNS:
+            _line_up(self.campaigns, night_of(job), job, is_waiting)
+        else:
+            _line_up(self.lines, job.group, job, is_waiting and not job.needs_no_search)
         if job.kind == "minimize":
             self._take_failure(job, is_waiting)
         if job.state == "done" and job.pattern:
@@ -145,7 +171,9 @@ class Backlog:
 
         None if it is not queued.
         """
-        line = list(self.lines.get(job.group, ()))
+        is_campaign = job.group == CAMPAIGNS
+        lines, key = (self.campaigns, night_of(job)) if is_campaign else (self.lines, job.group)
+        line = list(lines.get(key, ()))
         return line.index(job.job) if job.job in line else None
 
     def maybe_new(self, held: Iterable[Job], most_alike: int, most: int) -> list[Job]:

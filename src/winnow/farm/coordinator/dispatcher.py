@@ -32,6 +32,7 @@ from winnow.farm.coordinator.assignments import (
     HeldJob,
     KnownWorker,
 )
+from winnow.farm.coordinator.backlog import night_of
 from winnow.farm.coordinator.census import sample_of
 from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
@@ -87,7 +88,6 @@ class Dispatcher:
         self.changed: set[str] = set()
         self.workers: dict[str, KnownWorker] = {}
         self._session = session
-        self._campaigns_key = f"{CAMPAIGNS}-{session}"
         self._held_jobs: dict[str, HeldJob] = {}
         self._idle: dict[str, KnownWorker] = {}
         self._called_s: dict[str, float] = {}  # by worker's name, for the last few seconds
@@ -110,9 +110,9 @@ class Dispatcher:
         at once.
         """
         job = run.job
-        key = self._campaigns_key if job.group == CAMPAIGNS else job.job
+        key = f"{night_of(job)}-{self._session}" if job.group == CAMPAIGNS else job.job
         group = SAMPLES if job.lane in ("sample", "probing") else job.group
-        claim = self.scheduler.open_claim(key, group, job.lane)
+        claim = self.scheduler.open_claim(key, group, job.lane, night_of(job))
         claim.urgent += is_first_of_group
         held_job = self._held_jobs[job.job] = HeldJob(run, claim, is_first_of_group, now_s)
         if run.has_begun and is_taken_over:
@@ -133,7 +133,7 @@ class Dispatcher:
         del self._held_jobs[run.job.job]
         self._throttle.late.pop(run, None)
         held_job.claim.waiting -= held_job.counted[0]
-        if held_job.claim.key != self._campaigns_key:
+        if not any(other.claim is held_job.claim for other in self._held_jobs.values()):
             self.scheduler.close_claim(held_job.claim.key)
 
     def note_loss(self, now_s: float, is_hearsay: bool = False) -> None:

@@ -85,7 +85,7 @@ class Coordinator:
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
         self.backlog = Backlog()
-        self.catalog.on_change.append(self.backlog.take_job)
+        self.catalog.on_read.append(self.backlog.take_job)
         self.frontend = Frontend(storage, self.catalog)
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
@@ -248,12 +248,13 @@ class Coordinator:
         gone = {owner for owner in owners if self.peers.is_gone(owner, now_s)}
         orphans = {job.job: job.lane for job in held.values() if job.owner in gone}
         workers, now_unix_s = self.dispatcher.scheduler.workers, self.storage.ledger.unix_s()
-        admitted = admit(held.values(), self.backlog, workers)
-        samples, left_out = self.backlog.sample(held.values(), now_unix_s)
-        for job in samples[: room_for_samples(held.values(), workers)]:
+        at_work = self.backlog.held.values()
+        admitted = admit(at_work, self.backlog, workers)
+        samples, left_out = self.backlog.sample(at_work, now_unix_s)
+        for job in samples[: room_for_samples(at_work, workers)]:
             admitted[job.job] = "sample"
         unchecked = (job for job in left_out if job.guessed_by)
-        for job in islice(unchecked, room_for_checks(held.values(), workers)):
+        for job in islice(unchecked, room_for_checks(at_work, workers)):
             admitted[job.job] = "probing"
         ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
         for job_id, lane in (orphans | admitted).items():

@@ -1,9 +1,9 @@
 """Decides which job a free worker serves, and which replay gives way to a job that cannot wait.
 
 Each job has a *share*, which is the number of workers that it is due. Fuzzing jobs keep a fixed
-part of the farm. The rest is divided equally among groups of similar failures, a group's share
-among its priority classes (lanes), and a lane's among its jobs. What one of them cannot use goes to
-the others (max-min fairness).
+part of the farm, which is divided equally among the nights. The rest is divided equally among
+groups of similar failures, a group's share among its priority classes (lanes), and a lane's among
+its jobs. What one of them cannot use goes to the others (max-min fairness).
 
 A job that has had less than its share is *owed* the difference, in worker-seconds, and a free
 worker goes to the job that is owed most. Speculative replays, whose answers may not be needed, get
@@ -49,7 +49,7 @@ MOST_SLOTS = 64
 class Claim(Struct, array_like=True, gc=False):
     """How many workers one job has, could use, and is due.
 
-    All the fuzzing jobs of one coordinator are counted together, as if they were one job.
+    One night's fuzzing jobs at one coordinator are counted together, as if they were one job.
     """
 
     key: str  # the job's id
@@ -72,6 +72,7 @@ class Claim(Struct, array_like=True, gc=False):
     shunned: frozenset[str] = frozenset()
     unfit: int = 0  # of its running tasks, those on workers that no waiting job could use
     stands_still: bool = False  # it has wanted a worker for a while, and has had none
+    night: str = ""  # of fuzzing jobs: see `backlog.night_of`
 
     def waits_for(self, place: Place | None) -> bool:
         return self.waiting > 0 and not (self.barred and place and place.is_among(self.barred))
@@ -179,7 +180,7 @@ class Scheduler:
         self.session = session
         self.own: dict[str, Claim] = {}
         self.claims: list[Claim] = []  # ours, and those in the others' latest bulletins
-        self._campaigns: list[Claim] = []  # of those, one for each coordinator at most
+        self._campaigns: list[Claim] = []  # of those, one for each night and coordinator at most
         # The counts of HeadCount, for the whole farm.
         self.workers = self.idle = self.sound = self.resting = self.passed_over = 0
         self._counts: list[HeadCount] = []  # each coordinator's latest
@@ -194,9 +195,9 @@ class Scheduler:
         self._ranked: dict[bool, list[Claim]] = {}
         self._pre_empted_s: dict[str, float] = {}
 
-    def open_claim(self, key: str, group: str, lane: Lane = "ordinary") -> Claim:
+    def open_claim(self, key: str, group: str, lane: Lane = "ordinary", night: str = "") -> Claim:
         if key not in self.own:
-            self.own[key] = Claim(key, self.session, group, lane=lane)
+            self.own[key] = Claim(key, self.session, group, lane=lane, night=night)
             self._gather()
         return self.own[key]
 
@@ -282,7 +283,8 @@ class Scheduler:
         ]
         if speculating := _best_speculation(claims, warm_job):
             return Pick(speculating, speculative=True)
-        return next((Pick(claim) for claim in claims if claim.waits_for(place)), None)
+        waiting = [claim for claim in claims if claim.waits_for(place)]
+        return Pick(max(waiting, key=Claim.need)) if waiting else None
 
     def _neediest(self, place: Place | None, *, is_own: bool) -> Claim | None:
         if is_own not in self._ranked:
@@ -379,9 +381,10 @@ class Scheduler:
             count = claim.spare_running if speculative else claim.running - math.ceil(claim.share)
             count = count if speculative else min(count, claim.running - claim.unfit)
             ranked += [(speculative, rank, claim.key, claim) for rank in range(count)]
-        # Each coordinator's campaigns may be within their own share, rounded up, and all of them
-        # together still beyond theirs.
-        surplus = self._campaigns_surplus() - sum(not each[0] for each in ranked)
+        # Each night may be within its own share, rounded up, while all of them together are beyond
+        # theirs, or while one of them has less than its own, rounded down.
+        lacking = sum(claim.lacking for claim in self._campaigns)
+        surplus = self._campaigns_surplus() + lacking - sum(not each[0] for each in ranked)
         others = [
             (False, -1, claim.key, claim)
             for claim in sorted(self._campaigns, key=lambda each: each.key)
@@ -426,7 +429,7 @@ class Scheduler:
         kept = min(_demand_of(campaigns), max(self._campaign_share * self.workers, for_night))
         spare = self.workers - self.passed_over - _demand_of(jobs) - guesses
         self._even_split = {}
-        self._share_out(max(kept, spare), 0.0, campaigns, "key")
+        _share_among_nights(max(kept, spare), campaigns)
         capacity = self.workers - kept
         self._share_out(capacity, capacity, jobs, "group", "lane", "key")
         self._unclaimed_each = max(capacity - _demand_of(jobs), 0) / max(len(jobs), 1)
@@ -452,6 +455,26 @@ class Scheduler:
 
 def _demand_of(claims: list[Claim]) -> int:
     return sum(claim.demand for claim in claims)
+
+
+def _share_among_nights(capacity: float, campaigns: list[Claim]) -> None:
+    """Divides `capacity` workers fairly among the nights, and sets each claim's `share`.
+
+    A night's share goes first to the tasks that it has running, whichever coordinators hold them.
+    Otherwise one of its tasks would be stopped only to start another of the same night.
+    """
+    nights: dict[str, list[Claim]] = defaultdict(list)
+    for claim in sorted(campaigns, key=lambda each: each.key):
+        nights[claim.night].append(claim)
+    shares = fill(capacity, [_demand_of(claims) for claims in nights.values()])
+    for claims, left in zip(nights.values(), shares, strict=True):
+        for claim in claims:
+            claim.share = min(claim.running, left)
+            left -= claim.share
+        for claim in claims:
+            further = min(claim.waiting, left)
+            claim.share += further
+            left -= further
 
 
 def _best_speculation(claims: Collection[Claim], warm_job: str | None) -> Claim | None:
