@@ -1,9 +1,9 @@
 PYTHON ?= $(shell command -v python3.11 || command -v python3)
 BIN := .venv/bin
-# A test may run three controller replicas beside Winnow, so each gets four cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# Each test waits until the cores that it needs are free (tests/runner/).
+TEST_JOBS ?= $(shell nproc)
 
-.PHONY: chaos demo dev dist install lint lock quick site test timekeeper
+.PHONY: chaos costs demo dev dist install lint lock quick site test timekeeper
 
 # The command, and only what it needs to run.
 install: timekeeper .venv/installed
@@ -46,9 +46,12 @@ lint: dev
 quick: dev
 	$(BIN)/pytest --quiet --numprocesses 2 $$(grep -v '^#' tests/quick.txt)
 
-# Idle workers take tests from the others, or one of them is left with all the slow ones.
 test: lint site
-	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal $(PYTEST_FLAGS)
+	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
+
+# Runs every test, and notes the seconds and the cores that it took.
+costs: dev
+	$(BIN)/pytest --numprocesses $(TEST_JOBS) --record-costs
 
 # The documents as a site, in build/site. It needs no network, and fails on a broken link.
 site: dev

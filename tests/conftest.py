@@ -5,12 +5,16 @@ from collections.abc import Generator
 
 import pytest
 
+from tests.runner import plugin
+
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--no-skips", action="store_true", help="count a skipped test as a failure")
+    parser.addoption("--record-costs", action="store_true", help="rewrite tests/runner/costs.tsv")
 
 
-def pytest_configure() -> None:
+def pytest_configure(config: pytest.Config) -> None:
+    plugin.register(config)
     # A shell starts background jobs with SIGINT ignored, and every child would inherit that.
     if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
         signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -1,0 +1,72 @@
+"""What each test costs, in seconds and in cores, as `make costs` last measured it.
+
+costs.tsv has a row for each slow test, and one for all the other tests of each file.
+"""
+
+import math
+import zlib
+from collections import defaultdict
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+TABLE = Path(__file__).with_name("costs.tsv")
+
+MOST_CORES = 4  # enough for three replicas beside Winnow
+SLOW_S = 15
+BATCH_S = 60
+# Real controllers' processes are not waited for by the test, so their CPU time is not measured.
+_UNMEASURED = ("tests/targets/", "tests/deploy/", "tests/docs/test_guides.py::test_its_commands")
+
+
+class Cost(NamedTuple):
+    cores: int
+    seconds: int
+
+
+class Measured(NamedTuple):
+    seconds: float
+    children_cpu_s: float  # the test's own process needs one core at most
+
+
+class Batch(NamedTuple):
+    """Tests that one process runs in a row, so that they can share their file's fixtures."""
+
+    cost: Cost
+    name: str
+
+
+def read_table(path: Path = TABLE) -> dict[str, Cost]:
+    rows = (line.split("\t") for line in path.read_text().splitlines())
+    return {name: Cost(int(cores), int(seconds)) for cores, seconds, name in rows}
+
+
+def write_table(tests: Mapping[str, Measured], path: Path = TABLE) -> None:
+    rows: dict[str, list[Measured]] = defaultdict(list)
+    for test, measured in tests.items():
+        rows[test if measured.seconds >= SLOW_S else _file_of(test)].append(measured)
+    costs = ((name, _cost_of(name, rows[name])) for name in sorted(rows))
+    path.write_text("".join(f"{cost.cores}\t{cost.seconds}\t{name}\n" for name, cost in costs))
+
+
+def batch_of(test: str, table: Mapping[str, Cost]) -> Batch:
+    """A slow test runs alone, and the others of its file in batches of about a minute."""
+    if test in table:
+        return Batch(table[test], test)
+    cores, seconds = table.get(_file_of(test), Cost(MOST_CORES, BATCH_S))
+    batches = math.ceil(seconds / BATCH_S)
+    name = f"{_file_of(test)} {zlib.crc32(test.encode()) % batches}"
+    return Batch(Cost(cores, seconds // batches), name)
+
+
+def _cost_of(name: str, tests: list[Measured]) -> Cost:
+    """Processes work in bursts, so a test gets well over the cores that it uses on average."""
+    seconds = max(math.ceil(sum(test.seconds for test in tests)), 1)
+    busy_cores = sum(test.children_cpu_s for test in tests) / seconds
+    if busy_cores > 1.25 or name.startswith(_UNMEASURED):
+        return Cost(MOST_CORES, seconds)
+    return Cost(2 if busy_cores > 0.6 else 1, seconds)
+
+
+def _file_of(test: str) -> str:
+    return test.partition("::")[0]
