@@ -310,6 +310,7 @@ def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_r
 
 def test_a_job_shows_its_best_lead_before_it_has_a_result_and_says_that_it_is_none() -> None:
     world = World(seed=1)
+    world.trusts_one_machine = True  # it has fewer than three machines
 
     async def story() -> None:
         await world.start(coordinators=1, workers=2)

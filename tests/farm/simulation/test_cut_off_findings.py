@@ -21,6 +21,7 @@ from winnow.farm.worker.sandbox import Sandbox
 def _ends_with_its_failure(folder: Path, monkeypatch: pytest.MonkeyPatch, cut: str) -> bool:
     """A real worker's run fails just as it is cut off. Another worker's runs are clean."""
     world, is_cut_off, has_failed = World(seed=1), False, False
+    world.trusts_one_machine = True  # it has fewer than three machines
     machine, storage = world._new_machine("worker")
     put, publish = storage.blobs.put, storage.bus.publish
 

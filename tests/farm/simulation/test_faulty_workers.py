@@ -99,6 +99,7 @@ def test_one_faulty_worker_among_four_changes_no_result(
 )
 def test_a_batch_is_spread_even_if_the_others_are_busy_for_hours(hosts: str, kind: str) -> None:
     world = World(seed=1)
+    world.trusts_one_machine = len(set(hosts)) < 3
     world.campaign_s = 10_000
 
     async def story() -> None:
@@ -173,6 +174,7 @@ def test_one_machine_with_many_names_certifies_nothing_even_while_it_is_alone(
 
 def test_a_farm_that_shrinks_to_one_worker_still_finishes() -> None:
     world = World(seed=1)
+    world.trusts_one_machine = True  # it has fewer than three machines
 
     async def story() -> None:
         await world.start(coordinators=3, workers=4)

@@ -193,6 +193,7 @@ def test_a_campaign_waits_without_a_worker_for_a_trace_that_the_farm_has_no_room
     """
     monkeypatch.setattr(campaign_run, "_UNDELIVERED_FOR_S", 200)
     world, seeds = World(seed=1), list[int]()
+    world.trusts_one_machine = True  # it has fewer than three machines
 
     def spoilt(work: Fuzz) -> Outcome | None:
         seeds.append(work.campaign.seed)

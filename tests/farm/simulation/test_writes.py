@@ -27,6 +27,7 @@ def test_a_worker_loads_while_its_attempt_is_saved_and_starts_only_after(
 ) -> None:
     monkeypatch.setattr(Search, "plan", plan_for_ever)
     world = World(seed=1)
+    world.trusts_one_machine = True  # it has fewer than three machines
 
     async def story() -> None:
         await world.start(coordinators=1, workers=1)
@@ -70,6 +71,7 @@ def test_workers_that_vanish_before_any_permit_count_against_no_job(
 ) -> None:
     monkeypatch.setattr(Search, "plan", plan_for_ever)
     world = World(seed=1)
+    world.trusts_one_machine = True  # it has fewer than three machines
 
     async def story() -> None:
         await world.start(coordinators=1, workers=1)

@@ -104,8 +104,6 @@ class Catalog:
     def __init__(self, ledger: Ledger) -> None:
         self.held: dict[str, Job] = {}  # the jobs that some coordinator holds
         self.on_claim: Callable[[str], None] = lambda owner: None  # a coordinator has taken a job
-        # These are called with each newer record of a job, as soon as we have read or written it.
-        self.on_change: list[Callable[[Job], None]] = []
         # These are called with every record, in the ledger's order, once we have read it.
         self.on_read: list[Callable[[Job], None]] = []
         self._ledger = ledger
@@ -298,12 +296,11 @@ class Catalog:
         return (None, EMPTY) if row is None else (row[0], row[1])
 
     def _take(self, job: Job, record: bytes, version: int) -> None:
-        """Caches a job's record and tells the listeners, unless a newer one is cached already."""
+        """Caches a job's record, unless a newer one is cached already."""
         columns = job.state, job.kind, job.group, job.trace, job.part_of, job.submitted_by
         row = [job.job, version, version, *columns, record]
         if not self._database.execute(_UPSERT, row).rowcount:
             return
-        _tell(self.on_change, job)
         before = self.held.pop(job.job, None)
         if job.owner is not None:
             self.held[job.job] = job
