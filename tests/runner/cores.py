@@ -6,7 +6,6 @@ ends with a process that crashes.
 """
 
 import fcntl
-import os
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
