@@ -21,6 +21,7 @@ from bench.storage.blob_rig import STORES, BlobRig, blob_servers, stocks_of
 from bench.storage.rig import flip_bit, until
 from winnow.farm.blobs import client, remote
 from winnow.farm.blobs.client import connect_blobs
+from winnow.farm.blobs.hedging import first_answers
 from winnow.farm.blobs.remote import CallFailedError, RemoteStore, by_preference, remote_stores
 from winnow.farm.blobs.sealed import Key, WrongBytesError, seal
 from winnow.farm.config import Access, StoreAddress
@@ -113,7 +114,7 @@ async def test_stores_are_out_of_reach_if_every_transfer_stalls(rig: BlobRig, wa
 
 
 @pytest.mark.parametrize("way", ["up", "down"])
-async def test_or_if_transfers_stall_only_after_100_kb(
+async def test_stores_are_out_of_reach_if_transfers_stall_only_after_100_kb(
     rig: BlobRig, monkeypatch: pytest.MonkeyPatch, way: str
 ) -> None:
     """That shows only once a transfer has failed. It ends when the path is mended."""
@@ -136,7 +137,7 @@ async def test_or_if_transfers_stall_only_after_100_kb(
                 assert await stalling.are_in_reach()
 
 
-async def test_or_if_downloads_stall_only_after_a_whole_chunk(
+async def test_stores_are_out_of_reach_if_downloads_stall_only_after_a_whole_chunk(
     rig: BlobRig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Such a download ends at last, but only after a long wait for each of its chunks."""
@@ -158,7 +159,7 @@ async def test_or_if_downloads_stall_only_after_a_whole_chunk(
                 assert await stalling.are_in_reach()
 
 
-async def test_but_not_if_connections_are_closed_after_a_whole_chunk(rig: BlobRig) -> None:
+async def test_stores_are_in_reach_if_connections_are_closed_after_a_whole_chunk(rig: BlobRig) -> None:
     """A download goes on at once over another connection, and loses no time."""
     access = rig.farm.worker.access
     async with rig.client(worker=True) as blobs:
@@ -420,7 +421,7 @@ async def test_a_store_that_dies_at_the_end_of_an_upload_leaves_no_stray_error(
 async def test_a_store_that_has_turned_a_worker_away_is_asked_again_while_two_are_frozen() -> None:
     """After a partition it lets no worker in until it has read which machines are revoked."""
     stores = [
-        cast(RemoteStore, SimpleNamespace(name=name, is_distrusted=False, distrust=lambda: None))
+        cast(RemoteStore, SimpleNamespace(name=name, zone="", is_distrusted=False, distrust=lambda: None))
         for name in STORES
     ]
     refusals = iter(range(3))
@@ -433,7 +434,7 @@ async def test_a_store_that_has_turned_a_worker_away_is_asked_again_while_two_ar
         return store.name
 
     async with asyncio.timeout(10):
-        assert set(await client.first_answers(stores, call, 3, hedge_s=0.01)) == set(STORES[2:])
+        assert set(await first_answers(stores, call, 3, hedge_s=0.01)) == set(STORES[2:])
 
 
 async def test_no_copy_is_dropped_for_a_blob_that_was_not_saved_in_its_place(

@@ -66,7 +66,7 @@ class Store(Peer):
 
     async def stock(self, revisions: bool = False) -> Stock:
         self._answer()
-        return Stock(0, True, {TRACE[0]: 1}, sees_long_generations=True)
+        return Stock(0, True, {TRACE[0]: 1})
 
     async def listing(self, prefix: str) -> Listing:
         self._answer()
@@ -113,7 +113,9 @@ async def test_no_order_of_restores_and_late_deletions_loses_a_trace_that_is_wan
         return sum([bool((await each.folder.listing(TRACE[:2])).copies) for each in stores])
 
     async def repair(store: Store) -> None:
-        await Repairer(store.name, store.folder, stores).repair_once()
+        repairer = Repairer(store.name, store.folder, stores)
+        await repairer.repair_once()
+        await repairer.remover.remove_planned()
 
     for _ in range(60):
         away = chance.sample(stores, chance.randint(0, 2))

@@ -145,26 +145,6 @@ async def test_a_wiped_store_refills_though_another_cannot_list_one_of_its_folde
         await until_it_says(rig, "", *STORES)
 
 
-@pytest.mark.parametrize("old_ones", [1, 3])
-async def test_a_store_of_an_earlier_release_is_passed_over_for_a_restored_blob(
-    tmp_path: Path, old_ones: int
-) -> None:
-    """It cannot see the blob's long generation, and so says that it lacks nothing."""
-
-    class Earlier(Peer):
-        async def stock(self, revisions: bool = False) -> Stock:
-            return Stock(2**30, has_room=True, lacking=0)
-
-    restored = {Key(KEY.blob_id, 10**17): first_line(manifest_of(b"trace")) + b"trace"}
-    peers = [(Earlier if at < old_ones else Peer)(name, tmp_path) for at, name in enumerate(ORDER)]
-    for holder in peers[old_ones : old_ones + 2]:
-        holder.folder.save_small(restored)
-    repairer = Repairer(ORDER[3], peers[3].folder, peers)
-    await repairer.repair_once()
-    assert peers[3].folder.read_small(restored)
-    assert repairer.lacking == (old_ones == 3)
-
-
 async def test_a_store_that_gives_no_listing_counts_as_silent(tmp_path: Path) -> None:
     class Sick(Peer):
         async def listing(self, prefix: str) -> Listing:
@@ -261,7 +241,7 @@ async def lost_after_a_pass(repairer: Repairer) -> int:
 
 
 @pytest.mark.parametrize("pattern", [f"*/*/{KEY}", "*/*"], ids=["its files", "their folders"])
-async def test_nor_once_every_copy_has_vanished(tmp_path: Path, pattern: str) -> None:
+async def test_a_store_is_not_whole_once_every_copy_of_a_blob_has_vanished(tmp_path: Path, pattern: str) -> None:
     peers = [Peer(name, tmp_path, b"trace") for name in ORDER[:3]]
     repairer = Repairer(ORDER[0], peers[0].folder, peers)
     assert not await lost_after_a_pass(repairer)

@@ -3,14 +3,14 @@
 They need copies, but no leader and no consensus. A store with an old disk can lack a blob, and can
 never take one back. Start reading at `client.py`.
 
-    sealed.py   the form in which a blob travels and rests, and how it is checked
-    remote.py   the calls that one store's blob server answers
-    client.py   saves on three stores, and reads from any
-    server.py   one store's blob server
-    leave.py    when it may take uploads
-    counting.py counts an upload's copies, if its caller may take a replaced machine for a store
-    folder.py   keeps its copies on its own disk
-    watching.py notices when someone else removes them
-    bucket.py   keeps them in an S3 bucket instead
-    repair.py   makes up for lost copies, and finds damaged ones
+    sealed.py     the form in which a blob travels and rests, and how it is checked
+    remote.py     the calls that one store's blob server answers
+    client.py     saves on three stores, and reads from any
+    hedging.py    asks further stores in place of those that fail or lag
+    server.py     one store's blob server
+    folder.py     keeps its copies on its own disk
+    watching.py   notices when someone else removes them
+    bucket.py     keeps them in an S3 bucket instead
+    placement.py  which stores a blob belongs on
+    repair.py     makes up for lost copies, with listings.py, fetching.py and removal.py
 """

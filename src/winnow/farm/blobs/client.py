@@ -1,9 +1,9 @@
 """Saves a blob on three stores, and reads it from any.
 
-Each blob has its own order of the stores, say 4, 1, 5, 2, 3. A put goes to 4, 1 and 5 at once. If 1
-fails or is slow, 2 is asked as well, and the put returns once any three have synced the blob. A
-read asks 4, and then the next. It checks every chunk against the id, so it needs no quorum: bytes
-with the right hash cannot be stale.
+A put goes to the blob's three homes at once, one in each zone (see placement.py). If one fails or
+is slow, another store is asked as well, of the same zone if it can be. The put returns once three
+have synced the blob, in two zones at least. A read asks one store, and then the next. It checks
+every chunk against the id, so it needs no quorum: bytes with the right hash cannot be stale.
 
 Only "there is no such blob" needs every store's word, since the silent one may have the last copy.
 """
@@ -14,10 +14,11 @@ import math
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from http import HTTPStatus
 from pathlib import Path
-from typing import TypeVar
 
+from winnow.farm.blobs.hedging import HEDGE_S, Answer, TooFewAnswersError, first_answers
 from winnow.farm.blobs.remote import (
     LONG_AGO_UNIX_S,
+    PATIENCE_S,
     PREFIXES,
     SILENCE_S,
     CallFailedError,
@@ -27,7 +28,6 @@ from winnow.farm.blobs.remote import (
     remote_stores,
 )
 from winnow.farm.blobs.sealed import (
-    FIRST_LONG_GENERATION,
     Key,
     SealedReader,
     WrongBytesError,
@@ -38,8 +38,6 @@ from winnow.farm.config import COPIES, Access
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, is_blob_id, manifest_of
 
-# A store that has not answered after this long keeps its call, and the next one is asked too.
-HEDGE_S = 1.0
 # A download goes on from the chunk at which it stalled. So a path that carries this much between
 # two stalls is only as bad as a slow link.
 MOST_REHEARSED_BYTES = 16 * CHUNK_BYTES
@@ -48,67 +46,19 @@ MOST_REHEARSED_BYTES = 16 * CHUNK_BYTES
 USUAL_BYTES_PER_S = 30e6
 SLOWEST_BYTES_PER_S = 1e6
 
-Answer = TypeVar("Answer")
+
+class _TooSlowError(Exception):
+    """A store took too long over one chunk, and another should be tried."""
 
 
-class TooFewAnswersError(Exception):
-    """Every store has been asked, and too few of the calls succeeded."""
-
-    def __init__(self, failures: Sequence[CallFailedError]) -> None:
-        super().__init__("; ".join(map(str, failures)))
-        self.statuses = [failure.status for failure in failures]
-
-
-async def first_answers(
-    stores: Sequence[RemoteStore],
-    call: Callable[[RemoteStore], Awaitable[Answer]],
-    wanted: int,
-    hedge_s: float = HEDGE_S,
-) -> list[Answer]:
-    """Makes a call on the first `wanted` stores, and gives the first `wanted` answers.
-
-    For each store that fails, or has not answered within `hedge_s`, the next one in the list is
-    called as well. A store that was cut off turns workers away until it has reread which machines
-    are revoked, so it is asked again for as long as slower stores are being waited for.
-    """
-    waiting = sorted(stores, key=lambda store: store.is_distrusted)
-    running: dict[asyncio.Future[Answer], RemoteStore] = {}
-    answers: list[Answer] = []
-    failures: dict[str, CallFailedError] = {}
-    turned_away: list[RemoteStore] = []
-
-    def ask_more(count: int) -> None:
-        for store in waiting[:count]:
-            running[asyncio.ensure_future(call(store))] = store
-        del waiting[:count]
-
+async def _next_within(chunks: AsyncIterator[bytes], limit_s: float | None) -> bytes:
     try:
-        ask_more(wanted)
-        while len(answers) < wanted:
-            if not running:
-                raise TooFewAnswersError([*failures.values()])
-            ended, _ = await asyncio.wait(running, timeout=hedge_s, return_when="FIRST_COMPLETED")
-            if not ended:
-                for store in running.values():
-                    store.distrust()
-                waiting += turned_away
-                turned_away.clear()
-                # Two may be frozen at once, and the second should not cost another wait.
-                ask_more(max(wanted - len(answers), COPIES - 1))
-            for task in ended:
-                store = running.pop(task)
-                try:
-                    answers.append(task.result())
-                except CallFailedError as failure:
-                    failures[store.name] = failure
-                    if failure.status == HTTPStatus.FORBIDDEN:
-                        turned_away.append(store)
-                    ask_more(1)
-        return answers
-    finally:
-        for task in running:
-            task.cancel()
-        await asyncio.gather(*running, return_exceptions=True)
+        async with asyncio.timeout(limit_s) as limit:
+            return await anext(chunks)
+    except TimeoutError:
+        if limit.expired():
+            raise _TooSlowError from None
+        raise
 
 
 class StoredBlobs:
@@ -159,16 +109,32 @@ class StoredBlobs:
         return b"".join([chunk async for chunk in self.stream(blob_id)])
 
     async def stream(self, blob_id: str) -> AsyncIterator[bytes]:
-        given, failures, size_bytes = 0, 0, 0
+        async with contextlib.aclosing(self.stream_sealed(blob_id)) as pieces:
+            await anext(pieces)
+            async for chunk in pieces:
+                yield chunk
+
+    async def stream_sealed(self, blob_id: str, may_leave: int = 0) -> AsyncGenerator[bytes, None]:
+        """Streams a file as a store keeps it: a line with its chunks' hashes, then its bytes.
+
+        If a store fails on the way, the next one goes on from the same chunk. So it does if a store
+        is only slow over a chunk, but no more than `may_leave` times.
+        """
+        given, failures, size_bytes, has_begun = 0, 0, 0, False
         while True:
-            # If a store fails on the way, the next one goes on from the same chunk.
             try:
                 async with self._open(blob_id, given) as (manifest, reader):
                     size_bytes = manifest.size_bytes
-                    async for chunk in reader.chunks(manifest, given):
-                        yield chunk
+                    if not has_begun:
+                        has_begun = True
+                        yield first_line(manifest)
+                    chunks = reader.chunks(manifest, given)
+                    while given < len(manifest.chunks):
+                        yield await _next_within(chunks, PATIENCE_S if may_leave else None)
                         given, failures = given + 1, 0
                     return
+            except _TooSlowError:
+                may_leave -= 1
             except (CallFailedError, WrongBytesError) as error:
                 failures += 1
                 if isinstance(error, CallFailedError):
@@ -176,16 +142,6 @@ class StoredBlobs:
                     self._stalled_down_bytes = max(self._stalled_down_bytes, stalled_bytes)
                 if failures > len(self._stores):
                     raise UnavailableError(f"blob {blob_id} cannot be read: {error}") from error
-
-    async def stream_sealed(self, blob_id: str) -> AsyncIterator[bytes]:
-        """Streams a stored file as a store keeps it: a line with its chunks' hashes, then its
-        bytes.
-        """
-        async with self._open(blob_id, first=0) as (manifest, _):
-            pass
-        yield first_line(manifest)
-        async for chunk in self.stream(blob_id):
-            yield chunk
 
     async def size_bytes(self, blob_id: str) -> int:
         async with self._open(blob_id, first=2**31) as (manifest, _):
@@ -303,11 +259,6 @@ class StoredBlobs:
             if error.statuses.count(None) > len(stores) - self._copies:
                 self._stalled_up_bytes = max(self._stalled_up_bytes, size_bytes)
             # Some copies may have been made, but nothing refers to them yet.
-            if key.generation >= FIRST_LONG_GENERATION and "no blob's id" in str(error):
-                raise UnavailableError(
-                    "some stores run an earlier release, which cannot hold the blobs of a restored"
-                    f" farm: upgrade them first ({error})"
-                ) from error
             raise UnavailableError(self._too_few(error)) from error
 
     def _too_few(self, error: TooFewAnswersError) -> str:
@@ -336,7 +287,7 @@ class StoredBlobs:
             store, manifest, reader = await self._find(blob_id, open_at)
             try:
                 yield manifest, reader
-            except WrongBytesError:
+            except (WrongBytesError, _TooSlowError):
                 store.distrust()
                 raise
 
@@ -347,8 +298,8 @@ class StoredBlobs:
         except TooFewAnswersError as error:
             self._require_all_say_no(blob_id, error)
         # Every store said that it has no copy. But repair may have moved the copy meanwhile, from a
-        # store that was asked later to one that was asked earlier. Copies only move towards the
-        # front of the order, so a second search from the back cannot miss one.
+        # store that was asked later to one that was asked earlier. But the holder that comes first
+        # in the order never drops its copy, so a second search from the back cannot miss it.
         failures = []
         for store in reversed(stores if self._copies > 1 else ()):
             try:

@@ -23,7 +23,7 @@ import secrets
 import shutil
 import time
 import zlib
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Mapping
+from collections.abc import Iterator, AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Mapping
 from pathlib import Path
 from typing import BinaryIO
 
@@ -38,7 +38,7 @@ from winnow.farm.blobs.sealed import (
 )
 from winnow.farm.blobs.watching import WatchedFolder
 from winnow.farm.service import sync_folder
-from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError
+from winnow.farm.store.interface import UnavailableError, DamagedError, NoSuchBlobError, StoreError
 from winnow.trace.hashing import CHUNK_BYTES
 
 # Once a disk is down to its reserve, blobs of open jobs may fill this part of the reserve. The rest
@@ -76,6 +76,7 @@ class BlobFolder:
         # The error of each folder that could not be checked, and of each bad copy that could not
         # be put aside, by its name. Threads read this, so it is replaced and never changed.
         self.unusable: Mapping[str, str] = {}
+        self._leaving: set[Key] = set()
         shutil.rmtree(root / "arriving", ignore_errors=True)
 
     @property
@@ -141,6 +142,8 @@ class BlobFolder:
         """Checks that this store's copy of a file is sound and safely on disk, and raises if it is
         not.
         """
+        if key in self._leaving:
+            raise UnavailableError(f"its copy of {key} is about to be dropped")
         async for _ in self._read(key, 0):
             pass
         # The process that wrote it may have been killed after renaming it and before syncing the
@@ -218,6 +221,15 @@ class BlobFolder:
                 path.rename(later)
         self._bury(key, deleted_unix_s, heir)
 
+    @contextlib.contextmanager
+    def giving_up(self, key: Key) -> Iterator[None]:
+        """In this block the copy is not confirmed to anybody, since it may be dropped."""
+        self._leaving.add(key)
+        try:
+            yield
+        finally:
+            self._leaving.remove(key)
+
     def drop(self, key: Key) -> None:
         """Removes this store's copy of a file, without marking the file as deleted from
         the farm.
@@ -250,7 +262,7 @@ class BlobFolder:
             has_room = free_bytes >= self._reserve_bytes
             fault = min((f"{name} ({why})" for name, why in self.unusable.items()), default="")
             listed = self._revisions() if revisions else {}
-            return Stock(free_bytes, has_room, listed, fault=fault, sees_long_generations=True)
+            return Stock(free_bytes, has_room, listed, fault=fault)
 
         return await asyncio.to_thread(take_stock)
 

@@ -23,6 +23,8 @@ SILENCE_S = 15.0
 # Asking how a store is needs no sync, so it gets less time. That lets a coordinator find out
 # quickly that stores are gone, and refuse new work.
 STOCK_S = 3.0
+# A store that is this much slower than it should be is passed over, if another can do the same.
+PATIENCE_S = 3.0
 # For this long after a call to a store has failed, the other stores are asked before it.
 DISTRUST_S = 10.0
 # Stores compare their lists of blobs in sixteen parts, by the first digit of the blobs' ids.
@@ -42,6 +44,7 @@ class CallFailedError(Exception):
 
     def __init__(self, store: str, reason: str, status: int | None = None) -> None:
         super().__init__(f"{store}: {reason}")
+        self.store = store
         self.status = status  # None if it gave no answer
 
 
@@ -93,14 +96,16 @@ class Stock(Struct, frozen=True):
     # How many stores its configuration lists. Stores are only ever added, at the end of that list.
     stores_known: int = 0
     is_behind: bool = False  # it may have lost blobs, and cannot ask a store that was added
-    sees_long_generations: bool = False  # as a restore makes. Earlier releases do not say
 
 
 class RemoteStore:
     """One store's blob server. Every call raises CallFailedError unless it succeeds."""
 
+    zone = ""  # as in a farm that has no zones
+
     def __init__(self, access: Access, address: StoreAddress, http: aiohttp.ClientSession) -> None:
         self.name = address.name
+        self.zone = address.zone
         self._http = http
         self._stores_known = len(access.stores)
         self._address_hashes = " ".join(address_hashes(access.stores))
@@ -251,7 +256,7 @@ def address_hashes(stores: Iterable[StoreAddress]) -> list[str]:
 
 
 def by_preference(stores: Iterable[str], blob_id: str) -> list[str]:
-    """Orders the stores for one blob. Its copies belong on the first three.
+    """Orders the stores for one blob. placement.py says which of them get its copies.
 
     This is rendezvous hashing. A new store takes its place in the order and leaves the others as
     they were. So few blobs have to move, and a node that has not yet heard of the new store still

@@ -21,8 +21,6 @@ from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, open_source
 
 # Enough for a blob of 60 GB.
 MAX_MANIFEST_BYTES = 4 * 2**20
-# Stores of an earlier release neither take nor see a file of this generation or a higher one.
-FIRST_LONG_GENERATION = 10**9
 
 
 class WrongBytesError(Exception):
