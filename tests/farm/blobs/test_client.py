@@ -159,7 +159,9 @@ async def test_stores_are_out_of_reach_if_downloads_stall_only_after_a_whole_chu
                 assert await stalling.are_in_reach()
 
 
-async def test_stores_are_in_reach_if_connections_are_closed_after_a_whole_chunk(rig: BlobRig) -> None:
+async def test_stores_are_in_reach_if_connections_are_closed_after_a_whole_chunk(
+    rig: BlobRig,
+) -> None:
     """A download goes on at once over another connection, and loses no time."""
     access = rig.farm.worker.access
     async with rig.client(worker=True) as blobs:
@@ -421,7 +423,10 @@ async def test_a_store_that_dies_at_the_end_of_an_upload_leaves_no_stray_error(
 async def test_a_store_that_has_turned_a_worker_away_is_asked_again_while_two_are_frozen() -> None:
     """After a partition it lets no worker in until it has read which machines are revoked."""
     stores = [
-        cast(RemoteStore, SimpleNamespace(name=name, zone="", is_distrusted=False, distrust=lambda: None))
+        cast(
+            RemoteStore,
+            SimpleNamespace(name=name, zone="", is_distrusted=False, distrust=lambda: None),
+        )
         for name in STORES
     ]
     refusals = iter(range(3))

@@ -11,9 +11,9 @@ import pytest
 from bench.storage.rig import flip_bit
 from winnow.farm.blobs import repair
 from winnow.farm.blobs.folder import FOLDERS, BlobFolder
+from winnow.farm.blobs.placement import plan_repair
 from winnow.farm.blobs.remote import CallFailedError, Listing, RemoteStore, Stock, by_preference
 from winnow.farm.blobs.repair import Repairer
-from winnow.farm.blobs.placement import plan_repair
 from winnow.farm.blobs.sealed import Key, first_line, seal
 from winnow.trace.hashing import blob_id, manifest_of
 

@@ -241,7 +241,9 @@ async def lost_after_a_pass(repairer: Repairer) -> int:
 
 
 @pytest.mark.parametrize("pattern", [f"*/*/{KEY}", "*/*"], ids=["its files", "their folders"])
-async def test_a_store_is_not_whole_once_every_copy_of_a_blob_has_vanished(tmp_path: Path, pattern: str) -> None:
+async def test_a_store_is_not_whole_once_every_copy_of_a_blob_has_vanished(
+    tmp_path: Path, pattern: str
+) -> None:
     peers = [Peer(name, tmp_path, b"trace") for name in ORDER[:3]]
     repairer = Repairer(ORDER[0], peers[0].folder, peers)
     assert not await lost_after_a_pass(repairer)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.farm.store.memory import MemoryStorage
-from winnow.farm.machines.keys import stem_of
+from winnow.farm.machines.keys import machine_named_in, new_key, stem_of
 from winnow.farm.operate.configure import new_farm
 from winnow.farm.records.roster import Presence, Roster, _Change
 from winnow.trace.errors import BadInputError
@@ -49,12 +49,28 @@ def test_a_name_that_may_be_another_machines_is_never_said_to_be_revoked(ending:
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="a host's name stands only for the keys on the list")
 def test_a_hosts_name_revokes_a_second_key_of_which_the_farm_has_not_heard() -> None:
     async def story() -> None:
         roster = Roster(MemoryStorage().ledger)
         await roster._write(_Change(seen=(Presence("worker", "w1", "1.0", "w1-aaaaaa"),)))
         await roster.revoke("w1")
         assert "w1-bbbbbb" in roster.revoked
+
+    asyncio.run(story())
+
+
+def test_a_hosts_name_revokes_its_keys_so_far_and_no_later_one() -> None:
+    async def story() -> None:
+        ledger, access = MemoryStorage().ledger, new_farm().store.access
+        used, unused, neighbours = (
+            machine_named_in(new_key(access, host)) for host in ("w1", "w1", "w2")
+        )
+        roster, restarted = Roster(ledger), Roster(ledger)
+        await roster._write(_Change(seen=(Presence("worker", "w1", "1.0", used),)))
+        await roster.revoke("w1")
+        later = machine_named_in(new_key(access, "w1"))
+        await restarted.save()
+        verdicts = [each in restarted.revoked for each in (used, unused, neighbours, later)]
+        assert verdicts == [True, True, False, False]
 
     asyncio.run(story())

@@ -11,7 +11,15 @@ Only "there is no such blob" needs every store's word, since the silent one may 
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterable,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Sequence,
+)
 from http import HTTPStatus
 from pathlib import Path
 

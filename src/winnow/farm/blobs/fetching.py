@@ -83,7 +83,9 @@ class Fetcher:
         async with self._slots:
             with contextlib.suppress(StoreError, WasDeletedError, OSError):
                 if time.monotonic() <= until_s:
-                    sealed = StoredBlobs(holders, COPIES).stream_sealed(key.blob_id, len(holders) - 1)
+                    sealed = StoredBlobs(holders, COPIES).stream_sealed(
+                        key.blob_id, len(holders) - 1
+                    )
                     await self._folder.save(key, sealed)
                     return {key}
         return set()

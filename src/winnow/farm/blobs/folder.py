@@ -23,7 +23,14 @@ import secrets
 import shutil
 import time
 import zlib
-from collections.abc import Iterator, AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Mapping
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterable,
+    AsyncIterator,
+    Iterable,
+    Iterator,
+    Mapping,
+)
 from pathlib import Path
 from typing import BinaryIO
 
@@ -38,7 +45,7 @@ from winnow.farm.blobs.sealed import (
 )
 from winnow.farm.blobs.watching import WatchedFolder
 from winnow.farm.service import sync_folder
-from winnow.farm.store.interface import UnavailableError, DamagedError, NoSuchBlobError, StoreError
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES
 
 # Once a disk is down to its reserve, blobs of open jobs may fill this part of the reserve. The rest

@@ -82,7 +82,9 @@ async def first_answers(
         await asyncio.gather(*running, return_exceptions=True)
 
 
-def _are_enough(answered: Sequence[RemoteStore], wanted: int, stores: Sequence[RemoteStore]) -> bool:
+def _are_enough(
+    answered: Sequence[RemoteStore], wanted: int, stores: Sequence[RemoteStore]
+) -> bool:
     """Several copies must not all be in one zone, unless so few stores are outside that zone that
     the loss of two machines would then stop the farm.
     """

@@ -105,7 +105,14 @@ class Repairer:
         return self._damage_seen_to != self._folder.losses
 
     async def keep_whole(self) -> None:
-        await keep_running(self._repair(), self._fetch_past_slow_stores(), self.remover.keep_removing(), self.scrub(), self._watch(), self._retry_unusable())
+        await keep_running(
+            self._repair(),
+            self._fetch_past_slow_stores(),
+            self.remover.keep_removing(),
+            self.scrub(),
+            self._watch(),
+            self._retry_unusable(),
+        )
 
     async def _repair(self) -> None:
         while True:

@@ -87,8 +87,7 @@ class Gatekeeper:
                     await asyncio.sleep(RETRY_S)
                     continue
                 for _, record in reply.answers[0].found:
-                    entries = msgspec.msgpack.decode(record, type=Write).entries
-                    self._revoked.update(entry.decode() for entry in entries)
+                    self._revoked.read(msgspec.msgpack.decode(record, type=Write).entries)
                 self._read_s = asked_s
                 await asyncio.sleep(READ_EVERY_S)
 

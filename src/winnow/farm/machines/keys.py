@@ -1,13 +1,17 @@
-"""A machine's key, such as `w7-3fa2c1.9f86d0...`: its identity, and the proof of that identity.
+"""A machine's key, such as `w7-6b409a80k3x2c.9f86d0...`: its identity, and the proof of that.
 
 The proof is a keyed hash of the identity, under a secret that only stores and coordinators have. So
 the stores need no list of the machines, and one can be added without telling any node. An identity
-has a random ending, so that a machine whose key was revoked can be given another.
+ends in the second at which it was made, in hex, and five random characters. So all the keys that a
+host has had can be revoked at once, known or not, and the host can still be given another.
 """
 
 import hmac
 import re
 import secrets
+import string
+import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,8 +21,9 @@ from winnow.trace.errors import BadInputError
 
 KEY_FILE = "machine.key"
 LONGEST_STEM = 50
-REVOKED_LOG = "revoked-machines"  # in the ledger; each entry is an identity
-IDENTITY = re.compile(r"[A-Za-z0-9_-]{1,50}-[0-9a-f]{6}")
+REVOKED_LOG = "revoked-machines"  # in the ledger; each entry is an identity, or a `host_entry`
+# A key with no date, which ends in six hex digits, counts as older than every revocation.
+IDENTITY = re.compile(r"[A-Za-z0-9_-]{1,50}-(?:[0-9a-f]{6}|(?P<date>[0-9a-f]{8})[0-9a-z]{5})")
 
 
 class Revoked(set[str]):
@@ -28,9 +33,30 @@ class Revoked(set[str]):
     from that machine. So an entry also covers the keys that were made for a host of its name.
     """
 
+    def __init__(self) -> None:
+        super().__init__()
+        self._until_unix_s: dict[str, int] = {}  # by host, the date of its last key that is revoked
+
+    def read(self, entries: Iterable[bytes]) -> None:
+        for entry in entries:
+            name, _, date = entry.decode().partition(" ")
+            if date:
+                self._until_unix_s[name] = max(int(date), self._until_unix_s.get(name, 0))
+            else:
+                self.add(name)
+
     def __contains__(self, machine: object) -> bool:
         host = str(machine).rpartition("-")[0]
-        return super().__contains__(machine) or super().__contains__(host)
+        if super().__contains__(machine) or super().__contains__(host):
+            return True
+        if host not in self._until_unix_s or not (identity := IDENTITY.fullmatch(str(machine))):
+            return False
+        return int(identity["date"] or "0", 16) <= self._until_unix_s[host]
+
+
+def host_entry(host: str, unix_s: float) -> bytes:
+    """The entry that revokes every key that was made for this host up to that second."""
+    return f"{stem_of(host)} {int(unix_s)}".encode()
 
 
 def stem_of(host: str) -> str:
@@ -41,7 +67,8 @@ def stem_of(host: str) -> str:
 
 
 def new_key(access: Access, host: str) -> str:
-    return key_for(access, f"{stem_of(host)}-{secrets.token_hex(3)}")
+    ending = "".join(secrets.choice(string.digits + string.ascii_lowercase) for _ in range(5))
+    return key_for(access, f"{stem_of(host)}-{int(time.time()):08x}{ending}")
 
 
 def key_for(access: Access, machine: str) -> str:

@@ -14,7 +14,14 @@ import msgspec
 from msgspec import Meta, Struct
 
 from winnow.farm.jobs import NotFoundError
-from winnow.farm.machines.keys import IDENTITY, LONGEST_STEM, REVOKED_LOG, Revoked, stem_of
+from winnow.farm.machines.keys import (
+    IDENTITY,
+    LONGEST_STEM,
+    REVOKED_LOG,
+    Revoked,
+    host_entry,
+    stem_of,
+)
 from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
@@ -136,7 +143,7 @@ class Roster:
     async def revoke(self, name: str) -> None:
         """Revokes a worker machine's key for good, so that its workers can no longer connect.
 
-        `name` is the machine's identity, or the host that its key was made for.
+        `name` is the machine's identity, or a host, which stands for all its keys so far.
         """
         await self._reads.join()
         known = {each.machine for each in self.workers()}
@@ -158,14 +165,26 @@ class Roster:
             machines.add(name)
         if not machines:
             raise NotFoundError(f"there is no machine {name} (`winnow workers` lists them)")
+        # The known keys are also revoked one by one, in case a clock that was ahead has dated them.
         await self._revoke_identities(machines)
+        if machines != {name}:
+            unix_s = self._ledger.unix_s()
+            while not await self._append_revocation(host_entry(name, unix_s)):
+                pass
+            await asyncio.sleep(1 - unix_s % 1)  # a key that is made after the answer must work
 
     async def _revoke_identities(self, machines: set[str]) -> None:
         while new := sorted(machines - self.revoked):
-            with contextlib.suppress(ConflictError):
-                entry = new[0].encode()
-                await append_settled(self._ledger, REVOKED_LOG, entry, self._revoked_version)
-            await self._reads.join()
+            await self._append_revocation(new[0].encode())
+
+    async def _append_revocation(self, entry: bytes) -> bool:
+        """Returns False if another coordinator has written to the list first."""
+        is_written = False
+        with contextlib.suppress(ConflictError):
+            await append_settled(self._ledger, REVOKED_LOG, entry, self._revoked_version)
+            is_written = True
+        await self._reads.join()
+        return is_written
 
     async def _write(self, change: _Change) -> None:
         await self._ledger.append(LOG, [msgspec.json.encode(change)], self._version)
@@ -173,7 +192,7 @@ class Roster:
 
     async def _read(self) -> None:
         page = await self._ledger.read(REVOKED_LOG, self._revoked_version)
-        self.revoked.update(entry.decode() for entry in page.entries)
+        self.revoked.read(page.entries)
         self._revoked_version = page.version
         page = await self._ledger.read(LOG, self._version)
         for entry in page.entries:
