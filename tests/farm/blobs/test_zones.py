@@ -81,7 +81,7 @@ async def test_a_blob_has_three_copies_while_a_zone_is_lost_and_returns_to_it_la
     await StoredBlobs(stores, 3).put(b"during")
     assert zones_of(b"during", tmp_path) in ("aab", "abb")
     await repair_all(stores)
-    assert zones_of(b"before", tmp_path) in ("aab", "abb")
+    assert zones_of(b"before", tmp_path) in ("aabc", "abbc")
     stores[4].is_away = stores[5].is_away = False
     await repair_all(stores)
     assert zones_of(b"before", tmp_path) == zones_of(b"during", tmp_path) == "abc"

@@ -122,7 +122,11 @@ class LocalFarm:
         return self.folder in _folders_of_running_stores()
 
     def create_if_new(
-        self, tls: bool = False, coordinators: int = 3, bucket: BucketConfig | None = None
+        self,
+        tls: bool = False,
+        coordinators: int = 3,
+        bucket: BucketConfig | None = None,
+        stores: int = 5,
     ) -> None:
         try:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -138,7 +142,7 @@ class LocalFarm:
                 (configure.LOOPBACK,) * coordinators,
                 ports.claim_block(self.config_folder),
             )
-            farm = configure.new_farm(coordinator_hosts=hosts, first_port=port, tls=tls)
+            farm = configure.new_farm((configure.LOOPBACK,) * stores, hosts, port, tls)
             farm.coordinator.trust_one_machine = True
             farm.worker.access = farm.new_worker_access()
             # It listens on loopback, so whoever submits can run programs here anyway.
