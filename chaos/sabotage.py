@@ -95,8 +95,8 @@ SABOTAGES = {
             Edit(
                 "farm/blobs/client.py", "access.has_bucket else COPIES", "access.has_bucket else 2"
             ),
-            Edit("farm/blobs/repair.py", "plan.lacking[key] = holders", "pass"),
-            Edit("farm/blobs/repair.py", "plan.scarce.add(key)", "pass"),
+            Edit("farm/blobs/placement.py", "plan.lacking[key] = holders", "pass"),
+            Edit("farm/blobs/placement.py", "plan.scarce.add(key)", "pass"),
         ),
     ),
     "a-backup-trusts-any-three": Sabotage(

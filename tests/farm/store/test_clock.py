@@ -27,6 +27,7 @@ OWN_CLOCKS = {
     "launcher/store.py": "a store tells its time",
     "launcher/voter.py": "so does one that is fenced for an operator's word",
     "blobs/folder.py": "it dates tombstones, and keeps a copy if either store's clock says so",
+    "machines/keys.py": "`winnow configure` dates a key, and has no farm to ask",
     "operate/certificates.py": "a certificate lasts ten years",
     "operate/folder_storage.py": "there is only one machine",
     "web/html.py": "a page says how long ago something was",
