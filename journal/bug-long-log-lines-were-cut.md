@@ -1,4 +1,4 @@
-# Log lines were cut at 4,096 bytes before anything read them (open)
+# Log lines were cut at 4,096 bytes before anything read them
 
 **How it showed.** Two replicas logged a table of 11 kB in one line. If the tables differed at the end, the run was clean. If they were equal, and the times in front had different widths, the replicas were blamed. Two crashes whose JSON lines quoted deep stacks were taken for one.
 
@@ -14,7 +14,9 @@ Now, if such a line has all the plain text of a pattern that an invariant rests 
 An independent check of that found two flaws. A greedy group backed up from the cut, so a piece of a value passed for the whole, and a sound controller was certified. A match in a cut line now counts only if the uncut line gives the same groups at that place.
 And the plain text was not looked for within groups, branches or `(?i)`, so any long line cost such a pattern its verdict. It now is.
 
-**Still open.** A pattern with no plain text at all has no verdict after such a line. Only a search of the whole line could clear it. That time can grow with the square of the line's length or faster, and Python cannot interrupt it for the replicas' heartbeats. `test_or_if_it_has_no_plain_text_at_all` is expected to fail.
+**The plain text was the wrong idea.** A pattern with none had no verdict after any such line, and to find the text took Python's private `re._parser`. Now the whole line is really searched, by an engine that can afford it.
+RE2 takes linear time, but has no lookarounds or backreferences, and its `\w` is ASCII, so alone it would have refused or changed users' patterns. `regex` reads all of Python's syntax and takes a time limit, but is as slow as Python on `\w+ \d+`.
+So lines of up to 1,000 characters go to Python, longer ones to RE2 where it means the same, and the rest to `regex` for half a second at most. Only a search that runs out of that time, or a line of over 1 MiB, still costs the verdict.
 
 **Test.** `tests/testbed/processes/test_long_lines.py`. Its test that the replicas are found to disagree past the limit has given way to `test_a_run_is_not_called_clean_if_a_state_lies_past_64_kib`.
 

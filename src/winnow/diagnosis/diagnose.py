@@ -32,6 +32,7 @@ from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import exact_kind_of, touched_by
 from winnow.trace.scenarios.openflow_types import full_type_of
+from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Witness
 
 _DEAD = ("dead-link", "dead-switch")
@@ -66,7 +67,7 @@ def diagnose(trace: Trace) -> Diagnosis | None:
     news = harm.news
     moments = [step.position for step in (news, *history[-1:]) if step]
     moments.append(len(trace.records) - 1 if harm.onset is None else harm.onset)
-    is_crash = violation.invariant == "crash"  # nothing shows which change caused a crash
+    is_crash = violation.invariant in AT_ONCE  # nothing shows which change caused a crash
     found = circumstances_of(chronicle, moments, None if is_crash else news, history)
     # A write may be a timer's that fell into the answer by chance, unless a race explains it.
     is_race = harm.course == "answered-wrongly" and "same-thing-changing" in found

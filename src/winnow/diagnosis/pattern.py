@@ -18,6 +18,7 @@ from collections.abc import Collection, Iterable
 from functools import lru_cache
 
 from winnow.diagnosis.record import Circumstance, Diagnosis, digest
+from winnow.trace.targets.target import AT_ONCE
 
 # A replica that restarts was out of touch, and mostly lost its switches. The first that applies
 # stands for those after it, since whether they happen too is a matter of timing.
@@ -33,6 +34,8 @@ def pattern_of(found: Diagnosis) -> str:
     if found.invariant == "crash":
         faults = _faults_among((*found.circumstances, *found.earlier)) or found.news_family
         return digest(found.harm, found.stack or faults)
+    if found.invariant in AT_ONCE:  # the log names the error, and the function that raised it
+        return digest(found.invariant, found.harm)
     if "role-lost" in (*found.circumstances, *found.earlier) and found.subject:
         return digest("role-lost")  # a switch that nobody claims gets every later change wrong
     # A switch's failure or reboot breaks its connections, which is then no fault of its own.

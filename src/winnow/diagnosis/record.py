@@ -17,6 +17,8 @@ from typing import Literal
 
 from msgspec import DecodeError, Struct, msgpack
 
+from winnow.trace.targets.target import AT_ONCE
+
 # What the controller did about the change that it got wrong.
 Course = Literal[
     "never-mended",  # the harm came with the change itself, and the controller left it
@@ -114,7 +116,7 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
         with different signatures seldom come from one bug by the same sequence of inputs.
         """
         course = "" if self.timing in ("at-once", "unclear") else self.course
-        news = "" if self.invariant == "crash" else self.news_family
+        news = "" if self.invariant in AT_ONCE else self.news_family
         words = self.said, bool(self.is_said_at_once)
         if len(set(self.said or ())) > 1 and self.is_said_at_once is False:
             news = course = ""  # the controller has logged its own timer, wherever the harm showed

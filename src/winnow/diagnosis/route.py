@@ -126,6 +126,7 @@ class _Follower:
     def __init__(self, trace: Trace, witness: Witness) -> None:
         target, topology = trace.header.target, trace.header.topology
         self._network = Network(topology, target.replicas, target.switches)
+        self._network.follows_real_frames = trace.header.follows_real_frames
         self.wiring = self._network.wiring
         self.rules: dict[Hop, object] = {}  # the entry that the frame last matched at each hop
         self._witness = witness
@@ -182,10 +183,10 @@ class _Follower:
             ending = next((each for each in result.leaks if each.host == witness.hosts[-1]), None)
         elif witness.kind == "loop" and result.loop:
             ending = result.loop
-        elif addressee in result.reached or result.loss is None:
+        elif addressee in result.reached or not wiring.joined_hosts(sender, addressee):
             ending = None
-        elif wiring.joined_hosts(sender, addressee):
-            ending = result.refused.get(addressee, result.loss)
+        elif result.loss or (witness.is_real and result.dead_ends):
+            ending = self._network.blame(result, addressee)
         else:
             ending = None
         return (ending.kind, ending.place) if ending else _SOUND

@@ -3,6 +3,7 @@
 import re
 
 from winnow.diagnosis.record import Circumstance, Course, Diagnosis
+from winnow.trace.targets.target import AT_ONCE, NEVER
 
 _NEWS = {
     "link-down": "A link that fails",
@@ -33,6 +34,7 @@ _HARMS = {
     "leak": "a leak to another tenant",
     "forbidden": "a route that a rule forbids",
     "no-entry": "a missing flow entry",
+    "not-passed-on": "a frame that the controller does not pass on",
     "drop-entry": "a flow entry that drops frames",
 }
 _COURSES: dict[Course, str] = {
@@ -63,7 +65,7 @@ def sentence_of(diagnosis: Diagnosis) -> str:
     It names only the most informative circumstance. In a minimal trace the bug needs that one, but
     in a long trace it may have been there by chance.
     """
-    is_implied = diagnosis.news.startswith("switch") and diagnosis.invariant != "crash"
+    is_implied = diagnosis.news.startswith("switch") and diagnosis.invariant not in AT_ONCE
     found = [each for each in _CIRCUMSTANCES if each in diagnosis.circumstances]
     telling = (each for each in found if each != "reconnection" or not is_implied)
     when = next((_CIRCUMSTANCES[each] for each in telling), "")
@@ -72,6 +74,9 @@ def sentence_of(diagnosis: Diagnosis) -> str:
         when = "again and again"  # a search packs repetitions together, which makes no race of them
     if diagnosis.invariant == "crash":
         sentence = _of_a_crash(diagnosis, when)
+    elif diagnosis.invariant in AT_ONCE:
+        what = "A forbidden line is logged" if diagnosis.invariant == NEVER else "A thread dies"
+        sentence = f"{what} {when} ({diagnosis.harm})"
     elif diagnosis.harm == "no-master":
         sentence = _OF_MASTERSHIP.get(diagnosis.course, "A switch is never claimed {when}")
         sentence = sentence.format(when=when)

@@ -2,6 +2,7 @@
 its parsed fields, and it is turned back into bytes only to be sent to a controller in a packet-in.
 """
 
+import zlib
 from collections.abc import Iterator
 from struct import pack
 
@@ -15,6 +16,7 @@ from winnow.trace.targets.reach import PLAIN_TRAFFIC
 ETHERNET_HEADER_BYTES = 14
 MAX_VLAN_TAGS = 8
 _MIN_FRAME_BYTES = 60
+_MARK_AT = 54  # where the payload of a TCP segment begins
 _TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_DEI.mask | VLAN_TPID.mask
 _SOURCE_PORT = 49152
 _TCP_SYN = 2
@@ -94,6 +96,18 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
     @property
     def size_bytes(self) -> int:
         return len(self.original) + len(self.inner_tags) + 4 * self.is_tagged
+
+    @property
+    def mark(self) -> bytes:
+        return self.original[_MARK_AT:_MIN_FRAME_BYTES]
+
+    def marked_as(self, name: str) -> "Frame":
+        """Returns a copy of an `ipv4_frame` with a hash of this name at the end of its payload. The
+        mark's words add up to zero, so the frame's checksums stay right.
+        """
+        digest = zlib.crc32(name.encode()).to_bytes(4)
+        original = self.original[:_MARK_AT] + digest + _checksum(digest)
+        return Frame(self.headers, self.inner_tags, original)
 
     def with_field(self, field: Field, value: int) -> "Frame":
         """Returns a copy with the field set, or the frame itself if it has no such header."""

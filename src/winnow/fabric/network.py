@@ -6,9 +6,11 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from math import inf
 
+from winnow.fabric.checking.blame import DeadEnds
 from winnow.fabric.checking.paths import Paths
 from winnow.fabric.checking.reachability import Reachability
-from winnow.fabric.checking.walk import Arrival
+from winnow.fabric.checking.real_frames import HostFlow, RealFrames
+from winnow.fabric.checking.walk import Arrival, Ending, Walk
 from winnow.fabric.frame import Frame
 from winnow.fabric.storms import STORM_WARNING, Storms
 from winnow.fabric.switches.datapath import Effects
@@ -59,6 +61,11 @@ class Network:
         # Edge ports that have just come up. Their hosts sent an ARP before the controller could
         # install any entry for the port, so the next settle makes them send it again.
         self.new_ports: set[Place] = set()
+        self.real_frames = RealFrames(self.wiring, self.switches)
+        # False for a trace that was recorded without that. Its frames then have no marks, and its
+        # losses are blamed by their kinds alone, so that the recorded violation can come back.
+        self.follows_real_frames = True
+        self._dead_ends = DeadEnds(self.wiring)
         self._storms = Storms()
         self._masters: dict[int, int | None] = dict.fromkeys(topology.switches)
         self._replicas = range(replicas)
@@ -107,6 +114,7 @@ class Network:
         effects = self.switches[switch].receive(replica, message, now_s)
         self._absorb(switch, effects)
         if effects.frames:
+            self.real_frames.note_packet_out(switch, effects.frames)
             arrivals = self._cross_links(switch, effects.frames)
             admitted = deque(filter(self._storms.admits, arrivals))
             if len(admitted) < len(arrivals):
@@ -178,9 +186,44 @@ class Network:
         if sender is None or to not in self.wiring.hosts or not self.wiring.is_attached(sender):
             return False
         for traffic in self.reachability.traffic:
-            frame = self.wiring.frame_between(host, to, traffic)
-            self._enter((sender.switch, sender.port, frame), now_s)
+            self._send(HostFlow(host, to, traffic), now_s)
         return True
+
+    def _send(self, flow: HostFlow, now_s: float) -> None:
+        sender = self.wiring.hosts[flow.sender]
+        if self.follows_real_frames:
+            frame = self.real_frames.send(flow)
+            self.revision += 1
+        else:
+            frame = self.wiring.frame_between(flow.sender, flow.addressee, flow.traffic)
+        self._enter((sender.switch, sender.port, frame), now_s)
+
+    def missing_frames(self) -> list[HostFlow]:
+        """The real frames that have not arrived, though they must and a live path is there."""
+        return [
+            each
+            for each in self.real_frames.awaited
+            if each.sender != each.addressee
+            and self.wiring.joined_hosts(each.sender, each.addressee)
+            and self.reachability.expected(each.sender, each.addressee, each.traffic) == "reach"
+        ]
+
+    def send_again(self, flows: Iterable[HostFlow], now_s: float) -> None:
+        for flow in flows:
+            self._send(flow, now_s)
+
+    def give_up_frames(self) -> None:
+        """Forgets the real frames that have not arrived, and what became of them."""
+        self.revision += bool(self.real_frames.awaited)
+        self.real_frames.awaited.clear()
+
+    def blame(self, walk: Walk, addressee: str) -> Ending:
+        """Says where a frame that has missed its addressee went wrong."""
+        if addressee in walk.refused:
+            return walk.refused[addressee]
+        if walk.loss and not self.follows_real_frames:
+            return walk.loss
+        return self._dead_ends.blame(walk, addressee)
 
     def expire(self, now_s: float) -> None:
         """Removes the flow entries whose timeouts have passed, on every switch."""
@@ -244,6 +287,7 @@ class Network:
                 arrivals.append((*far_end, frame))
             elif host := self._attached_host(switch, port):
                 self.frames_received[host.name] += 1
+                self.revision += self.real_frames.note_delivery(host.name, frame)
                 if (answer := self.wiring.answer_of(host, frame)) is not None:
                     arrivals.append((switch, port, answer))
         return arrivals
@@ -269,5 +313,7 @@ class Network:
                 switch, in_port, frame = arrival
                 effects = self.switches[switch].take_frame(in_port, frame, now_s)
                 self._absorb(switch, effects)
+                if effects.messages:
+                    self.real_frames.note_packet_in(frame)
                 copies += len(effects.frames) + len(effects.messages)
                 pending += self._cross_links(switch, effects.frames)

@@ -70,7 +70,7 @@ framing = "opaque"
 
 [check]
 # Add "isolation" if it keeps tenants apart, and "one-master" if it asks for the master role.
-invariants = ["loop", "blackhole", "crash"]
+invariants = ["loop", "blackhole", "crash", "exception"]
 grace = 2.0     # the seconds that it may take to mend a violation
 startup = 30.0  # the seconds that it may take to start
 # warmup = 1.0  # the seconds for which its timers go on setting the network up, as with LLDP

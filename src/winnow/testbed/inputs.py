@@ -16,6 +16,13 @@ def act(testbed: Testbed, line: Line) -> bool:
     Any replica in it must be given by number, and not by a name such as "master". Returns False if
     it changed nothing.
     """
+    changed = _act(testbed, line)
+    if changed:
+        testbed.note_input(line)
+    return changed
+
+
+def _act(testbed: Testbed, line: Line) -> bool:
     network, now_s = testbed.network, testbed.now_s
     match line:
         case Line(do="link-down" | "link-up", a=int(one_end), b=int(other_end)):

@@ -24,6 +24,8 @@ from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.clock.speeds import LONGEST_HURRIED_STEP_S, speeds_for
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
+from winnow.testbed.judging.leaks import LeakWatch
+from winnow.testbed.judging.log_watch import LogWatch
 from winnow.testbed.policy import Moment
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import CommandContext, Member
@@ -31,6 +33,7 @@ from winnow.testbed.processes.process import Process
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.trace.commands import CommandFate, add_fates, fate_of
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
 
 # How long to wait before looking whether the controller is idle: at first, and at most.
@@ -40,6 +43,9 @@ _LOOK_EVERY_S = 0.002
 # skips after a piece of work begin short, and grow to this share of the pause so far, up to a
 # limit.
 _SKIP_SHARE, _LONGEST_SKIP_S = 1 / 8, 0.02
+# For how long a process that has logged a violation may rest before it exits, if that is to count
+# as a crash. The JVM waits for 0.3 s.
+_LAST_WORDS_S = 0.5
 
 
 class Testbed(Deployment):
@@ -74,6 +80,9 @@ class Testbed(Deployment):
         self._next_watch_s = 0.0
         self._hidden_deadlock = ""
         self._changes = 0
+        self.network.follows_real_frames = self.options.follows_real_frames
+        self._log_watch = LogWatch(self.target)
+        self._leak_watch = LeakWatch(self.network, self.target)
         # The invariant of each violation that the run has carried on past, by its kind and place.
         self._overlooked: dict[tuple[str, str], str] = {}
 
@@ -97,6 +106,63 @@ class Testbed(Deployment):
         """Runs one iteration of the loop: it moves the messages that are ready, and if there are
         none, it waits a moment for some, or skips that time.
         """
+        self._turn(longest_s)
+        if self._log_watch.has_seen_any:
+            self._hear_out()
+
+    def _hear_out(self) -> None:
+        """Lets a process that has logged a violation finish its stack, and exit if it is going to.
+        A crash says more, and is reported in that case.
+        """
+        idle_at_s = self.quiet.idle_clock_s + _LAST_WORDS_S
+        latest_s = self.now_s + _LAST_WORDS_S + self.target.check.grace_s
+        while not self.crash and self.quiet.idle_clock_s < idle_at_s and self.now_s < latest_s:
+            self._turn(latest_s - self.now_s)
+        logged = self._log_watch.take_violation()
+        if (logged.witnesses[0].kind, logged.witnesses[0].place) not in self._overlooked:
+            self.crash = self.crash or logged
+
+    def _note_output(self, process: ProcessId, line: str) -> None:
+        super()._note_output(process, line)
+        self._log_watch.saw(process, line)
+        if self._log_watch.may_have_missed(line):
+            self.why_blind = (
+                f"replica {process.machine} logged a line that is too long to be searched for the "
+                "patterns of `never` (log shorter lines)"
+            )
+
+    def note_input(self, line: Line) -> None:
+        if self._seeks_real_leaks:
+            has_rested = self.quiet.rest_s >= self.target.check.grace_s / 2 and self._is_fair()
+            self._leak_watch.note_input(line, self.quiet.idle_clock_s, has_rested)
+
+    def note_sound(self) -> None:
+        """Notes that the network has settled, and has been judged to have no violation."""
+        self.network.give_up_frames()
+        if self._seeks_real_leaks:
+            self._leak_watch.note_settled(self.quiet.idle_clock_s)
+
+    @property
+    def _seeks_real_leaks(self) -> bool:
+        return self.network.follows_real_frames and self.checker.judges("isolation")
+
+    def is_judged(self) -> bool:
+        """Whether it is fair to check the invariants now: a majority of the replicas is healthy,
+        and no control channel is down or slow.
+        """
+        is_hindered = self.cut_channels or self.exchange.conditions.is_slow
+        return not is_hindered and self.has_majority()
+
+    def _is_fair(self) -> bool:
+        return self.is_judged() and not self.exchange.holds_any
+
+    def _judge_real_leaks(self) -> None:
+        leaks = self._leak_watch.leaks(self.quiet.idle_clock_s)
+        leaks = tuple(each for each in leaks if (each.kind, each.place) not in self._overlooked)
+        if leaks:
+            self.crash = self.crash or Violation("isolation", leaks)
+
+    def _turn(self, longest_s: float) -> None:
         poller = self.poller
         if self.tend():
             self.stir()
@@ -281,6 +347,9 @@ class Testbed(Deployment):
             self.poller.flush()
         self.proxy.tend()
         self.datagrams.tend()
+        if network.real_frames.strays and self._seeks_real_leaks and self._is_fair():
+            self._judge_real_leaks()
+        network.real_frames.strays.clear()
         if network.changes != self._changes:
             self._changes, self.changed_s = network.changes, now_s
             self.quiet.wrote()
@@ -497,12 +566,14 @@ class Testbed(Deployment):
 
     @property
     def idle_invariants(self) -> tuple[str, ...]:
-        """The names of the target's own invariants that have judged nothing: their state was never
-        seen, or their command was never run.
+        """The names of the invariants that have judged nothing: the network has no hosts for them,
+        their state was never seen, or their command was never run.
         """
         seen = {each.declared.name for each in self._state_invariants if each.has_had_a_value}
         names = (each.name for each in self.target.check.declared)
-        return tuple(name for name in names if name not in seen | self.commands_tried)
+        # The defaults name the network's invariants even if Winnow has no network to look at.
+        built_in = () if self.target.openflow.own_switches else self.checker.idle_invariants()
+        return *built_in, *(name for name in names if name not in seen | self.commands_tried)
 
     def note_failed_command(self, warning: str) -> None:
         self.failed_commands.append(warning)
@@ -535,7 +606,7 @@ class Testbed(Deployment):
         self._overlooked = {
             fault: invariant
             for fault, invariant in self._overlooked.items()
-            if found and (fault in still or invariant != found.invariant)
+            if invariant in AT_ONCE or (found and (fault in still or invariant != found.invariant))
         }
         news = tuple(each for each in witnesses if (each.kind, each.place) not in self._overlooked)
         return replace(found, witnesses=news) if found and news else None
@@ -546,6 +617,7 @@ class Testbed(Deployment):
         """
         for each in violation.witnesses:
             self._overlooked[each.kind, each.place] = violation.invariant
+        self.network.give_up_frames()
         crashed, self._crashed, self.crash = self._crashed, [], None
         for member in crashed:
             self.supervisor.start(member.machine, member.name)

@@ -102,6 +102,23 @@ _VALUE = re.compile(
 _LIST = re.compile(r"[\[{](?:[^\[\]{}#,]*[#,][^\[\]{}]*)?[\]}]|\bset\(\)|\([#, ]*\)|#(?:, ?#)+")
 
 
+def masked(text: str) -> str:
+    """Replaces what can differ between two runs of one bug, such as numbers and dates, by "#"."""
+    text, count = _VALUE.sub("#", text), 1
+    while count:  # from the innermost list outwards
+        text, count = _LIST.subn("#", text)
+    return text.strip()
+
+
+def frame_in(line: str) -> tuple[str, bool] | None:
+    """The function that a line of a stack names, and whether that is the program's own."""
+    if frame := _PYTHON_FRAME.match(line):
+        return frame["function"], not _PYTHON_LIBRARY.match(frame["file"])
+    if frame := _AT_FRAME.match(line):
+        return frame["function"], not _LIBRARY.match(frame["function"])
+    return None
+
+
 @dataclass
 class _LogEntry:
     at: int  # the index of its line in the log
@@ -119,10 +136,7 @@ class _LogEntry:
     @property
     def name(self) -> str:
         error = self.message or ": ".join(_MESSAGE.findall(self.line)) or self.line
-        error, count = _VALUE.sub("#", error), 1
-        while count:  # from the innermost list outwards
-            error, count = _LIST.subn("#", error)
-        own = error.strip()[:_LONGEST_ERROR] + (f" in {self.function}" if self.function else "")
+        own = masked(error)[:_LONGEST_ERROR] + (f" in {self.function}" if self.function else "")
         return ": ".join([own, *(each.name for each in self.quoted)])
 
 

@@ -115,6 +115,9 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
         return _Likeness.NONE
     if recorded.invariant == "crash":
         return _Likeness.SAME_PLACE if is_same_crash(one, other) else _Likeness.NONE
+    if one.kind == "uncaught":  # its message cannot always be read, and is then left out
+        less, more = sorted((one.place, other.place), key=len)
+        return _Likeness.SAME_PLACE if f"{more}:".startswith(f"{less}:") else _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
         # If a replay leaves out some of a host's moves, its frames go to a different wrong port.

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import AT_ONCE
 
 
 class Hop(Struct, frozen=True, array_like=True):
@@ -49,6 +50,7 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     is_unheard: bool = False
     is_heard_by_minority: bool = False  # only a replica that was cut off heard of the move
     last_words: LastWords | None = None  # of a crash
+    is_real: bool = False  # a host really sent the frame, so the tables alone may not show the harm
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):
@@ -58,6 +60,12 @@ class Violation(Struct, frozen=True, omit_defaults=True):
     after_input: int | None = None
     since_input: int | None = None  # the first input since the settle before that one
     suspects: tuple[str, ...] = ()  # the switches that those inputs named, each as in "switch 7"
+
+    @property
+    def came_at_once(self) -> bool:
+        """Whether it ended its run when it happened, with no `grace`."""
+        is_real_leak = self.invariant == "isolation" and self.witnesses[0].is_real
+        return self.invariant in AT_ONCE or is_real_leak
 
 
 def fault_made_by(line: Line) -> tuple[str, str] | None:

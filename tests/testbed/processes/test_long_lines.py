@@ -48,7 +48,7 @@ def test_replicas_that_disagree_only_at_the_end_of_a_long_line_disagree(
     assert violation and violation.invariant == "agreed"
 
 
-def test_and_those_whose_long_lines_differ_only_in_the_time_agree(tmp_path: Path) -> None:
+def test_replicas_whose_long_lines_differ_only_in_the_time_agree(tmp_path: Path) -> None:
     lines = (f"{time_s} table {ROUTES}" for time_s in ("9.5", "10.5"))
     summary = compared(tmp_path, r"table (?P<routes>.*)", *lines)
     assert not (summary.violation or summary.unjudged or summary.idle_invariants)
@@ -71,12 +71,12 @@ def test_a_run_is_not_called_clean_if_a_state_lies_past_64_kib(tmp_path: Path, l
     assert summary.violation is None and "over 64 KiB" in summary.unjudged
 
 
-def test_nor_is_a_replica_held_to_what_it_said_before_that(tmp_path: Path) -> None:
+def test_a_replica_is_not_held_to_what_it_said_before_a_line_that_was_cut(tmp_path: Path) -> None:
     lines = ("table new", f"table old\n{ROUTES * 10}table new")
     assert compared(tmp_path, r"table (?P<routes>.*)", *lines).violation is None
 
 
-def test_but_a_long_line_about_something_else_costs_no_verdict(tmp_path: Path) -> None:
+def test_a_long_line_about_something_else_costs_no_verdict(tmp_path: Path) -> None:
     summary = compared(tmp_path, r"table (?P<routes>.*)", *[f"table 0\ndump {ROUTES * 10}"] * 2)
     assert not (summary.violation or summary.unjudged)
 
@@ -85,14 +85,13 @@ def test_but_a_long_line_about_something_else_costs_no_verdict(tmp_path: Path) -
     "pattern",
     [r"(?i)TABLE (?P<v>\d)", r"(?P<v>table \d)", r"(?P<v>table|chair) (?P<n>\d)", r"(?:table )+"],
 )
-def test_wherever_the_pattern_has_its_plain_text(pattern: str) -> None:
+def test_a_state_in_the_lost_end_of_a_line_is_noticed(pattern: str) -> None:
     lines: list[str] = []
     LineReader(lines.append).feed(f"dump {ROUTES * 10}\n{ROUTES * 10}table 1\n".encode())
     assert list(map(LinePattern(pattern).may_be_in_the_end_of, lines)) == [False, True]
 
 
-@pytest.mark.xfail(strict=True, reason="to search the whole line could take minutes")
-def test_or_if_it_has_no_plain_text_at_all(tmp_path: Path) -> None:
+def test_a_long_line_costs_no_verdict_if_the_pattern_has_no_plain_text(tmp_path: Path) -> None:
     summary = compared(tmp_path, r"^(?P<term>\d+)$", *[f"7\ndump {ROUTES * 10}"] * 2)
     assert not (summary.violation or summary.unjudged)
 
@@ -103,7 +102,7 @@ def test_a_piece_of_a_value_is_no_state_even_if_it_fits_the_pattern(tmp_path: Pa
     assert summary.violation is None and "over 64 KiB" in summary.unjudged
 
 
-def test_but_a_whole_value_at_the_start_of_such_a_line_is(tmp_path: Path) -> None:
+def test_a_whole_value_at_the_start_of_a_cut_line_is_a_state(tmp_path: Path) -> None:
     lines = (f"table {it} {ROUTES * 10}" for it in "ab")
     assert compared(tmp_path, r"table (?P<routes>\w+)", *lines).violation
 
@@ -115,7 +114,7 @@ def test_long_lines_that_are_no_state_cost_a_loose_pattern_little() -> None:
 
 
 @pytest.mark.parametrize("pattern", ["(?i)LEADER is", "nobody|leader", "leaders? is", "(?i:L)ead"])
-def test_and_no_pattern_is_passed_over_for_that(pattern: str) -> None:
+def test_a_pattern_is_found_at_the_end_of_a_long_line(pattern: str) -> None:
     assert LinePattern(pattern).search(f"{ROUTES} leader is 2")
 
 
@@ -156,7 +155,7 @@ def test_a_crash_whose_line_an_earlier_version_cut_still_comes_back() -> None:
     ],
     ids=["its text is there", "its text is a blank", "any case"],
 )
-def test_nor_does_one_whose_plain_text_cannot_rule_the_line_out(pattern: str, line: str) -> None:
+def test_a_long_line_that_nearly_matches_costs_a_pattern_little(pattern: str, line: str) -> None:
     began_s = time.process_time()
     assert LinePattern(pattern).search(line) is None
     assert time.process_time() - began_s < 0.5
@@ -184,3 +183,23 @@ def test_a_pattern_finds_just_what_python_finds() -> None:
             line = "".join(chance.choices("aab A", k=chance.randrange(9)))
             found, wanted = ours.search(line), pythons.search(line)
             assert (found and found.regs) == (wanted and wanted.regs), (start + rest, line)
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [r"is (?P<v>\w+)", r"(?<=is )(?P<v>\w+)", r"(?P<v>(\d)\2)", r"(?P<v>7{,2})$", r"(?P<v>x)?is"],
+)
+@pytest.mark.parametrize("ending", ["leader is n77", "leader is né77"])
+def test_a_long_line_gives_the_groups_that_python_finds(pattern: str, ending: str) -> None:
+    found, wanted = (
+        LinePattern(pattern).search(ROUTES + ending),
+        re.search(pattern, ROUTES + ending),
+    )
+    assert found and wanted and found.groupdict("") == wanted.groupdict("")
+
+
+@pytest.mark.parametrize("pattern", [r"^(?P<term>\d+)$", r"(?<!old )table (?P<v>\d)", r".*table"])
+def test_a_cut_line_that_is_not_ascii_is_searched_to_its_end(pattern: str) -> None:
+    lines: list[str] = []
+    LineReader(lines.append).feed(f"dumpé {ROUTES * 10}\n".encode())
+    assert not LinePattern(pattern).may_be_in_the_end_of(lines[0])

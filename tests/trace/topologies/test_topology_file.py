@@ -106,3 +106,15 @@ def test_a_faulty_rule_or_subnet_is_refused(
     path.write_text(json.dumps(json.loads(format_topology(load_topology("ring:4"))) | addition))
     with pytest.raises(BadInputError, match=complaint):
         load_topology(str(path))
+
+
+@pytest.mark.parametrize("other", ["office ", "Office", "\u00a0office", "office\u200b", "off ice"])
+def test_a_tenant_that_only_looks_like_another_is_refused(tmp_path: Path, other: str) -> None:
+    hosts = [
+        {"name": f"h{port}", "mac": f"02:00:00:00:00:0{port}", "ip": f"10.0.0.{port}"}
+        | {"switch": 1, "port": port, "tenant": tenant}
+        for port, tenant in ((1, "office"), (2, other))
+    ]
+    (tmp_path / "network.json").write_text(json.dumps({"switches": [1], "hosts": hosts}))
+    with pytest.raises(BadInputError, match=r'network\.json:1: the tenants "office" and '):
+        load_topology(str(tmp_path / "network.json"))

@@ -4,7 +4,7 @@ check, and how long a violation must last before it counts.
 
 import re
 from asyncio import CancelledError
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from winnow.fabric.checking.paths import Misdelivery
 from winnow.fabric.network import Network
@@ -29,6 +29,8 @@ _FATES = {
     "loop": "goes round and round {place}",
     "no-port": "is sent to {place}, which does not exist",
     "no-entry": "matches no entry at {place}",
+    "not-passed-on": "goes to the controller at {place}, and is not passed on",
+    "not-delivered": "does not reach {place}, though the entries lead there (a meter may drop it)",
     "drop-entry": "is dropped by an entry at {place}",
     "ingress-port": "is sent back out of the port that it came in by at {place}, which drops it",
     "dead-port": "is sent to {place}, which is down",
@@ -48,6 +50,7 @@ class Checker:
         self._network = network
         self._names = [*(name for name in INVARIANTS if name in names), *custom]
         self._custom = custom
+        self._has_required_a_delivery = False  # inputs may change the rules as the run goes on
         self._judged_revision = -1
         self._violation: Violation | None = None
 
@@ -58,12 +61,31 @@ class Checker:
             self._judged_revision = self._network.revision
         return self._violation
 
+    def judges(self, name: str) -> bool:
+        return name in self._names
+
+    def idle_invariants(self) -> list[str]:
+        """The built-in invariants that no controller could break in this network.
+
+        That leaves out `isolation` among several hosts that may all reach each other, since it is
+        among the defaults and most networks have one tenant.
+        """
+        hosts = self._network.wiring.hosts
+        has_work = {
+            "one-master": bool(self._network.switches),
+            "loop": len(hosts) > 1,
+            "isolation": len(hosts) > 1,
+            "blackhole": self._has_required_a_delivery or self._network.reachability.requires_any,
+        }
+        return [name for name in self._names if not has_work.get(name, True)]
+
     def keep_only(self, name: str) -> None:
         """Stops checking all invariants but this one, so that no other violation can hide it."""
         self._names = [each for each in self._names if each == name]
         self._judged_revision = -1
 
     def _judge(self) -> Violation | None:
+        self._has_required_a_delivery |= self._network.reachability.requires_any
         for name in self._names:
             if witnesses := self._witnesses_against(name):
                 return Violation(name, witnesses)
@@ -82,15 +104,36 @@ class Checker:
                     for each in network.masterless_switches()[:MAX_WITNESSES]
                 )
             case "loop":
-                return _witnesses(network.paths.loops())
+                return witnesses_of(network.paths.loops())
             case "isolation":
-                return _witnesses(network.paths.leaks())
-            case "blackhole":  # the controller is not to blame if no live path joins the two hosts
-                losses, joined = network.paths.losses(), network.wiring.joined_hosts
-                return _witnesses(each for each in losses if joined(each.sender, each.addressee))
+                return witnesses_of(network.paths.leaks())
+            case "blackhole":
+                by_the_tables = witnesses_of(network.paths.losses(network.blame))
+                return by_the_tables or witnesses_of(_real_losses(network))
         complaint = _ask(name, self._custom[name], NetworkView(network))
         # The numbers are masked, because a replay may meet the same fault at other switches.
         return (Witness("custom", re.sub(r"\d+", "#", complaint), complaint),) if complaint else ()
+
+
+def _real_losses(network: Network) -> Iterator[Misdelivery]:
+    for flow in network.missing_frames():
+        walk = network.real_frames.follow(flow)
+        if flow.addressee in walk.reached or not walk.dead_ends:
+            ending = network.real_frames.unexplained(flow, "not-delivered", flow.addressee)
+        else:
+            ending = network.blame(walk, flow.addressee)
+        yield Misdelivery(flow.sender, flow.addressee, flow.traffic, ending, is_real=True)
+
+
+def real_leaks(network: Network) -> Iterator[Misdelivery]:
+    """Yields the real frames that have wrongly reached another tenant."""
+    frames = network.real_frames
+    for flow, host in frames.strays:
+        addressee = host if flow.traffic == BROADCAST else flow.addressee
+        if not network.reachability.may_overhear(flow.sender, addressee, flow.traffic, host):
+            leak = next((each for each in frames.follow(flow).leaks if each.host == host), None)
+            leak = leak or frames.unexplained(flow, "leak", host)
+            yield Misdelivery(flow.sender, addressee, flow.traffic, leak, is_real=True)
 
 
 def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None:
@@ -105,7 +148,7 @@ def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None
     return complaint
 
 
-def _witnesses(misdeliveries: Iterable[Misdelivery]) -> tuple[Witness, ...]:
+def witnesses_of(misdeliveries: Iterable[Misdelivery]) -> tuple[Witness, ...]:
     """Turns the frames that went wrong into the evidence for a violation.
 
     There is one item for each kind of failure at each place, with the commonest first.
@@ -134,6 +177,7 @@ def _witness(misdeliveries: list[Misdelivery]) -> Witness:
         path=ending.trail.hops(),
         entry="" if ending.rule is None else str(ending.rule),
         addressees=tuple(sorted({addressee for _, addressee in pairs})[:_MAX_ADDRESSEES]),
+        is_real=first.is_real,
     )
 
 

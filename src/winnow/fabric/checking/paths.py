@@ -14,7 +14,7 @@ and have no steps of their own.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 
 from msgspec import Struct
 
@@ -40,6 +40,7 @@ class Misdelivery(Struct, frozen=True, gc=False):
     addressee: str  # for a broadcast, the host that it wrongly reached or missed
     traffic: str
     ending: Ending
+    is_real: bool = False  # a host has sent it
 
 
 class _Source(Struct, eq=False):
@@ -150,13 +151,16 @@ class Paths:
                     ending = ending_at(self._wiring.hosts[name], "forbidden", *result.reached[name])
                     yield _misdelivery(journey, name, ending)
 
-    def losses(self) -> Iterator[Misdelivery]:
-        """Yields the frames that must reach a host, but reach neither it nor a controller."""
+    def losses(self, blame: Callable[[Walk, str], Ending]) -> Iterator[Misdelivery]:
+        """Yields the frames that must reach a host, but reach neither it nor a controller. The
+        controller is not to blame if no live path joins the two hosts.
+        """
         self.refresh(past_loops=True)
+        joined = self._wiring.joined_hosts
         for journey, result in self._suspects.items():
-            for name in journey.must_reach:
-                if result.loss and name not in result.reached:
-                    yield _misdelivery(journey, name, result.refused.get(name, result.loss))
+            for name in journey.must_reach if result.loss else ():
+                if name not in result.reached and joined(journey.source.sender, name):
+                    yield _misdelivery(journey, name, blame(result, name))
 
     def refresh(self, *, past_loops: bool) -> None:
         """Works out again the path of each frame that the recent changes to the network may have

@@ -12,6 +12,8 @@ flooded to the other blue hosts, but does not let red's broadcasts out of their 
 """
 
 from collections.abc import Sequence
+from functools import cached_property
+from itertools import permutations
 
 from winnow.fabric.wiring import Wiring
 from winnow.trace.targets.reach import ANYONE, BROADCAST, Expectation, ReachRule
@@ -37,6 +39,12 @@ class Reachability:
         if self._wiring.is_routed(sender, addressee) or expectation == "block":
             return "either" if within_tenant else "block"
         return expectation
+
+    @cached_property
+    def requires_any(self) -> bool:
+        """Whether some frame must reach some host."""
+        pairs = permutations(self._wiring.hosts, 2)
+        return any(self.expected(*pair, kind) == "reach" for pair in pairs for kind in self.traffic)
 
     def may_overhear(self, sender: str, addressee: str, traffic: str, bystander: str) -> bool:
         """Whether a copy of a frame may reach `bystander`, who is not of the sender's tenant."""

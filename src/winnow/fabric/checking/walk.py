@@ -24,8 +24,8 @@ _MIN_ARRIVALS = 4096
 _ARRIVALS_PER_LINK = 4
 _LOOK_FOR_A_STORM_AT = frozenset(2**power for power in range(7, 16))  # so many arrivals
 
-# A flooded frame has many dead ends. The one that is blamed is the first in this order, since the
-# last few kinds also occur when flooding works as it should.
+# The kinds of dead end, the most telling first. The last few also occur when flooding works as it
+# should. blame.py chooses among a frame's dead ends.
 LOSSES = (
     "dead-link",
     "dead-switch",
@@ -36,13 +36,14 @@ LOSSES = (
     "loop",
     "no-port",
     "no-entry",
+    "not-passed-on",
     "drop-entry",
     "ingress-port",
     "dead-port",
     "empty-port",
     "wrong-host",
 )
-_RANK = {kind: rank for rank, kind in enumerate(LOSSES)}
+RANK = {kind: rank for rank, kind in enumerate(LOSSES)}
 
 
 class Trail(Struct, frozen=True, gc=False):
@@ -68,6 +69,7 @@ class Ending(Struct, frozen=True, gc=False):
     trail: Trail
     rule: Rule | None  # the last flow entry that the copy matched
     host: str = ""  # the host that the copy reached, if any
+    last_switch: int | None = None  # where it ended or was heading, unless it left by an edge port
 
 
 def ending_at(host: Host, kind: str, trail: Trail, rule: Rule | None) -> Ending:
@@ -86,8 +88,11 @@ class Walk(Struct, gc=False):
     to_controller: bool = False
     loop: Ending | None = None
     leaks: list[Ending] = []  # copies that left by the port of another tenant's host
-    # The dead end to blame if the addressee was not reached. None if a controller got a copy.
+    dead_ends: list[Ending] = []
+    # The first dead end of the most telling kind. None if a controller got a copy, since only a
+    # real frame can then show whether it arrives.
     loss: Ending | None = None
+    blamed: dict[int, Ending] = {}  # the answers of blame.py so far, by the addressee's switch
 
 
 def walk(
@@ -103,8 +108,8 @@ def walk(
         frame = wiring.frame_between(sender, addressee, traffic)
         walker = _Walker(wiring, host, wiring.is_routed(sender, addressee, traffic), result)
         walker.run(Trail((host.switch, host.port, frame), None), probe, past_loops)
-    if result.to_controller:
-        result.loss = None
+    if result.dead_ends and not result.to_controller:
+        result.loss = min(result.dead_ends, key=lambda each: RANK[each.kind])
     return result
 
 
@@ -192,12 +197,12 @@ class _Walker(Struct, gc=False):
                     switches = sorted({switch for switch, _, _ in path[earlier:]})
                     place = "switches " + ", ".join(map(str, switches))
                     self.result.loop = Ending("loop", place, trail, sent_by)
-                    self._lose("loop", place, trail, sent_by)
+                    self._lose("loop", place, trail, sent_by, arrival[0])
                     if not past_loops:
                         return
                 continue
             if len(depth_of) >= budget:
-                self._lose("switch-limit", f"switch {arrival[0]}", trail, sent_by)
+                self._drop("switch-limit", trail, sent_by)
                 break
             depth_of[arrival] = depth
             path.append(arrival)
@@ -206,7 +211,9 @@ class _Walker(Struct, gc=False):
             was_ttl_set |= forwarding.sets_ttl
             if forwarding.dropped:
                 rule = None if forwarding.dropped == "no-entry" else forwarding.rule
-                self._lose(forwarding.dropped, f"switch {arrival[0]}", trail, rule)
+                self._drop(forwarding.dropped, trail, rule)
+            elif forwarding.to_controller and not forwarding.exits:
+                self._drop("not-passed-on", trail, forwarding.rule)
             for port, frame in forwarding.exits:
                 if (onward := self._leave(trail, port, frame, forwarding.rule)) is not None:
                     copy = (Trail(onward, trail), depth + 1, forwarding.rule)
@@ -218,7 +225,7 @@ class _Walker(Struct, gc=False):
                 pending = [copy for copy in pending if not storm.puts_off(copy)]
         if storm and storm.spent:
             trail, _, sent_by = storm.spent
-            self._lose("ttl-expired", f"switch {trail.arrival[0]}", trail, sent_by)
+            self._drop("ttl-expired", trail, sent_by)
         if storm and was_ttl_set and self.result.loop is None:
             self.run(start, probe, past_loops=False, may_cut=False)
 
@@ -233,9 +240,9 @@ class _Walker(Struct, gc=False):
         if far_end is not None:
             neighbour, in_port = far_end
             if (link := link_between(switch, neighbour)) in wiring.down_links:
-                self._lose("dead-link", f"link {link[0]}-{link[1]}", trail, rule)
+                self._lose("dead-link", f"link {link[0]}-{link[1]}", trail, rule, neighbour)
             elif neighbour in wiring.down_switches:
-                self._lose("dead-switch", f"switch {neighbour}", trail, rule)
+                self._lose("dead-switch", f"switch {neighbour}", trail, rule, neighbour)
             else:
                 return (neighbour, in_port, frame)
         elif (switch, port) in wiring.down_ports:
@@ -251,7 +258,7 @@ class _Walker(Struct, gc=False):
         result = self.result
         if host.name not in result.reached and host.name not in result.refused:
             # A loss is reported only if no copy reaches the addressee, so this is another host.
-            result.loss = result.loss or ending_at(host, "wrong-host", trail, rule)
+            result.dead_ends.append(ending_at(host, "wrong-host", trail, rule))
             if host.tenant != self.sender.tenant:
                 result.leaks.append(ending_at(host, "leak", trail, rule))
         if why := self.wiring.why_refused(host, frame, self.is_routed):
@@ -259,10 +266,11 @@ class _Walker(Struct, gc=False):
         else:
             result.reached.setdefault(host.name, (trail, rule))
 
-    def _lose(self, kind: str, place: str, trail: Trail, rule: Rule | None) -> None:
-        """Notes that a copy of the frame was lost, and where.
+    def _drop(self, kind: str, trail: Trail, rule: Rule | None) -> None:
+        switch = trail.arrival[0]
+        self._lose(kind, f"switch {switch}", trail, rule, switch)
 
-        Only the most telling loss is kept, which is the one whose kind comes first in LOSSES.
-        """
-        if self.result.loss is None or _RANK[kind] < _RANK[self.result.loss.kind]:
-            self.result.loss = Ending(kind, place, trail, rule)
+    def _lose(
+        self, kind: str, place: str, trail: Trail, rule: Rule | None, last_switch: int | None = None
+    ) -> None:
+        self.result.dead_ends.append(Ending(kind, place, trail, rule, last_switch=last_switch))

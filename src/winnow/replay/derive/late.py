@@ -31,7 +31,6 @@ from winnow.replay.history import Burst, Habits, History, Wave
 from winnow.trace.events import Connection, Fate, Message, Node, Outcome, Trace
 from winnow.trace.scenarios.lines import WAVE_S, Selector
 from winnow.trace.scenarios.openflow_types import full_type_of, type_of
-from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Witness
 
 # A replica may be taking several switches over at once, and any of them may be the one.
@@ -47,7 +46,7 @@ def unanswered(trace: Trace, burst: list[Mark], habits: Habits) -> tuple[Edge, .
     It probably read that message before the answers to its requests, and holding them repeats that.
     """
     violation, inputs = trace.summary.violation, burst[:-1]
-    if not (violation and violation.invariant in AT_ONCE and inputs):
+    if not (violation and violation.invariant == "crash" and inputs):
         return ()
     # What came before the last input had been read by then, or the input would have waited.
     last, records = inputs[-1], trace.records[inputs[-1].position :]

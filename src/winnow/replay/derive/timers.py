@@ -25,7 +25,6 @@ from winnow.replay.history import Habits
 from winnow.trace.events import Message, Trace
 from winnow.trace.scenarios.kinds import touched_by
 from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, type_of
-from winnow.trace.targets.target import AT_ONCE
 
 # If all the long waits of a trace add up to at most this many times `grace`, all are kept.
 _WAITS_KEPT_IN_GRACES = 2
@@ -132,7 +131,7 @@ def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
     grace_s, violation = trace.header.target.check.grace_s, trace.summary.violation
     if not (violation and marks[1:]):
         return Onset()
-    is_crash = violation.invariant in AT_ONCE
+    is_crash = violation.came_at_once
     known_s = trace.summary.seconds if is_crash else trace.summary.late_violation_s
     end_s = known_s or _onset_s(trace, *marks[-2:])
     inputs = {mark.number: mark for mark in reversed(marks) if mark.number is not None}

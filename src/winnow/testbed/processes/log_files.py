@@ -5,19 +5,21 @@ import os
 import re
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from itertools import groupby
+from functools import cached_property
 from pathlib import Path
-from re import _compiler, _parser  # type: ignore[attr-defined]
 from typing import Any, BinaryIO
 
-from winnow.trace.crashes import SHORTENED_LINE
+import re2  # type: ignore[import-untyped]
+import regex  # type: ignore[import-untyped]
 
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
 _MAX_LINE_BYTES = 64 << 10
 _MAX_KEPT_BYTES = 1 << 20  # of a longer line, to tell whether a state may have been in its end
 _READ_BYTES = 1 << 20
 _HEAD_BYTES = 64 << 10  # how much of a log file is watched for being overwritten
-_ONE_CHARACTER = (_parser.ANY, _parser.IN, _parser.LITERAL, _parser.NOT_LITERAL)
+_LONGEST_SHORT_LINE = 1000  # on which even a pattern that begins with ".*" takes a millisecond
+_LONGEST_SEARCH_S = 0.5
+_READ_OTHERWISE_BY_RE2 = re.compile(r"\{,|\[:")
 
 
 class CutLine(str):
@@ -49,69 +51,55 @@ def is_cut(line: str) -> bool:
     return isinstance(line, CutLine)
 
 
-def _compile_for_long_lines(pattern: str) -> re.Pattern[str]:
-    """Gives a pattern that finds the same, but does not try one run of characters again and again.
-
-    A pattern that begins as ".*" or "[a-z]+" does, and fails at the start of a run, fails all along
-    that run too. So it is made to look behind it, which takes the square out of its time.
-    """
-    parts = tree = _parser.parse(pattern)
-    while parts and parts[0][0] is _parser.SUBPATTERN:
-        parts = parts[0][1][-1]
-    is_repeat = parts and parts[0][0] in (_parser.MAX_REPEAT, _parser.MIN_REPEAT)
-    if is_repeat and "GROUPREF" not in repr(tree):
-        _, most, body = parts[0][1]
-        is_one_character = len(body) == 1 and body[0][0] in _ONE_CHARACTER
-        if is_one_character and most is _parser.MAXREPEAT:
-            parts.insert(0, (_parser.ASSERT_NOT, (-1, body)))
-    compiled: re.Pattern[str] = _compiler.compile(tree)
-    return compiled
-
-
-def _has_plain_text(line: str, parts: Any, flags: int) -> bool:
-    """Whether a line has the plain text that every match of a parsed pattern must have."""
-    for kind, run in groupby(parts, key=lambda part: part[0]):
-        details = [detail for _, detail in run]
-        if kind is _parser.LITERAL:
-            text = re.escape("".join(map(chr, details)))
-            has_it = bool(re.search(text, line, flags & re.IGNORECASE))
-        elif kind is _parser.SUBPATTERN:
-            has_it = all(_has_plain_text(line, it, flags | added) for _, added, _, it in details)
-        elif kind is _parser.BRANCH:
-            has_it = all(any(_has_plain_text(line, it, flags) for it in of) for _, of in details)
-        elif kind in (_parser.MAX_REPEAT, _parser.MIN_REPEAT):
-            has_it = all(_has_plain_text(line, it, flags) for least, _, it in details if least)
-        else:
-            has_it = True
-        if not has_it:
-            return False
-    return True
-
-
 class LinePattern:
-    """A target's regular expression for the lines of a log."""
+    """A target's regular expression for the lines of a log, in Python's syntax.
+
+    Python's own engine can take minutes to fail on a long line. So such a line goes to RE2, which
+    takes linear time. RE2 lacks lookarounds and backreferences, and its classes such as \\w have
+    only ASCII. Where that matters, the line goes to `regex`, which can be given a time limit.
+    """
 
     def __init__(self, pattern: str) -> None:
-        self._pattern = _compile_for_long_lines(pattern)
-        self._parts = _parser.parse(pattern)
+        self._pattern = re.compile(pattern)
 
-    def _may_be_in(self, line: str) -> bool:
-        return _has_plain_text(line, self._parts, self._pattern.flags)
+    @cached_property
+    def _linear(self) -> Any:
+        options = re2.Options()
+        options.log_errors = False
+        with suppress(re2.error):
+            if not _READ_OTHERWISE_BY_RE2.search(self._pattern.pattern):
+                return re2.compile(self._pattern.pattern, options)
+        return None
+
+    def _search(self, text: str) -> Any:
+        if len(text) <= _LONGEST_SHORT_LINE:
+            return self._pattern.search(text)
+        if text.isascii() and self._linear:
+            return self._linear.search(text)
+        return regex.search(self._pattern.pattern, text, timeout=_LONGEST_SEARCH_S)
 
     def search(self, line: str) -> re.Match[str] | None:
         """Finds the pattern in a line, unless the line's lost end may have changed its groups."""
-        # A pattern may take seconds to fail on a long line, so its plain text is looked for first.
-        if len(line) > SHORTENED_LINE and not self._may_be_in(line):
-            return None
-        found = self._pattern.search(line)
-        if found and isinstance(line, CutLine) and self._pattern.groupindex:
-            uncut = self._pattern.match(line.whole, found.start()) if line.whole else None
+        with suppress(TimeoutError):
+            found: re.Match[str] | None = self._search(line)
+            if not (found and isinstance(line, CutLine) and self._pattern.groupindex):
+                return found
+            uncut = line.whole and self._search(line.whole)
             return found if uncut and uncut.groupdict() == found.groupdict() else None
-        return found
+        return None
+
+    def is_in(self, line: str) -> bool | None:
+        """Whether the whole line has the pattern, or None if it is too long to tell."""
+        whole = line.whole if isinstance(line, CutLine) else line
+        with suppress(TimeoutError):
+            if self._search(whole or line):
+                return True
+            return None if whole is None else False
+        return None
 
     def may_be_in_the_end_of(self, line: str) -> bool:
-        """Whether a line in which the pattern was not found may have had it, before it was cut."""
-        return isinstance(line, CutLine) and (line.whole is None or self._may_be_in(line.whole))
+        """Whether a line in which `search` found nothing may have the pattern all the same."""
+        return len(line) > _LONGEST_SHORT_LINE and self.is_in(line) is not False
 
 
 class _Tripwire:

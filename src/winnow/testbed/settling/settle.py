@@ -16,12 +16,12 @@ from dataclasses import dataclass
 from math import inf
 from typing import NoReturn
 
-from winnow.fabric.wiring import Place
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.declared.judges import build_recorded_judges
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling.grace import GraceClock
+from winnow.testbed.settling.hosts import Hosts
 from winnow.testbed.testbed import Testbed
 from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.violation import Violation
@@ -73,6 +73,8 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
 
     testbed.run_until(is_decided, limit_s)
     _require_alive(testbed)
+    if testbed.crash:  # it lives, but has logged a violation
+        return Settled(testbed.crash)
     if_slow = "if it is only slow, raise `startup` under [check]"
     # A process that has not been started is only waiting for another, so that other one is shown.
     for member in sorted(testbed.supervisor.unready(), key=lambda each: each.is_due):
@@ -134,13 +136,14 @@ def settle(
     clock = GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
-    newcomers, age = _Newcomers(testbed), _ViolationAge(testbed)
+    hosts, age = Hosts(testbed), _ViolationAge(testbed)
     has_commands = any(each.command for each in testbed.target.check.declared)
     looked_at, has_seemed_sound = None, False
     violated_since_s = sound_since_s = seen_s = next_check_s = 0.0
     while not testbed.crash:
         if clock.is_exhausted():
-            standing = violation if age.has_had_its_chance(clock) else None
+            stands = violation and hosts.have_given_up(violation, clock.elapsed_s())
+            standing = violation if stands and age.has_had_its_chance(clock) else None
             return Settled(standing, was_starved=True, unjudged=_STARVED)
         testbed.run_once()
         elapsed_s = clock.elapsed_s()
@@ -149,14 +152,14 @@ def settle(
         is_quiet = is_still and testbed.quiet.pause_s >= quiet_s
         if not (is_quiet or elapsed_s >= min(grace_s, testbed.target.check.grace_s) / 2):
             continue
-        if newcomers.announce(elapsed_s, is_violated=violation is not None):
+        if hosts.speak(elapsed_s, is_violated=violation is not None):
             continue
         if looked_at != (situation := _situation(testbed)):
             if elapsed_s < next_check_s:
                 continue
             looked_at = situation
             checked_s = testbed.poller.stalls.checked_s
-            found = testbed.find_violation() if is_judged(testbed) else None
+            found = testbed.find_violation() if testbed.is_judged() else None
             # A slow check uses up none of `grace`, so the controller must get time between two.
             took_s = testbed.poller.stalls.checked_s - checked_s
             next_check_s = elapsed_s + min(took_s, testbed.target.check.grace_s / 2)
@@ -182,7 +185,8 @@ def settle(
                     unjudged = obstacle(Reason.DISCONNECTED, _why_cold(testbed))
                 if not unjudged and probes:
                     unjudged = obstacle(Reason.HANG, work.why_stuck())
-                if not unjudged and is_judged(testbed):
+                if not unjudged and testbed.is_judged():
+                    testbed.note_sound()
                     return _judge_by_commands(testbed, clock, grace_s)
                 if not unjudged or elapsed_s >= patience_s:
                     return Settled(None, unjudged=unjudged or _why_dead(testbed))
@@ -190,6 +194,7 @@ def settle(
             sound_since_s = elapsed_s
             fair_s = testbed.target.check.grace_s / 2
             is_late = elapsed_s >= max(grace_s, violated_since_s + fair_s)
+            is_late &= hosts.have_given_up(violation, elapsed_s)
             if is_late and age.has_had_its_chance(clock):
                 if testbed.proxy.has_waiting_calls:
                     return Settled(None, unjudged=_CALL_WAITS)
@@ -255,15 +260,11 @@ def is_violated(testbed: Testbed) -> bool:
     """Whether an invariant is violated at this moment, though the controller may be about to mend
     it.
     """
-    return is_judged(testbed) and testbed.find_violation() is not None
+    return testbed.is_judged() and testbed.find_violation() is not None
 
 
 def is_judged(testbed: Testbed) -> bool:
-    """Whether it is fair to check the invariants now: a majority of the replicas is healthy, and no
-    control channel is down or slow.
-    """
-    is_hindered = testbed.cut_channels or testbed.exchange.conditions.is_slow
-    return not is_hindered and testbed.has_majority()
+    return testbed.is_judged()
 
 
 def _lacks_master(testbed: Testbed) -> bool:
@@ -330,40 +331,6 @@ class _ViolationAge:
         idle_s = self._testbed.quiet.idle_clock_s - self._idle_then_s
         is_content = elapsed_s - self._since_s >= fair_s and idle_s >= _KEEPS_UP_IDLE_SHARE * fair_s
         return is_content or elapsed_s - clock.upset_at_s >= fair_s
-
-
-class _Newcomers:
-    """Makes the hosts on newly added ports repeat their ARP, at a time when the controller can hear
-    it.
-
-    They first do so when the controller has gone quiet. A controller may wait for a timer before it
-    opens a port, so they go on repeating it for as long as an invariant is violated.
-    """
-
-    def __init__(self, testbed: Testbed) -> None:
-        self._testbed = testbed
-        self._ports: set[Place] = set()
-        self._due_s = 0.0
-
-    def announce(self, elapsed_s: float, is_violated: bool) -> bool:
-        """Has the hosts on newly added ports send their ARP again, if that is due.
-
-        Returns whether any did.
-        """
-        testbed, network = self._testbed, self._testbed.network
-        is_again = bool(self._ports) and is_violated and elapsed_s >= self._due_s
-        if not (is_again or network.new_ports) or not is_judged(testbed):
-            return False
-        fresh = {place for place in network.new_ports if network.is_up(place[0])}
-        if not (is_again or fresh):
-            return False
-        network.new_ports -= fresh
-        self._ports |= fresh
-        self._due_s = elapsed_s + testbed.target.check.grace_s / 4
-        network.announce_hosts(self._ports, testbed.now_s)
-        testbed.exchange.send_from_switches(testbed.recording.next_position - 1)
-        testbed.quiet.restart()
-        return True
 
 
 class _WorkWatch:

@@ -3,6 +3,7 @@
 import ipaddress
 import json
 import re
+import unicodedata
 from itertools import pairwise
 from pathlib import Path
 
@@ -36,6 +37,7 @@ def load_topology(spec: str) -> Topology:
     try:
         topology = convert(document, Topology)
         check_topology(topology)
+        _check_tenants(topology)
         if not topology.switches:
             raise FlawError(("switches",), "there are no switches (list at least one)")
     except FlawError as flaw:
@@ -101,6 +103,23 @@ def check_topology(topology: Topology) -> None:
         check_choice(rule.sender, names, "{} is no host or tenant", ("reach", index, "from"))
         check_choice(rule.to, names, "{} is no host or tenant", ("reach", index, "to"))
         check_traffic(rule.traffic, ("reach", index, "traffic"))
+
+
+def _check_tenants(topology: Topology) -> None:
+    """Refuses two tenants whose names look the same, since no frame between them would be required.
+
+    Only a file is checked for that. A stored trace keeps the tenants with which it was recorded.
+    """
+    spellings: dict[str, str] = {}
+    for index, host in enumerate(topology.hosts):
+        folded = unicodedata.normalize("NFKC", host.tenant).casefold()
+        visible = "".join(each for each in folded if each.isprintable() and each != " ")
+        if (first := spellings.setdefault(visible, host.tenant)) != host.tenant:
+            raise FlawError(
+                ("hosts", index, "tenant"),
+                f"the tenants {json.dumps(first)} and {json.dumps(host.tenant)} differ only in "
+                "spaces, case or invisible characters (spell them alike, or rename one)",
+            )
 
 
 def _check_addresses(topology: Topology) -> None:

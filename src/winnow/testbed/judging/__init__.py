@@ -1,0 +1,1 @@
+"""Finds the violations of a running controller: in the network, and in what it logs."""

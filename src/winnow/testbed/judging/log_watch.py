@@ -1,0 +1,70 @@
+"""Judges what the controller logs, for the invariants `exception` and `never`. No I/O."""
+
+from dataclasses import dataclass
+
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.judging.uncaught import begins_a_death, read_uncaught
+from winnow.testbed.processes.log_files import LinePattern
+from winnow.trace.crashes import SHORTENED_LINE, masked
+from winnow.trace.targets.target import NEVER, Target
+from winnow.trace.violation import Violation, Witness
+
+_MOST_LINES = 5000  # of one stack
+_LONGEST_QUOTE = 300
+
+
+@dataclass
+class _LogSighting:
+    invariant: str
+    process: ProcessId
+    lines: list[str]  # the offending one, and those that the process has logged since
+
+
+class LogWatch:
+    def __init__(self, target: Target) -> None:
+        self._seeks_exceptions = "exception" in target.check.invariants
+        self._forbidden = [LinePattern(pattern) for pattern in target.check.never or ()]
+        self._names_processes = bool(target.processes)
+        self._last_lines: dict[ProcessId, str] = {}
+        self._sighting: _LogSighting | None = None
+
+    @property
+    def has_seen_any(self) -> bool:
+        return self._sighting is not None
+
+    def saw(self, process: ProcessId, line: str) -> None:
+        sighting = self._sighting
+        if sighting and sighting.invariant == "exception":
+            if sighting.process == process and len(sighting.lines) < _MOST_LINES:
+                sighting.lines.append(line)
+        elif self._seeks_exceptions and (lines := self._announcement(process, line)):
+            self._sighting = _LogSighting("exception", process, lines)
+        elif not sighting and any(each.is_in(line) for each in self._forbidden):
+            self._sighting = _LogSighting(NEVER, process, [line])
+
+    def _announcement(self, process: ProcessId, line: str) -> list[str]:
+        before, self._last_lines[process] = self._last_lines.get(process, ""), line
+        if begins_a_death(line):
+            return [line]
+        return [before, line] if before.endswith(":") and begins_a_death(before, line) else []
+
+    def may_have_missed(self, line: str) -> bool:
+        """Whether this line was too long to be searched for a forbidden pattern."""
+        return any(each.is_in(line) is None for each in self._forbidden)
+
+    def take_violation(self) -> Violation:
+        """Describes what was seen, and watches on. Call it once the stack has been printed."""
+        sighting, self._sighting = self._sighting, None
+        assert sighting
+        self._last_lines.clear()
+        who, prefix = f"replica {sighting.process.machine}", ""
+        if self._names_processes:
+            who, prefix = f"process {sighting.process.name} of {who}", f"{sighting.process.name}: "
+        if sighting.invariant == NEVER:
+            line = sighting.lines[0].strip()[:SHORTENED_LINE]
+            kind, place = "forbidden-line", masked(line)[:_LONGEST_QUOTE]
+            text = f"{who} logged a line that `never` forbids: {line[:_LONGEST_QUOTE]}"
+        else:
+            error, place = read_uncaught(sighting.lines)
+            kind, text = "uncaught", f"a thread or task of {who} died of an exception: {error}"
+        return Violation(sighting.invariant, (Witness(kind, prefix + place, text),))

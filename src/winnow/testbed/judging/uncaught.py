@@ -1,0 +1,94 @@
+"""Recognises in a log that a thread or task has died of an uncaught exception, and names it.
+
+Every runtime announces such a death in words of its own. A stack without them is no sign of one,
+since programs also log the exceptions that they have caught. tests/testbed/judging/logs has a real
+log for each pattern here.
+"""
+
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from winnow.trace.crashes import frame_in, masked
+
+_DEATHS = (
+    r'Exception in thread \\?"[^"]{0,200}" ',  # the JVM
+    r"Exception occurred from thread .*",  # ZooKeeper's own handler
+    r"Exception in thread .{1,200}:(?:$|\\n|Traceback)",  # Python's `threading`
+    r"Exception ignored in thread started by",  # `_thread`
+    r"Process [\w:-]{1,200}:$",  # `multiprocessing`, if a traceback follows
+    r"Task exception was never retrieved",  # asyncio
+    r"Exception in callback [\w.<>]{1,200}\(",
+    r"Unhandled exception in client_connected_cb",
+    r"Fatal error: protocol\.\w{1,20}\(\) call failed",
+    r"hub: uncaught exception: ",  # Ryu and os-ken
+    r"HubThread uncaught exception: ",
+    r'/eventlet/hubs/\w{1,20}\.py\\?", line \d{1,6}, in (?:fire_timers|wait)\b',
+    r", in gevent\._gevent_cgreenlet\.Greenlet\.run",
+    r"Unhandled error in Deferred:",  # Twisted
+    r"thread '[^']{1,200}' (?:\(\d{1,20}\) )?panicked at ",  # Rust
+    r"terminated with exception \(report_on_exception is true\):",  # Ruby
+    r"Thread \d{1,20} terminated abnormally: ",  # Perl
+    r"UnhandledPromiseRejectionWarning: ",  # Node.js
+    r"Error in process <[\d.]{1,30}> (?:on node \S{1,200} )?with exit value:",  # Erlang
+)
+_DEATH = re.compile("|".join(_DEATHS))
+_TRACEBACK = "Traceback (most recent call last):"
+# Threads that die at once write over each other, as in "KeyErrorKeyError: : 57".
+_PYTHON_ERROR = re.compile(r"(?:[\w<>]+\.)*[A-Z]\w*?(?:Error|Exception)|[\w.<>]+(?=: |$)")
+# Rust's file would be masked together with its line, and Erlang's reason together with its tuple.
+_NOT_TO_BE_MASKED_WITH = re.compile(r"(?<=\.rs):\d+:\d+|^\{+")
+_LONGEST_LINE = 1000
+_LONGEST_ERROR = 200
+
+
+class Uncaught(NamedTuple):
+    error: str  # as it was printed
+    name: str  # the same in each run of one bug, such as "KeyError in poll: no port #"
+
+
+def begins_a_death(line: str, next_line: str | None = None) -> bool:
+    """Whether a thread's death is announced here. Some lines show that only with the next one."""
+    found = _DEATH.search(line)
+    return found is not None and (not found[0].startswith("Process ") or next_line == _TRACEBACK)
+
+
+def read_uncaught(log: Sequence[str]) -> Uncaught:
+    """Names the exception of the death that is announced in the first of these lines."""
+    found = _DEATH.search(log[0])
+    assert found
+    is_alone = sum(len(_DEATH.findall(line)) for line in log) == 1
+    lines = [log[0][found.end() :], *log[1:]]
+    if "\\n  File " in lines[0] or "\\n\\tat " in lines[0]:  # one line of JSON quotes the stack
+        quoted = re.sub(r'(?<!\\)"', "\n", lines[0])
+        lines = quoted.replace('\\"', '"').replace("\\t", "\t").replace("\\n", "\n").split("\n")
+    lines = [line[:_LONGEST_LINE] for line in lines if line.strip()]
+    if any(line.lstrip(" |").startswith('File "') for line in lines[: None if not is_alone else 8]):
+        return _of_python(lines, is_alone)
+    # Rust ends its first line with the place, and has the message in the next.
+    error = " ".join(lines[: 2 if lines and lines[0].endswith(":") else 1]) or log[0]
+    frames = [frame for line in _indented(lines[1:]) if (frame := frame_in(line))]
+    where = next((f" in {function}" for function, is_own in frames if is_own), "")
+    name = masked(_NOT_TO_BE_MASKED_WITH.sub("", error))
+    return Uncaught(error[:_LONGEST_ERROR], name[:_LONGEST_ERROR] + where)
+
+
+def _indented(lines: Sequence[str]) -> Sequence[str]:
+    return lines[: next((at for at, line in enumerate(lines) if not line[0].isspace()), None)]
+
+
+def _of_python(lines: Sequence[str], is_alone: bool) -> Uncaught:
+    """Reads the first traceback. Several that are printed at once are mixed up, even within a line.
+    So each frame counts where it first appears, and the error's message is then left out.
+    """
+    frames: dict[str, tuple[str, bool]] = {}
+    for line in lines:
+        line = line.removeprefix("  | ")
+        if frame := frame_in(line):
+            frames.setdefault(line, frame)
+        elif frames and (kind := _PYTHON_ERROR.match(line)):
+            innermost_first = reversed(frames.values())
+            function, _ = max(innermost_first, key=lambda frame: frame[1])
+            message = masked(line[kind.end() :])[:_LONGEST_ERROR] if is_alone else ""
+            return Uncaught(line[:_LONGEST_ERROR], f"{kind[0]} in {function}{message}")
+    return Uncaught("its traceback is cut short", "")

@@ -1,0 +1,121 @@
+"""The invariants `exception` and `never`.
+
+The files under logs/ are what real runtimes printed. Only the folders in their paths were changed.
+"""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.judging.bridges import CHANGE, bridge, fault_of, run
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.judging.log_watch import LogWatch
+from winnow.testbed.processes.log_files import LineReader
+from winnow.trace.errors import BadInputError
+from winnow.trace.sameness import same_violation
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import Check, Target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.violation import Violation
+
+LOGS = Path(__file__).with_name("logs")
+NAMES = {
+    "erlang": "badkey,#},",
+    "java-chained": "java.lang.IllegalStateException: cannot poll in App.lambda$main$0",
+    "java-thread": "java.util.NoSuchElementException in App.poll",
+    "node": "TypeError: Cannot read properties of undefined (reading #) in poll",
+    "perl": "no port # at poll.pl line #",
+    "python-many-threads": "KeyError in poll",
+    "ruby": "# #: key not found: # (KeyError)",
+    "rust": "poll.rs: index out of bounds: the len is # but the index is #",
+    "twisted": "builtins.KeyError in poll: #",
+    "zookeeper": "java.util.NoSuchElementException in App.poll",
+}
+
+
+def judged(log: str, *never: str) -> Violation | None:
+    watch = LogWatch(Target(check=Check(never=never)))
+    LineReader(lambda line: watch.saw(ProcessId(0, "controller"), line)).feed(log.encode())
+    return watch.take_violation() if watch.has_seen_any else None
+
+
+def died(name: str) -> str:
+    return (LOGS / "died" / f"{name}.txt").read_text()
+
+
+@pytest.mark.parametrize("name", sorted(each.stem for each in LOGS.glob("died/*")))
+def test_a_death_is_named_by_its_error_whatever_else_is_logged(name: str) -> None:
+    violation = judged(f"leader is 2\n{died(name)}ERROR no answer from peer 1\n")
+    assert violation and violation.invariant == "exception"
+    assert violation.witnesses[0].place == NAMES.get(name, "KeyError in poll: #")
+
+
+@pytest.mark.parametrize("path", sorted(LOGS.glob("survived/*")), ids=lambda path: path.stem)
+def test_an_exception_that_was_caught_and_logged_is_no_death(path: Path) -> None:
+    assert judged(f"Process list:\n1 poller\n{path.read_text()}") is None
+
+
+def test_deaths_are_the_same_if_their_errors_and_functions_are() -> None:
+    def is_same(log: str) -> bool:
+        recorded, seen = judged(died("python-thread")), judged(log)
+        assert recorded and seen
+        return same_violation(recorded, seen) and same_violation(seen, recorded)
+
+    assert is_same(died("python-many-threads"))
+    assert is_same(died("python-thread").replace("7", "12"))
+    assert not is_same(died("python-thread").replace("KeyError", "ValueError"))
+    assert not is_same(died("python-thread").replace("KeyError: 7", "KeyError: no lease"))
+    assert not is_same(died("python-many-threads").replace("poll", "poll_ports"))
+
+
+@pytest.mark.parametrize("bug", ["thread-dies", "task-dies", "thread-dies-at-once"])
+def test_a_death_in_a_process_that_lives_on_is_a_violation(tmp_path: Path, bug: str) -> None:
+    fault = fault_of(run(tmp_path, bridge(BUG=bug), CHANGE))
+    assert fault == ("exception", "uncaught", "KeyError in renew_lease: #")
+
+
+def test_a_death_that_ends_the_process_is_a_crash(tmp_path: Path) -> None:
+    violation = run(tmp_path, bridge(BUG="dies-with-its-thread"), CHANGE).violation
+    assert violation and violation.invariant == "crash"
+
+
+def test_a_target_that_lists_its_invariants_without_exception_bears_one(tmp_path: Path) -> None:
+    target = replace(bridge(BUG="thread-dies"), check=Check(("crash", "blackhole")))
+    assert fault_of(run(tmp_path, target, CHANGE)) is None
+
+
+@pytest.mark.parametrize("bug", ["complains", ""])
+def test_a_forbidden_line_is_a_violation(tmp_path: Path, bug: str) -> None:
+    fault = fault_of(run(tmp_path, bridge(never=("panic", "^ERROR"), BUG=bug), CHANGE))
+    assert fault == (("never", "forbidden-line", "ERROR: lease # is inconsistent") if bug else None)
+
+
+def test_a_forbidden_line_in_a_log_file_is_a_violation(tmp_path: Path) -> None:
+    target = bridge(never=("^ERROR",), BUG="complains")
+    command = ("sh", "-c", '"$@" >> {state_dir}/log', "sh", *target.command)
+    summary = run(tmp_path, replace(target, command=command, logs=("{state_dir}/log",)), CHANGE)
+    assert summary.violation and summary.violation.invariant == "never"
+
+
+def test_a_forbidden_word_is_found_far_into_a_long_line() -> None:
+    assert judged("route " * 50_000 + "corrupt\n", "corrupt")
+
+
+def test_forbidden_lines_are_the_same_if_only_their_values_differ() -> None:
+    lines = ("Mon 09:00 ERROR no port 7", "Tue 10:30 ERROR no port 12", "Mon 09:00 ERROR no lease")
+    first, again, other = (judged(f"{line}\n", "ERROR") for line in lines)
+    assert first and again and other
+    assert same_violation(first, again) and not same_violation(first, other)
+
+
+@pytest.mark.parametrize(("pattern", "why"), [("(", "no regular expression"), ("a|", "empty line")])
+def test_a_useless_pattern_is_refused(tmp_path: Path, pattern: str, why: str) -> None:
+    (tmp_path / "target.toml").write_text(f'command = ["true"]\n[check]\nnever = ["{pattern}"]\n')
+    with pytest.raises(BadInputError, match=rf"target\.toml:3: .*{why}"):
+        load_target(tmp_path)
+
+
+def test_a_stored_build_is_the_same_as_its_file_though_the_defaults_have_grown() -> None:
+    stored = Check(("crash", "one-master", "loop", "isolation", "blackhole"))
+    assert build_of(Target(name="toy", check=stored)) == build_of(Target(name="toy"))

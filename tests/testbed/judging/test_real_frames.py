@@ -1,0 +1,120 @@
+"""`blackhole` and `isolation` also go by what becomes of the frames that hosts really send."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.judging.bridges import CHANGE, REBOOT, SEND, SETTLE, TREE, bridge, fault_of, run
+from winnow.replay.driver import Replayer
+from winnow.trace.file import read_trace
+from winnow.trace.topologies.topology import Link
+
+RED_LEAVES = {"do": "host-move", "host": "red2", "switch": 3, "port": 4}
+BLUE_FOLLOWS = {"do": "host-move", "host": "blue2", "switch": 3, "port": 2}
+DESIGNS = ["by-routes", "by-copies", "by-ports", "by-packet-outs", "hop-by-hop"]
+
+
+@pytest.mark.parametrize("design", DESIGNS)
+def test_an_empty_switch_is_blamed_however_the_others_forward(tmp_path: Path, design: str) -> None:
+    target = bridge("blackhole", FORWARDS=design, BUG="forgets-reboots")
+    assert fault_of(run(tmp_path, target, *REBOOT, SEND)) == ("blackhole", "no-entry", "switch 1")
+
+
+@pytest.mark.parametrize("design", DESIGNS)
+def test_a_frame_that_is_lost_during_a_reboot_is_sent_again(tmp_path: Path, design: str) -> None:
+    assert fault_of(run(tmp_path, bridge("blackhole", FORWARDS=design), *REBOOT, SEND)) is None
+
+
+def test_a_frame_that_the_controller_gets_and_ignores_is_lost(tmp_path: Path) -> None:
+    target = bridge("blackhole", FORWARDS="by-packet-outs", BUG="ignores-the-root")
+    assert fault_of(run(tmp_path, target, SEND)) == ("blackhole", "not-passed-on", "switch 1")
+
+
+@pytest.mark.parametrize(("each_hop_s", "is_lost"), [("0.3", False), ("0.6", True)])
+def test_a_frame_has_grace_to_arrive(tmp_path: Path, each_hop_s: str, is_lost: bool) -> None:
+    target = bridge("blackhole", FORWARDS="by-packet-outs", DELAY=each_hop_s)
+    assert bool(fault_of(run(tmp_path, target, SEND))) == is_lost
+
+
+def test_a_long_path_may_be_set_up_by_one_switch_for_each_frame(tmp_path: Path) -> None:
+    line = (2, *range(4, 12), 1, 3)
+    links = tuple(Link(line[at], 8, line[at + 1], 9) for at in range(len(line) - 1))
+    topology = replace(TREE, switches=line, links=links)
+    target = bridge("blackhole", FORWARDS="hop-by-hop")
+    assert fault_of(run(tmp_path, target, SEND, topology=topology)) is None
+
+
+@pytest.mark.parametrize(
+    "obstacle",
+    [{"do": "link-down", "a": 1, "b": 3}, {"do": "port-down", "switch": 3, "port": 2}],
+    ids=["link", "port"],
+)
+def test_a_frame_need_not_arrive_if_no_live_path_is_left(tmp_path: Path, obstacle: object) -> None:
+    target = bridge("blackhole", FORWARDS="by-packet-outs")
+    assert fault_of(run(tmp_path, target, SEND, obstacle)) is None
+
+
+def test_a_frame_for_another_tenant_need_not_arrive(tmp_path: Path) -> None:
+    assert fault_of(run(tmp_path, bridge("blackhole"), SEND | {"to": "blue2"})) is None
+
+
+@pytest.mark.parametrize(
+    "cause",
+    [CHANGE, {"do": "host-move", "host": "red1", "switch": 2, "port": 4}],
+    ids=["a port fails", "the sender moves"],
+)
+@pytest.mark.parametrize("bug", ["floods-briefly", ""])
+def test_a_leak_counts_at_once_if_a_real_frame_meets_it(
+    tmp_path: Path, cause: object, bug: str
+) -> None:
+    fault = fault_of(run(tmp_path, bridge("isolation", BUG=bug), cause, SEND | {"wait": 0.15}))
+    assert fault == (("isolation", "leak", "port 2:3") if bug else None)
+
+
+def test_a_short_leak_that_no_frame_meets_is_no_violation(tmp_path: Path) -> None:
+    assert fault_of(run(tmp_path, bridge("isolation", BUG="floods-briefly"), CHANGE)) is None
+
+
+def test_a_packet_out_to_another_tenant_is_a_leak(tmp_path: Path) -> None:
+    target = bridge("isolation", FORWARDS="by-packet-outs", BUG="floods-packet-outs")
+    assert fault_of(run(tmp_path, target, SEND)) == ("isolation", "leak", "port 2:3")
+
+
+@pytest.mark.parametrize("design", ["by-routes", "by-packet-outs"])
+@pytest.mark.parametrize("pause", [[], [SETTLE]], ids=["at once", "after settles"])
+def test_a_controller_has_grace_to_learn_that_a_port_has_another_tenant(
+    tmp_path: Path, design: str, pause: list[object]
+) -> None:
+    target = bridge("isolation", FORWARDS=design, LEARNS_IN="0.7")
+    lines = [RED_LEAVES, *pause, BLUE_FOLLOWS, *pause, SEND]
+    assert fault_of(run(tmp_path, target, *lines)) is None
+
+
+def test_a_controller_that_never_learns_of_a_move_leaks_once_grace_is_over(tmp_path: Path) -> None:
+    target = bridge("isolation", FORWARDS="by-packet-outs", LEARNS_IN="1000")
+    summary = run(tmp_path, target, RED_LEAVES, BLUE_FOLLOWS, SETTLE, SEND | {"wait": 3})
+    assert fault_of(summary) == ("isolation", "leak", "port 3:2")
+
+
+def test_a_trace_that_was_recorded_without_real_frames_is_replayed_so(tmp_path: Path) -> None:
+    def replayed(design: str) -> object:
+        run(tmp_path, bridge("blackhole", FORWARDS=design, BUG="forgets-reboots"), *REBOOT, SEND)
+        trace = read_trace(tmp_path / "run.trace")
+        older = replace(trace, header=replace(trace.header, follows_real_frames=False))
+        attempt = Replayer(older).attempt()
+        violation = attempt.violation or attempt.doubted_violation
+        return violation and violation.witnesses[0].kind
+
+    assert (replayed("by-copies"), replayed("by-ports")) == (None, "no-port")
+
+
+@pytest.mark.parametrize(
+    ("hosts", "idle"), [(0, {"loop", "isolation", "blackhole"}), (2, {"blackhole"}), (3, set())]
+)
+def test_invariants_with_no_hosts_to_judge_are_named(
+    tmp_path: Path, hosts: int, idle: set[str]
+) -> None:
+    topology = replace(TREE, hosts=TREE.hosts[:hosts])
+    summary = run(tmp_path, bridge("loop", "isolation", "blackhole"), CHANGE, topology=topology)
+    assert set(summary.idle_invariants) == idle
