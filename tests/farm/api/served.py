@@ -38,7 +38,9 @@ def served(contents: Contents | None = None) -> Iterator[Served]:
     is_over = threading.Event()
 
     async def serve() -> None:
-        app = make_app(Coordinator("test", storage, 0.1, Limits()), TOKENS, MAX_TRACE_BYTES)
+        app = make_app(
+            Coordinator("test", storage, 0.1, Limits()), TOKENS, MAX_TRACE_BYTES, "secret"
+        )
         settings = uvicorn.Config(app, http=GuardedProtocol, lifespan="off", log_config=None)
         server = uvicorn.Server(settings)
         serving = asyncio.create_task(server.serve([listener]))

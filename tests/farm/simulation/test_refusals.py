@@ -85,7 +85,9 @@ def test_new_work_is_refused_within_5_s_from_5_s_into_an_outage(
 
     async def story() -> None:
         storage = ReplicatedStorage(cast(Any, stores), cast(Any, MemoryStorage().blobs), tmp_path)
-        app = make_app(Coordinator("test", storage, 0.1, Limits()), TOKENS, MAX_TRACE_BYTES)
+        app = make_app(
+            Coordinator("test", storage, 0.1, Limits()), TOKENS, MAX_TRACE_BYTES, "secret"
+        )
         duties = (
             storage.ledger.run(),
             storage.monitor.run(),

@@ -159,6 +159,9 @@ def test_a_split_and_a_merge_on_one_coordinator_show_on_another(
 
         page.select_option("select", FLAP)
         page.click("text=Merge this bug")
+        expect(page.locator("h1")).to_have_text("Are these one bug?")
+        assert {each.job for each in other.bug(FLAP).failures} == {"c"}
+        page.click("text=Merge them")
         expect(page).to_have_url(f"{farm.url}/bugs/{FLAP}")
         assert {each.job for each in other.bug(FLAP).failures} == {"b", "c"}
 

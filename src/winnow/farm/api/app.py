@@ -25,13 +25,17 @@ from winnow.trace.errors import BadInputError
 
 
 def make_app(
-    coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes: int, rotation: str = ""
+    coordinator: Coordinator,
+    tokens: Iterable[Token],
+    max_trace_bytes: int,
+    cookie_secret: str,
+    rotation: str = "",
 ) -> FastAPI:
     # FastAPI's own pages of documentation are switched off, since they load scripts from elsewhere.
     app = FastAPI(
         docs_url=None, redoc_url=None, default_response_class=Response, redirect_slashes=False
     )
-    app.state.context = Context(coordinator, tokens, max_trace_bytes, rotation)
+    app.state.context = Context(coordinator, tokens, max_trace_bytes, cookie_secret, rotation)
     app.get("/health", responses=gives(Ready))(health)
     for module in (ingest, reading, bugs, admin, metrics, pages, session):
         app.include_router(module.router)

@@ -39,12 +39,18 @@ class Context:
     """What the routes of one coordinator share. A route gets it as its parameter `farm`."""
 
     def __init__(
-        self, coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes: int, rotation: str
+        self,
+        coordinator: Coordinator,
+        tokens: Iterable[Token],
+        max_trace_bytes: int,
+        cookie_secret: str,
+        rotation: str,
     ):
         self.coordinator = coordinator
         self.storage = coordinator.storage
         self.frontend = coordinator.frontend
         self.tokens = TokenBook(self.storage.ledger, tokens, rotation)
+        self.cookie_secret = cookie_secret  # every coordinator has it, and the ledger does not
         self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
         self.intake = Intake()
         # Anyone may post to the sign-in form, and must not take the room that traces need.

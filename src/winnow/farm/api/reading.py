@@ -1,6 +1,7 @@
 """The routes about jobs, their files, and the state of the farm."""
 
-from typing import Annotated, Any
+from collections.abc import Sequence
+from typing import Annotated
 
 import msgspec
 from fastapi import Query
@@ -11,6 +12,7 @@ from winnow.farm.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Submitter
 from winnow.farm.api.routing import JsonRouter
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
+from winnow.farm.messages import new_session
 from winnow.farm.records.history import JobHistory
 from winnow.farm.records.trace_registry import Deleted, Deleting
 from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
@@ -42,9 +44,8 @@ async def list_jobs(
     await farm.prove(catalog.refresh())
     filters = {"state": state, "kind": kind, "job_group": group, "trace": trace}
     found = catalog.records({name: each for name, each in filters.items() if each}, before, limit)
-    # The records are JSON already, so they are sent without being decoded.
-    records: list[Any] = [msgspec.Raw(record) for _, record in found]
-    return shapes.JobPage(records, next=found[-1][0] if len(found) == limit else None)
+    jobs = [msgspec.json.decode(record, type=Job) for _, record in found]
+    return shapes.JobPage(jobs, next=found[-1][0] if len(found) == limit else None)
 
 
 @router.get("/jobs/{job}")
@@ -132,6 +133,12 @@ async def overview(farm: Farm) -> shapes.FarmView:
     return view_of(farm.coordinator)
 
 
+def _unheard(names: Sequence[str], sessions: Sequence[str]) -> list[str]:
+    """The names that have no session. Two sessions of one name differ only in their last part."""
+    stems = {session.rpartition("-")[0] for session in sessions}
+    return [name for name in names if new_session(name).rpartition("-")[0] not in stems]
+
+
 def view_of(coordinator: Coordinator) -> shapes.FarmView:
     """The farm as this coordinator last heard of it, without asking the stores."""
     scheduler, health = coordinator.dispatcher.scheduler, coordinator.storage.health()
@@ -149,9 +156,11 @@ def view_of(coordinator: Coordinator) -> shapes.FarmView:
         if claim.demand or claim.spare_running
     ]
     idle = scheduler.idle + scheduler.passed_over + scheduler.resting
+    present = sorted({coordinator.session, *coordinator.present()})
     return shapes.FarmView(
         coordinator=coordinator.session,
-        coordinators=coordinator.present(),
+        coordinators=present,
+        unheard_coordinators=_unheard(coordinator.configured_names, present),
         refusal=health.refusal,
         stores=health.stores,
         workers=scheduler.count_by_name(),

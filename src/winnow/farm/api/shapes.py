@@ -126,7 +126,7 @@ class JobPage(Struct, frozen=True):
 class Share(Struct, frozen=True):
     """How many workers one job is due, and how many it has.
 
-    All the fuzzing jobs of one coordinator are listed together, as if they were one job.
+    One night's fuzzing jobs at one coordinator are listed together, as if they were one job.
     """
 
     job: str
@@ -150,6 +150,7 @@ class FarmView(Struct, frozen=True):
     resting_workers: int  # those of the idle that pause for a failed task, or lack CPU or blobs
     jobs: dict[str, int]  # by state
     shares: list[Share]
+    unheard_coordinators: list[str] = []  # they are in the configuration, and are down or cut off
 
 
 class NewToken(Struct, frozen=True, forbid_unknown_fields=True):

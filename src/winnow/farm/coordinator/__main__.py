@@ -66,8 +66,15 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         coordinator = Coordinator(
             new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine
         )
+        coordinator.configured_names = tuple(each.name for each in config.coordinators)
         pem = _write_identity(config.identity, folder) if config.identity else None
-        app = make_app(coordinator, config.tokens, config.max_trace_bytes, config.rotation)
+        app = make_app(
+            coordinator,
+            config.tokens,
+            config.max_trace_bytes,
+            config.access.password,
+            config.rotation,
+        )
         settings = uvicorn.Config(
             app,
             http=GuardedProtocol,

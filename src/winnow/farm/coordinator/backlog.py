@@ -176,6 +176,12 @@ class Backlog:
         line = list(lines.get(key, ()))
         return line.index(job.job) if job.job in line else None
 
+    def waits_for_look_alikes(self, job: Job) -> bool:
+        """Whether this failure is queued behind a search whose result may explain it."""
+        key = look_alikes_of(job)
+        is_behind = any(look_alikes_of(other) == key for other in self.held.values())
+        return is_behind and job.is_open and job.owner is None and job.needs_no_search
+
     def maybe_new(self, held: Iterable[Job], most_alike: int, most: int) -> list[Job]:
         """The waiting failures that should be minimized now, because they may be new bugs.
 

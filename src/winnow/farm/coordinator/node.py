@@ -82,6 +82,7 @@ class Coordinator:
         That way a message that was meant for it before a crash cannot be taken for a new one.
         """
         self.session = session
+        self.configured_names: tuple[str, ...] = ()  # of all the farm's coordinators, for display
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
         self.backlog = Backlog()

@@ -33,17 +33,18 @@ FRESH_S = 3.0
 # One that only reads should ride out an election, so for that this is recent enough.
 RECENT_S = 30.0
 REVOKED_AT_ONCE = 1000
+# Even a token that may only read can sign out, and must not be able to flood the ledger that way.
+SIGN_OUT_EVERY_S = 0.5
 
 
 class TokenHolder(Struct, frozen=True, tag="made"):
-    """What the farm keeps of an API token: its name, its right, and hashes in place of
+    """What the farm keeps of an API token: its name, its right, and a hash in place of
     its secret.
     """
 
     name: str
     right: Right
     digest: str  # of the secret
-    cookie_digest: str  # of the cookie with which its holder is signed in to the pages
     made_by: str = ""  # empty for a token from coordinator.json
     made_unix_s: float = 0.0
     rotation: str = ""  # of the farm's secrets when it was made. It is void after the next
@@ -69,8 +70,7 @@ def derived(secret: str, purpose: str) -> str:
 
 
 def holder_of(token: Token, made_by: str = "", made_unix_s: float = 0.0) -> TokenHolder:
-    digests = digest_of(token.secret), digest_of(derived(token.secret, "cookie"))
-    return TokenHolder(token.name, token.right, *digests, made_by, made_unix_s)
+    return TokenHolder(token.name, token.right, digest_of(token.secret), made_by, made_unix_s)
 
 
 class TokenBook:
@@ -85,6 +85,7 @@ class TokenBook:
         self._version = EMPTY
         self._read_s = -math.inf
         self._reads = SharedRead(self._read)
+        self._signing_out = asyncio.Lock()
 
     def was_read_within(self, seconds: float) -> bool:
         """Whether the list is as fresh as that. With infinity, whether it has ever been read."""
@@ -96,9 +97,17 @@ class TokenBook:
     def by_secret(self, secret: str) -> TokenHolder | None:
         return self._holders.get(digest_of(secret))
 
-    def by_cookie(self, cookie: str) -> TokenHolder | None:
-        digest = digest_of(cookie)
-        return next((each for each in self.holders() if each.cookie_digest == digest), None)
+    def is_signed_out(self, cookie: str) -> bool:
+        return digest_of(cookie) in self._revoked
+
+    async def sign_out(self, cookie: str) -> None:
+        """Revokes one browser's cookie at every coordinator. Its token stays good."""
+        async with self._signing_out:
+            while not self.is_signed_out(cookie):
+                await asyncio.sleep(SIGN_OUT_EVERY_S)
+                revoked = _Revoked(digest_of(cookie), "signing out", self._ledger.unix_s())
+                await self._try_to_write(revoked)
+                await self.refresh()
 
     async def refresh(self) -> None:
         await self._reads.join()

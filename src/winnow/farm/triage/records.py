@@ -1,5 +1,6 @@
 """The records of bugs that clients see, and the log entries that store decisions about bugs."""
 
+import re
 from collections.abc import Sequence
 from typing import Annotated, Literal
 
@@ -15,6 +16,8 @@ MAX_SPLIT_JOBS = 10_000
 MAX_JOBS_OF_A_CHECK = 50
 MAX_REPLAYS_IN_A_JOB = 1000
 MAX_SUSPECTS = 1000
+
+_COMMIT = re.compile(r"([0-9a-f]{7,64})(-dirty)?")
 
 # Failures that have no certified result are `unsorted`: they look alike, and may be several bugs.
 BugState = Literal["new", "came-back", "ongoing", "unsorted", "muted", "fixed"]
@@ -141,11 +144,20 @@ class BugFilter(Struct, frozen=True):
             and self.state in (None, bug.state)
             and self.target in ("", bug.target)
             and self.invariant in ("", bug.invariant)
-            and (not self.build or any(map(self._is_build, filter(None, builds))))
+            and (not self.build.strip() or any(map(self._is_build, filter(None, builds))))
         )
 
     def _is_build(self, build: Build) -> bool:
-        return build.label == self.build or bool(starting_with(self.build, [build.digest]))
+        """Whether the filter names the build as a page prints it, or by its label or digest.
+
+        A label that is a commit's hash matches a longer or shorter form of that hash too.
+        """
+        asked = self.build.strip()
+        if asked in (build.label, str(build)) or starting_with(asked.lower(), [build.digest]):
+            return True
+        commit = _COMMIT.fullmatch(build.label)
+        shorter, longer = sorted((asked.lower(), commit[1] if commit else ""), key=len)
+        return bool(starting_with(shorter, [longer]))
 
 
 class News(Struct, frozen=True):

@@ -82,7 +82,8 @@ class _Notes:
     """What has been recorded about one bug: users' edits, checks of fixes, and suspect builds."""
 
     edits: dict[str, str] = field(default_factory=dict)  # by the name of a field of BugEdit
-    inherited_ticket: str = ""  # it came with a merge, and goes again if that is undone
+    # Those of the edits that came with a merge, and go again if that is undone.
+    merged_edits: dict[str, str] = field(default_factory=dict)
     brought_in: tuple[Build, ...] = ()
     checks: _Checks = field(default_factory=list)  # since its last merge
     regroupings: list[_Regrouping] = field(default_factory=list)
@@ -148,10 +149,9 @@ class BugStates:
                 self.told.add(key)
             case records.Merged(bug, into):
                 source, dest = self._notes[bug], self._notes[into]
-                if not dest.edits.get("ticket"):
-                    dest.inherited_ticket = source.edits.get("ticket", "")
                 for name in ("title", "ticket", "owner"):
-                    dest.edits[name] = dest.edits.get(name) or source.edits.get(name, "")
+                    if not dest.edits.get(name):
+                        dest.edits[name] = dest.merged_edits[name] = source.edits.get(name, "")
                 if not dest.checks_of_piles:
                     dest.checks_when_alone = dest.checks
                 dest.checks_of_piles = self._checks_by_pile(into) | self._checks_by_pile(bug)
@@ -172,8 +172,8 @@ class BugStates:
                     own.checks = _in_order([*own.checks, *own.since_its_merge(found)])
                     own.inherited = _clean([*own.inherited, *checks])
                 notes.regroupings.append(_Regrouping(entry.unix_s))
-                if notes.edits.get("ticket") == notes.inherited_ticket:
-                    notes.edits["ticket"] = notes.inherited_ticket = ""
+                notes.edits = dict(notes.edits.items() - notes.merged_edits.items())
+                notes.merged_edits = {}
 
     def complete(
         self, bug: Bug, failures: Sequence[Failure], pile_of: Mapping[str, str]

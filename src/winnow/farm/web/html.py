@@ -55,5 +55,6 @@ async def form_of(request: Request, farm: Context) -> dict[str, list[str]]:
 def problem_page(request: Request, problem: ApiError, status: int) -> Response:
     """Says why a page cannot be shown, or sends a visitor who has no token to the sign-in form."""
     if problem.code == "no-token":
-        return see(f"/login?then={quote(request.url.path if request.method == 'GET' else '/')}")
+        wanted = f"{request.url.path}?{request.url.query}".removesuffix("?")
+        return see(f"/login?then={quote(wanted if request.method == 'GET' else '/')}")
     return page("problem.html", status, problem=str(problem), visitor=None)

@@ -1,16 +1,17 @@
 """The pages: the list of bugs, one bug, the list of jobs, one job, and the farm's machines."""
 
 import uuid
+from functools import partial
 from itertools import islice
 from typing import Annotated, Literal
 
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
+from msgspec.structs import replace
 
 from winnow.farm.api.common import Bugs, Farm, Id, IdFilter, NamedJob
 from winnow.farm.api.reading import download, view_of
 from winnow.farm.jobs import CAMPAIGNS, Job, State
-from winnow.farm.night_complaints import complaints_about
 from winnow.farm.run_tally import tally_since
 from winnow.farm.triage.records import BugEdit, BugFilter, BugState
 from winnow.farm.web.drawings import explanation_of, search_of
@@ -50,7 +51,7 @@ async def night(
         bugs=bugs,
         runs=tally_since(catalog, since_unix_s),
         nights=[
-            job
+            await _with_verdict(farm, job)
             for job in islice(catalog.nights(), LISTED)
             if job.is_open or (job.ended_unix_s or 0) >= since_unix_s
         ],
@@ -60,6 +61,26 @@ async def night(
         here_with=lambda **changes: f"/?{request.url.include_query_params(**changes).query}",
         hours=hours,
     )
+
+
+async def _with_verdict(farm: Farm, night: Job) -> Job:
+    """Adds the verdict to a night that ended without one in its record, as a cancelled one does."""
+    if night.is_open or night.verdict is not None:
+        return night
+    return replace(night, verdict=(await farm.coordinator.nights.report(night)).verdict)
+
+
+def _shortage(farm: Farm) -> str:
+    """Why no job can finish on the workers that the farm has. It is empty if jobs can."""
+    if not farm.coordinator.dispatcher.scheduler.count_by_name():
+        return "There are no workers, so every job waits."
+    return farm.coordinator.census.shortage()
+
+
+def _standing(farm: Farm, job: Job) -> str:
+    if farm.coordinator.backlog.waits_for_look_alikes(job):
+        return "it waits for the results of failures that look like it"
+    return job.standing()
 
 
 @router.get("/bugs/{bug}")
@@ -97,30 +118,32 @@ async def change_bug(request: Request, farm: Farm, visitor: Guest, bug: Id) -> R
     match form:
         case {"action": ["merge"], "into": [into]}:
             changed = await triage.merge(bug, into, key, visitor.name)
+        case {"action": ["ask-to-merge"], "into": [into]}:
+            await farm.prove(triage.refresh())
+            return page(
+                "merge.html", visitor=visitor, bug=triage.bug(bug), into=triage.bug(into), key=key
+            )
         case {"action": ["split"], "job": jobs}:
             changed = await triage.split(bug, tuple(jobs), key, visitor.name)
         case {"action": ["unmerge"]}:
             changed = await triage.split(bug, (), key, visitor.name)
-        case {"action": ["edit"]}:
-            changed = await triage.edit(
-                bug, _edit_of(form, "title", "ticket", "owner"), key, visitor.name
-            )
-        case {"action": ["mute"], "muted": [reason]} if reason.strip():
-            changed = await triage.edit(bug, _edit_of(form, "muted"), key, visitor.name)
-        case {"action": ["mute"]}:
-            raise BadInputError("say why the bug is muted, for whoever finds it so")
+        case {"action": ["mute"]} if not form.get("muted", [""])[0].strip():
+            raise BadInputError("go back and say why the bug is muted, for whoever finds it so")
+        case {"action": ["edit" | "mute"]}:
+            changed = await triage.edit(bug, _edit_of(form), key, visitor.name)
         case {"action": ["unmute"]}:
-            changed = await triage.edit(bug, BugEdit(muted=""), key, visitor.name)
+            changed = await triage.edit(bug, replace(_edit_of(form), muted=""), key, visitor.name)
         case _:
             raise BadInputError("choose the failures to split off, or the bug to merge into")
     return see(f"/bugs/{changed.bug}")
 
 
-def _edit_of(form: dict[str, list[str]], *names: str) -> BugEdit:
-    """The change to a bug that sets these fields to the form's values. An empty one is cleared.
+def _edit_of(form: dict[str, list[str]]) -> BugEdit:
+    """The change to a bug that sets its fields to the form's values. An empty one is cleared.
 
     A field that still has what the page showed is left alone, since it may have been changed since.
     """
+    names = BugEdit.__struct_fields__
     values = {name: form.get(name, [""])[0].strip() for name in names}
     shown = {name: form.get(f"shown_{name}", [""])[0].strip() for name in names}
     try:
@@ -141,6 +164,8 @@ async def jobs_page(
         visitor=visitor,
         jobs=[msgspec.json.decode(record, type=Job) for _, record in found],
         counts=catalog.count_by_state(),
+        standing_of=partial(_standing, farm),
+        shortage=_shortage(farm),
         state=state,
         has_more=len(found) == LISTED,
     )
@@ -151,14 +176,11 @@ async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) ->
     coordinator, now_unix_s = farm.coordinator, farm.storage.ledger.unix_s()
     if found.night is not None:
         report = await coordinator.nights.report(found)
-        complaints = (
-            [why for why, _ in report.setbacks] if found.is_open else complaints_about(report)
-        )
         return page(
             "coverage.html",
             visitor=visitor,
             report=report,
-            complaints=complaints,
+            shortage=_shortage(farm),
             now_unix_s=now_unix_s,
         )
     bug = triage.sorter.bug_of(found.job)
@@ -167,6 +189,8 @@ async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) ->
         "job.html",
         visitor=visitor,
         job=found,
+        standing=_standing(farm, found),
+        shortage=_shortage(farm),
         ahead=coordinator.backlog.ahead_of(found),
         bug=bug and triage.bug(bug),
         search=await search_of(farm, found) if has_search else "",
@@ -195,7 +219,7 @@ async def farm_page(farm: Farm, visitor: Guest) -> Response:
         visitor=visitor,
         view=view,
         workers=farm.coordinator.roster.workers(),
-        shortage=farm.coordinator.census.shortage(),
+        shortage=_shortage(farm),
         shares=[(share, held.get(share.job)) for share in shares[:LISTED]],
         widest=max(
             (max(each.share, each.running + each.speculating) for each in shares), default=0

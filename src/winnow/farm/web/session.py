@@ -1,8 +1,4 @@
-"""Signing in with one of the API's tokens.
-
-The browser's cookie is a keyed hash of the token. So every coordinator recognizes it without
-storing a session, the API does not accept it, and it stops working when the token is revoked.
-"""
+"""Signing in with one of the API's tokens, and signing out."""
 
 import hmac
 import re
@@ -17,13 +13,14 @@ from winnow.farm.api.common import Farm
 from winnow.farm.api.intake import check_again_after_the_body
 from winnow.farm.api.shapes import ApiError
 from winnow.farm.records.tokens import derived
+from winnow.farm.store.interface import StoreError
+from winnow.farm.web import cookies
 from winnow.farm.web.html import HEADERS, form_of, page, see
 from winnow.report.page.render import stylesheet
 
 COOKIE = "winnow"
-COOKIE_LASTS_S = 30 * 86_400
 
-_OWN_PATH = re.compile(r"(/[A-Za-z0-9_-]+)+")
+_OWN_PATH = re.compile(r"(/|(/[A-Za-z0-9_-]+)+)(\?[!-~]*)?")
 _FILES = files("winnow.farm.web") / "templates"
 _STYLE = stylesheet() + (_FILES / "farm.css").read_text()
 _SCRIPT = (_FILES / "live.js").read_text()
@@ -50,13 +47,16 @@ class Visitor:
 async def _visitor(request: Request, farm: Farm) -> Visitor:
     check_again_after_the_body(request, partial(_visitor, request, farm))
     secret = request.headers.get("authorization", "").partition(" ")[2]
-    cookie = derived(secret, "cookie") if secret else request.cookies.get(COOKIE, "")
-    look_up = partial(farm.tokens.by_cookie, cookie)
+    cookie = request.cookies.get(COOKIE, "")
+    if secret:
+        look_up = partial(farm.tokens.by_secret, secret)
+    else:
+        look_up = partial(cookies.holder_of_cookie, farm, cookie)
     to_change = request.method != "GET"
-    holder = await farm.identify(look_up, request, to_change) if cookie else None
+    holder = await farm.identify(look_up, request, to_change) if secret or cookie else None
     if holder is None:
         raise ApiError("no-token", "sign in first")
-    return Visitor(holder.name, holder.right != "read", derived(cookie, "form"))
+    return Visitor(holder.name, holder.right != "read", derived(secret or cookie, "form"))
 
 
 Guest = Annotated[Visitor, Depends(_visitor)]
@@ -73,13 +73,14 @@ async def login(request: Request, farm: Farm) -> Response:
     then = form.get("then", ["/"])[0]
     secret = form.get("token", [""])[0].strip()
     look_up = partial(farm.tokens.by_secret, secret)
-    if await farm.identify(look_up, request, to_change=False) is None:
+    holder = await farm.identify(look_up, request, to_change=False)
+    if holder is None:
         return page("login.html", 401, then=then, is_wrong=True, visitor=None)
     response = see(then if _OWN_PATH.fullmatch(then) else "/")
     response.set_cookie(
         COOKIE,
-        derived(secret, "cookie"),
-        COOKIE_LASTS_S,
+        cookies.new_cookie(farm, holder),
+        cookies.LASTS_S,
         secure=request.url.scheme == "https",
         httponly=True,
         samesite="lax",  # so that a link in a chat message opens the page
@@ -88,8 +89,15 @@ async def login(request: Request, farm: Farm) -> Response:
 
 
 @router.post("/logout")
-async def logout() -> Response:
-    response = see("/login")
+async def logout(request: Request, farm: Farm) -> Response:
+    response, cookie = see("/login"), request.cookies.get(COOKIE, "")
+    try:
+        await farm.prove(farm.tokens.refresh())
+        if cookies.holder_of_cookie(farm, cookie) is not None:
+            await farm.tokens.sign_out(cookie)
+    except (ApiError, StoreError) as error:
+        problem = f"this browser is signed out, but a copy of its cookie would still work: {error}"
+        response = page("problem.html", 503, problem=problem, visitor=None)
     response.delete_cookie(COOKIE)
     return response
 

@@ -1,10 +1,16 @@
 // Keeps a page that has <main data-live> up to date. Every page works without this.
 const EVERY_MS = 2000;
 
+function isBeingFilledIn(main) {
+  const fields = [...main.querySelectorAll("input, select")];
+  const hasTyped = (field) => field.matches("input") && field.value !== field.defaultValue;
+  return fields.includes(document.activeElement) || fields.some(hasTyped);
+}
+
 async function update() {
   const main = document.querySelector("main[data-live]");
   if (!main) return;
-  const isBeingRead = !getSelection().isCollapsed || main.contains(document.activeElement);
+  const isBeingRead = !getSelection().isCollapsed || isBeingFilledIn(main);
   if (!document.hidden && !isBeingRead) {
     try {
       const response = await fetch(location.href, { redirect: "error", signal: AbortSignal.timeout(8000) });
