@@ -7,7 +7,9 @@ import ssl
 import threading
 import time
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
@@ -27,6 +29,7 @@ from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
+from winnow.trace.slim import cut_files_out
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Bundle, Target
 
@@ -184,7 +187,7 @@ class Client:
         if not hashing.is_blob_id(blob):
             blob = self._get(f"files/{_segment(blob)}", shapes.FileName).trace
         data = self._request(_Call("GET", f"traces/{blob}"))
-        if hashing.blob_id(data) != blob:
+        if not _is_saved_as(data, blob):
             raise RefusedError(f"{blob} was damaged on its way here (fetch it again)")
         return data
 
@@ -258,11 +261,13 @@ class Client:
         return self._post("workers/revoke", {"name": name}, shapes.WorkerListing)
 
     def _send_bundles(self, named: list[Bundle]) -> None:
-        """Uploads the archive of each large build, unless the farm has it already."""
         for bundle in named:
-            if not self._get(f"bundles/{bundle.blob_id}", shapes.BundleState).is_saved:
-                archive = bundles.require_archive(bundle)
-                self._request(_Call("PUT", f"bundles/{bundle.blob_id}", body=archive))
+            self.send_once(bundle.blob_id, partial(bundles.require_archive, bundle))
+
+    def send_once(self, blob_id: str, content: Callable[[], bytes | Path]) -> None:
+        """Uploads a part of a build that traces only name, unless the farm has it already."""
+        if not self._get(f"bundles/{blob_id}", shapes.BundleState).is_saved:
+            self._request(_Call("PUT", f"bundles/{blob_id}", body=content()))
 
     def _get(self, path: str, shape: type[Shape], **query: Any) -> Shape:
         query = {name: value for name, value in query.items() if value not in (None, "")}
@@ -380,6 +385,12 @@ class Client:
 
 class _NotYetError(_TryAgainError):
     """A coordinator answered that it is busy or recovering, so it is worth waiting for."""
+
+
+def _is_saved_as(data: bytes, blob: str) -> bool:
+    with suppress(BadInputError):
+        return hashing.blob_id(data) == blob or hashing.blob_id(cut_files_out(data)[0]) == blob
+    return False
 
 
 def _bundles_named_in(trace: bytes) -> list[Bundle]:

@@ -16,6 +16,7 @@ from winnow.farm.messages import new_session
 from winnow.farm.records.history import JobHistory
 from winnow.farm.records.trace_registry import Deleted, Deleting
 from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
+from winnow.farm.store.slim_traces import stream_whole
 from winnow.trace.hashing import is_blob_id
 
 router = JsonRouter(prefix="/v1")
@@ -109,6 +110,7 @@ async def download(farm: Farm, trace: Id) -> StreamingResponse:
     blobs = farm.storage.blobs
     try:
         size_bytes = await blobs.size_bytes(trace)
+        pieces, added_bytes = await stream_whole(trace, blobs)
     except (NoSuchBlobError, UnavailableError) as error:
         # Only the ledger can tell a trace that never was from one that is deleted or out of reach.
         mark, _ = await farm.prove(farm.frontend.registry.latest_mark(trace))
@@ -120,8 +122,8 @@ async def download(farm: Farm, trace: Id) -> StreamingResponse:
             raise NotFoundError(f"there is no trace {trace}") from None
         text = f"trace {trace} was saved, but no store has it now"
         raise shapes.ApiError("refused", text) from None
-    headers = {"Content-Length": str(size_bytes), "ETag": f'"{trace}"'}
-    return StreamingResponse(blobs.stream(trace), 200, headers, "application/octet-stream")
+    headers = {"Content-Length": str(size_bytes + added_bytes), "ETag": f'"{trace}"'}
+    return StreamingResponse(pieces, 200, headers, "application/octet-stream")
 
 
 @router.get("/farm")

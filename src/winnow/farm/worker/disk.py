@@ -15,6 +15,7 @@ from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Replay, Taken
 from winnow.farm.service import write_private
 from winnow.farm.store.interface import Blobs, StoreError
+from winnow.farm.store.slim_traces import whole_trace
 from winnow.trace import hashing
 
 logger = logging.getLogger(__name__)
@@ -67,6 +68,9 @@ class BlobCache:
         self._blobs = blobs
 
     async def get(self, blob_id: str) -> bytes:
+        return await whole_trace(await self._as_stored(blob_id), self._blobs, self._as_stored)
+
+    async def _as_stored(self, blob_id: str) -> bytes:
         data = await asyncio.to_thread(self._read, blob_id)
         if data is None:
             data = await self._blobs.get(blob_id)
