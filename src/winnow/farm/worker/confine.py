@@ -81,8 +81,8 @@ def _apply(kind: str, source: str, place: str, private: Path) -> None:
     elif path.is_dir():
         for name in ("upper", "work"):
             (private / name).mkdir(parents=True)
-        layers = f"lowerdir={source},upperdir={private}/upper,workdir={private}/work,userxattr"
-        _mount("overlay", place, "overlay", 0, layers)
+        layers = f"lowerdir={source},upperdir={private}/upper,workdir={private}/work"
+        _mount("overlay", place, "overlay", 0, f"{layers},userxattr,volatile")
     else:
         private.parent.mkdir(exist_ok=True)
         _mount(str(shutil.copy(source, private)), place, "", _MS_BIND)

@@ -12,11 +12,15 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, redirect_stdout, suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 from winnow.builds import bundles
-from winnow.testbed.processes.installs import installed_folder
+from winnow.builds.view import BuildView, MountNamespace
+from winnow.testbed.options import Options
+from winnow.testbed.processes.installs import installed_folder, tree_of
+from winnow.testbed.processes.named_paths import named_paths
 from winnow.testbed.processes.own_imports import OwnImports
 from winnow.testbed.processes.recorded_folder import RecordedFolder
 from winnow.trace.errors import BadInputError
@@ -62,6 +66,15 @@ class Workspace:
             from winnow.testbed.channels.tls import make_keys
 
             self._keys = make_keys(self.folder)
+
+    def freeze_build(self, namespace: MountNamespace | None, options: Options) -> None:
+        """Arranges what the run's commands see of the build. Call it before the first starts."""
+        self.view = BuildView(namespace, self.folder)
+        for layer in tree_of(self._target).layers:
+            self.view.cover(layer)
+        if working_tree := self._target.working_tree:
+            needed = named_paths(self._target, (*options.env.values(), *options.wrapper))
+            self.view.hide(Path(os.fsdecode(working_tree)), chain(needed, [str(self.folder)]))
 
     def placeholders(self, machine: int) -> dict[str, str]:
         state_dir = _made(self.folder / f"state-{machine}")
