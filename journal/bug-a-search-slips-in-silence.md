@@ -1,6 +1,6 @@
 # A search can slip to another bug without saying so
 
-This bug is mended in part, and **is still open.**
+This bug is mended in part, and the rest is [a limit](../docs/limits.md#two-bugs-that-look-like-one).
 
 **How it showed.** Of 273 results of failures that the fuzzer had found, four were of another bug by the controller's own notes, and three of those stated no doubt.
 
@@ -16,4 +16,4 @@ No search can mend it. Say that a timer's bug needs five flaps, a race needs the
 Every candidate with the five flaps has the three, so each replay of the two controllers has the same outcome and the same diagnosis. A search sees nothing else, and must say the same of both.
 To doubt the first result is therefore to doubt the second, which is sound, and with it every result from which an input was cut.
 
-**Test.** `test_a_result_that_its_scene_contradicts_states_its_doubt` in `tests/minimize/test_slipping.py`, and `test_a_search_does_not_slip_in_silence_to_a_bug_with_the_same_diagnosis`, which is expected to fail.
+**Test.** `test_a_result_that_its_scene_contradicts_states_its_doubt` in `tests/minimize/test_slipping.py`, and `test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like_one`.

@@ -155,20 +155,20 @@ class ScenarioTest(_WinnowTest):
         for replica, tail in enumerate(summary.log_tails):
             self.add_report_section("call", f"output of replica {replica}", tail)
         self.add_report_section("call", "warnings", "\n".join(summary.warnings))
-        if not summary.outcome.is_judged:
-            why = "\n".join([summary.outcome.detail, *summary.warnings])
-            pytest.fail(f"It could not be judged: {why}", pytrace=False)
-        if violation := summary.violation:
+        if (violation := summary.violation) and summary.outcome.is_judged:
             lines = [describe_violation(violation), *describe_evidence(violation.witnesses[0])]
             pytest.fail("\n".join(lines), pytrace=False)
-        for name in summary.idle_invariants:
-            remark = pytest.PytestWarning(f'"{name}" judged nothing under these faults')
-            warnings.warn(remark, stacklevel=1)
+        obstacles = [] if summary.outcome.is_judged else [summary.outcome.detail]
         # A declared input is left out, since a sound controller may refuse one during a fault.
         for each in (record for record in trace.records if isinstance(record, api.Input)):
             if each.line.do == "run" and each.number in summary.failed_inputs:
-                why = f"the command of input {each.number} failed"
-                pytest.fail(f"It could not be judged: {why}", pytrace=False)
+                obstacles.append(f"the command of input {each.number} failed")
+        if obstacles:
+            why = "\n".join([*obstacles, *summary.warnings])
+            pytest.fail(f"It could not be judged: {why}", pytrace=False)
+        for name in summary.idle_invariants:
+            remark = pytest.PytestWarning(f'"{name}" judged nothing under these faults')
+            warnings.warn(remark, stacklevel=1)
 
     def _topology(self) -> str | Path:
         name = self.path.name.removesuffix(_SCENARIO).removesuffix(".jsonl")

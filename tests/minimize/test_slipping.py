@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import dataclass
+from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Subsequence
 from winnow.replay.history import Habits, History, PlayedLine, Wave
+from winnow.report.story import claim_in_words
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.violation import Violation, Witness
 
@@ -67,7 +69,7 @@ def test_a_search_does_not_slip_from_a_timers_bug_to_a_race_among_its_inputs(
 
 @pytest.mark.parametrize("recorded", [BY_A_RACE, HIDDEN])
 @pytest.mark.parametrize("slots", [1, 15])
-def test_nor_from_a_race_to_a_timers_bug_that_needs_fewer_inputs(
+def test_a_search_does_not_slip_from_a_race_to_a_timers_bug_that_needs_fewer_inputs(
     slots: int, recorded: Diagnosis
 ) -> None:
     causes = RACE, frozenset((FLAPS[0], FLAPS[-1]))
@@ -170,8 +172,17 @@ def test_a_result_that_its_scene_contradicts_states_its_doubt(hits: int) -> None
     assert "may be another bug" in guard.doubt(lead)
 
 
-@pytest.mark.xfail(reason="nothing that is seen from outside tells the two bugs apart", strict=True)
-def test_a_search_does_not_slip_in_silence_to_a_bug_with_the_same_diagnosis() -> None:
-    bug = Flapping(60, (TIMER, RACE), mistakes=(BY_A_TIMER, BY_A_TIMER), recorded=BY_A_TIMER)
-    best = result_of(Run(bug, 1))
-    assert best.subsequence.inputs == FLAPS or best.doubt
+def test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like_one() -> None:
+    """The race is another bug than the first controller's recorded one, and the second's only one.
+    Every replay of the two ends alike, so they get the same result.
+    """
+    two_bugs = Flapping(60, (TIMER, RACE), mistakes=(BY_A_TIMER, BY_A_TIMER), recorded=BY_A_TIMER)
+    one_bug = Flapping(60, (RACE,), mistakes=(BY_A_TIMER,), recorded=BY_A_TIMER)
+    for count in range(len(FLAPS) + 1):
+        for kept in map(Subsequence, combinations(FLAPS, count)):
+            one, other = (each.attempt(kept, random.Random(1)) for each in (two_bugs, one_bug))
+            assert one == other
+    best = result_of(Run(two_bugs, 1))
+    assert best.subsequence == result_of(Run(one_bug, 1)).subsequence
+    (claim,) = claim_in_words(best)
+    assert "two bugs may look alike" in claim and "the original trace too" in claim

@@ -97,3 +97,9 @@ def test_a_result_that_may_be_another_bug_says_so_in_its_story_and_on_its_page()
     checked = replace(checked, certificate=replace(checked.certificate, doubt=doubt))
     assert doubt in story_of(checked.result, checked.certificate, "result")
     assert doubt in page_of(explain_result(checked), "result")
+
+
+def test_every_result_says_in_its_story_and_on_its_page_that_two_bugs_may_look_alike() -> None:
+    checked = verified(parse_trace(result_of(trace_of())))
+    assert "two bugs may look alike" in " ".join(story_of(checked.result, checked.certificate, "a"))
+    assert "two bugs may look alike" in page_of(explain_result(checked), "result")

@@ -1,6 +1,7 @@
 """The table that turns the outcomes of runs into verdicts."""
 
 import io
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -97,3 +98,9 @@ def read_with(flags: dict[str, object]) -> Summary:
     trace = parse_trace(stream.getvalue())
     assert parse_trace(encode_trace(trace)).summary == trace.summary
     return trace.summary
+
+
+def test_the_reference_lists_every_reason_under_its_ending() -> None:
+    reference = (Path(__file__).parents[2] / "docs" / "reference.md").read_text()
+    rows = {line.split()[1]: line for line in reference.splitlines() if line.startswith("| ")}
+    assert [reason for reason in Reason if f"`{reason}`" not in rows[reason.ending]] == []

@@ -11,6 +11,7 @@ from winnow.replay.plan import as_played, stored_plan
 from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.outcome import Reason
+from winnow.trace.violation import Witness
 from winnow.trace.words import (
     counted,
     describe_evidence,
@@ -18,6 +19,8 @@ from winnow.trace.words import (
     describe_speed,
     describe_violation,
 )
+
+_LAST_LINES_COMPARED = 2  # a complaint, and the farewell that may follow it
 
 
 def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
@@ -49,11 +52,34 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         f"It reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays"
         f"{describe_speed(original.speed)}.",
         *rate_in_words(certificate),
+        *claim_in_words(certificate),
         *filter(None, [certificate.doubt]),
         f"  Replay it:        winnow replay {path}",
         f"  Check the proof:  winnow verify {path}",
         f"  Make it a test:   winnow export {path} --format scenario",
     ]
+
+
+def claim_in_words(certificate: Certificate) -> list[str]:
+    """Says what a certificate shows, and what no replay of a black box can."""
+    recorded = certificate.original.violation.witnesses[0]
+    hits = (each.attempt for each in certificate.attempts if each.attempt.outcome == "reproduced")
+    last_lines = {_last_lines(each.violation.witnesses[0]) for each in hits if each.violation}
+    claim = [
+        "That shows the same violation as far as can be seen from outside, where two bugs may look "
+        "alike. So check a fix against the original trace too."
+    ]
+    if last_lines and _last_lines(recorded) not in last_lines:
+        claim.append(
+            f"The recorded log ended with {_last_lines(recorded)}, and a replay's with "
+            f"{min(last_lines)}. If those are two crashes, declare a `crash_name`."
+        )
+    return claim
+
+
+def _last_lines(crash: Witness) -> str:
+    lines = crash.last_words.new_lines[:_LAST_LINES_COMPARED] if crash.last_words else ()
+    return " and ".join(f'"{line}"' for line in reversed(lines)) or "nothing new"
 
 
 def steps_of(trace: Trace) -> list[Input | Settle]:

@@ -144,6 +144,7 @@ def verify(
         certificate = verify_trace(result)
     except CertificateError as error:
         raise BadInputError(f"{path}: not certified: {error}") from error
+    fields = _fields_of(certificate)
     lines = [f"{path} is certified: {_size_of(certificate)}."]
     attempts = (*certificate.attempts, *certificate.replaced)
     for each in sorted(attempts, key=lambda each: each.number):
@@ -153,7 +154,7 @@ def verify(
         if logs is not None and log_name(each.number) in result.attachments:
             log = encode_trace(attached_log(result, log_name(each.number)))
             save(made_folder(logs) / f"attempt-{each.number}.trace", log)
-    finish("\n".join(lines), {"ok": True, **_fields_of(certificate)})
+    finish("\n".join([*lines, str(fields["claim"])]), {"ok": True, **fields})
 
 
 def _default_jobs() -> int:
@@ -221,6 +222,8 @@ def _finish_search(
 
 
 def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
+    from winnow.report.story import claim_in_words
+
     if certificate is None:
         return {"inputs": None, "orderings": None, "certificate": None}
     return {
@@ -232,6 +235,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
         "mistake": certificate.mistake,
         "diagnosis": certificate.diagnosis,
         "pattern": certificate.pattern,
+        "claim": " ".join(claim_in_words(certificate)),
         "doubt": certificate.doubt,
         "certificate": {
             "replays": len(certificate.attempts),

@@ -23,7 +23,13 @@ from winnow.report.listing import Filter, nodes_of, rows_of
 from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.report.page.sketch import Sketch, sketch_of
 from winnow.report.page.timeline import Timeline, timeline_of
-from winnow.report.story import early_hits_in_words, rate_in_words, starts_in_words, steps_of
+from winnow.report.story import (
+    claim_in_words,
+    early_hits_in_words,
+    rate_in_words,
+    starts_in_words,
+    steps_of,
+)
 from winnow.report.why.blame import Blame, blame_of
 from winnow.report.why.comparison import Comparer, Comparison
 from winnow.report.why.happenings import ToldRun, Viewpoint
@@ -70,6 +76,7 @@ class Proof(Struct, frozen=True):
     starts: list[str]  # sentences, if it failed early or hosts start elsewhere than in the original
     is_early: bool  # the search had not ended, so some of the result may be needless
     doubt: str = ""  # why it may be another bug than the original's
+    claim: str = ""  # what the replays show, and what they cannot
 
     @property
     def reproduced(self) -> int:
@@ -124,6 +131,7 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
         early_hits_in_words(certificate) + starts_in_words(certificate, checked.result),
         certificate.is_early,
         certificate.doubt,
+        " ".join(claim_in_words(certificate)),
     )
     failing, passing = [], [*_passing_runs(checked.result)]
     for claim in claims:
