@@ -9,6 +9,6 @@
 **Fix.** It also looks between settles, twice in each `grace`, while the controller is idle. A pause or a partition no longer wipes out what has lasted for all of `grace`.
 Before each input, a replica that has caught up since the last look is cleared. The replays of an older trace look only after a settle, as they did.
 
-**Test.** `tests/testbed/test_bad_controllers.py::test_nor_one_that_lasted_for_long_between_two_settles`.
+**Test.** `tests/testbed/test_bad_controllers.py::test_a_restart_does_not_hide_a_long_deadlock_between_two_settles`.
 
 **Cost.** A sound replica that leaves a message unread for all of `grace`, and is then killed, gets no verdict even within one group of inputs. Long waits now pay for those looks too, except in a search's replays.

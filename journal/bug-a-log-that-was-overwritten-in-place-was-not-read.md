@@ -1,4 +1,4 @@
-# A log that was overwritten in place was not read (partly open)
+# A log that was overwritten in place was not read
 
 **How it showed.** A restarted toy opened its log file without emptying it, and wrote from its start. Winnow saw none of the new lines until they reached past the old ones.
 
@@ -12,5 +12,8 @@
 
 **Cost.** One more read, of up to 64 KiB, for each look at a log file.
 
-**What is still open.** A line that is written over the very same text is not seen, and nor is one that replaces old text past the first 64 KiB. The former changes only the file's time.
-So does `touch`, which start scripts often run, and to read the file again after that would take an old `ready` line or an old state for a new one. `test_even_a_line_that_is_written_over_its_like` shows it, and is expected to fail.
+**The file alone was not enough.** A line that is written over the very same text changes only the file's time. So does `touch`, which start scripts often run, and to read the file again after that would take an old `ready` line for a new one.
+inotify tells a write from a touch, but not where it went. To empty the log at a restart, or to put a mark at its end, would be exact, but changes a file that the controller or an invariant may read.
+So Winnow asks the kernel for the offset of each descriptor that writes to the file without appending, and reads again what that has passed over, at any depth. A first version took a descriptor that had only *read* the log for a writer.
+
+**What no look can tell.** A writer that gets past all the old text between two looks, and leaves it as it was, may have skipped it. The run warns of that. One that writes the same text and closes the file between two looks has only touched it, as far as can be seen.

@@ -9,6 +9,6 @@
 **Fix.** It is waited for only if no other reachable replica has been running since it last served. Whichever replica serves next has then been restarted, and silent until it serves, so no running replica's takeover is excused.
 The first versions of this fix also waited if the others were no majority. That still passed a slow takeover in a pair, or among three with one down, since Winnow cannot know whether a takeover needs a majority.
 
-**Test.** `test_nor_does_the_old_leader_buy_a_slow_takeover_any_by_coming_back_as_a_standby`, `test_nor_if_only_one_of_three_is_left_to_take_over` and `test_but_it_may_load_for_long_if_no_other_is_left_to_take_over`, in `tests/testbed/test_deadlocks.py`.
+**Test.** `test_an_old_leader_that_returns_as_a_standby_buys_a_slow_takeover_no_time`, `test_a_slow_takeover_counts_if_only_one_of_three_is_left_to_make_it` and `test_an_old_leader_may_load_for_long_if_no_other_is_left_to_take_over`, in `tests/testbed/test_deadlocks.py`.
 
 **Cost.** A controller whose remaining standbys do not take over is blamed while its leader loads, even if they need that leader's vote. That is [the older bug](bug-a-replica-that-was-still-loading-was-taken-for-deadlocked.md), which is open again for this case, since a false alarm is the lesser harm.

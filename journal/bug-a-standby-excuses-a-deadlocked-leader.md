@@ -8,6 +8,6 @@
 
 **Fix.** The last replica to have served the switches is no standby until another serves them. That replaces the rule that some replica must read.
 
-**Test.** `test_nor_does_a_standby_excuse_the_only_replica_that_served`, and for the sound side `test_standbys_are_not_blamed_while_the_leaders_channels_are_down`, in `tests/testbed/test_deadlocks.py`.
+**Test.** `test_a_standby_does_not_excuse_the_only_replica_that_served`, and for the sound side `test_standbys_are_not_blamed_while_the_leaders_channels_are_down`, in `tests/testbed/test_deadlocks.py`.
 
 **Cost.** A run gets no verdict if its leader stands down and stops reading, while every channel of the new leader is down. From outside, that looks just like this bug.

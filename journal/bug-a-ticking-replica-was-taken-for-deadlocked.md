@@ -14,4 +14,4 @@
 
 ## So it was under a stream of inputs
 
-With a link that flapped faster than it ticked, and then a restart, the same toy "had read nothing for all of `grace`". [Each look](bug-a-deadlock-between-two-settles-went-unseen.md) asked only whether something was unread. It now asks whether what was unread at the first look still is. `test_nor_if_there_is_always_something_new_for_it_to_read` shows it.
+With a link that flapped faster than it ticked, and then a restart, the same toy "had read nothing for all of `grace`". [Each look](bug-a-deadlock-between-two-settles-went-unseen.md) asked only whether something was unread. It now asks whether what was unread at the first look still is. `test_a_replica_that_always_has_something_new_to_read_is_not_deadlocked` shows it.

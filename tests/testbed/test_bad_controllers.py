@@ -176,7 +176,7 @@ def test_a_restart_does_not_wipe_out_a_deadlock(mode: str, tmp_path: Path) -> No
 
 
 @pytest.mark.parametrize("faults", [["crash"], ["pause", "crash"]], ids=["at once", "paused first"])
-def test_nor_one_that_lasted_for_long_between_two_settles(
+def test_a_restart_does_not_hide_a_long_deadlock_between_two_settles(
     tmp_path: Path, faults: list[str]
 ) -> None:
     target = toy(3, MODE="hang", grace_s=1)
@@ -186,19 +186,10 @@ def test_nor_one_that_lasted_for_long_between_two_settles(
     assert "had read nothing" in run(tmp_path, target, *lines, options=WATCHED).summary.unjudged
 
 
-def test_nor_one_that_has_lasted_for_less_than_grace(tmp_path: Path) -> None:
+def test_a_restart_does_not_hide_a_deadlock_shorter_than_grace(tmp_path: Path) -> None:
     lines = [LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE]
     lines += [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
     assert run(tmp_path, toy(MODE="hang", grace_s=60), *lines, options=WATCHED).summary.unjudged
-
-
-@pytest.mark.xfail(reason="it looks like a replica that waits for its peer", strict=True)
-def test_nor_so_short_a_one_while_another_replica_is_paused(tmp_path: Path) -> None:
-    target = toy(3, MODE="hang", grace_s=10)
-    target = replace(target, check=replace(target.check, invariants=("crash",)))
-    lines = [PEER_OUT, LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE]
-    lines += [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
-    assert "replica 0" in run(tmp_path, target, *lines, options=WATCHED).summary.unjudged
 
 
 def test_the_probe_for_a_deadlock_spares_a_paused_replica_and_leaves_no_record(

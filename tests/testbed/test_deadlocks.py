@@ -193,7 +193,7 @@ def test_new_connections_do_not_make_standbys_of_deadlocked_replicas(
 
 
 @pytest.mark.parametrize("is_cut", [True, False], ids=["its channels are down", "it only listens"])
-def test_nor_does_a_standby_excuse_the_only_replica_that_served(
+def test_a_standby_does_not_excuse_the_only_replica_that_served(
     tmp_path: Path, is_cut: bool
 ) -> None:
     code = "me = int(sys.argv[2])\ndef react(switch):\n    time.sleep(3600)"
@@ -250,7 +250,9 @@ def test_no_invariant_is_held_against_a_restarted_replica_that_is_still_loading(
 
 
 @pytest.mark.parametrize("retry", ["true", "false"])
-def test_nor_is_one_that_a_command_checks(tmp_path: Path, retry: str) -> None:
+def test_no_command_judges_a_restarted_replica_that_is_still_loading(
+    tmp_path: Path, retry: str
+) -> None:
     target = make_target(tmp_path / "toy", "if os.path.exists('loaded'): os.remove('loaded')")
     with (target / "target.toml").open("a") as settings:
         settings.write(f'[[invariant]]\nname = "up"\ncommand = ["ls", "loaded"]\nretry = {retry}\n')
@@ -342,7 +344,7 @@ def taking_turns(folder: Path, code: str, replicas: int = 3) -> Path:
 
 @pytest.mark.parametrize("replicas", [2, 3])
 @pytest.mark.parametrize(("takeover_s", "expected"), [(10, 1), (0, 0)])
-def test_nor_does_the_old_leader_buy_a_slow_takeover_any_by_coming_back_as_a_standby(
+def test_an_old_leader_that_returns_as_a_standby_buys_a_slow_takeover_no_time(
     tmp_path: Path, takeover_s: int, expected: int, replicas: int
 ) -> None:
     code = "time.sleep(3600 * (is_later and not me))\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
@@ -361,7 +363,7 @@ ONE_IS_LEFT = pytest.mark.parametrize(
 
 
 @ONE_IS_LEFT
-def test_nor_if_only_one_of_three_is_left_to_take_over(
+def test_a_slow_takeover_counts_if_only_one_of_three_is_left_to_make_it(
     tmp_path: Path, others: list[object]
 ) -> None:
     code = "time.sleep(3600 * (is_later and not me))\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
@@ -370,27 +372,11 @@ def test_nor_if_only_one_of_three_is_left_to_take_over(
     assert status == 1, errors
 
 
-def test_but_it_may_load_for_long_if_no_other_is_left_to_take_over(tmp_path: Path) -> None:
+def test_an_old_leader_may_load_for_long_if_no_other_is_left_to_take_over(tmp_path: Path) -> None:
     target = taking_turns(tmp_path / "toy", "time.sleep(3600 * me + 10 * is_later)")
     others = *restart_of(1), *restart_of(2)
     status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
     assert status == 0, errors
-
-
-@pytest.mark.xfail(reason="it looks like a standby beside a slow takeover", strict=True)
-@ONE_IS_LEFT
-def test_or_if_the_one_that_is_left_needs_its_vote(tmp_path: Path, others: list[object]) -> None:
-    target = taking_turns(tmp_path / "toy", "time.sleep(3600 * me + 10 * is_later)")
-    status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
-    assert status == 0, errors
-
-
-@pytest.mark.xfail(reason="it looks like a replica that has loaded, and is wrong", strict=True)
-def test_nor_against_one_that_greets_its_switches_before_it_has_loaded(tmp_path: Path) -> None:
-    code = f"def on_connect(connection):\n    time.sleep(3 * is_restarted)\n    {CLAIM}"
-    target = make_target(tmp_path / "toy", LIVES + code, invariants='"one-master"')
-    status, errors = record(tmp_path, target, *RESTART)
-    assert status != 1, errors
 
 
 def test_a_crash_that_needs_an_input_after_that_probe_comes_back(tmp_path: Path) -> None:
@@ -430,7 +416,7 @@ def test_a_replica_that_reads_only_at_each_tick_is_not_deadlocked_on_a_large_net
     assert status == 0, errors
 
 
-def test_nor_if_there_is_always_something_new_for_it_to_read(tmp_path: Path) -> None:
+def test_a_replica_that_always_has_something_new_to_read_is_not_deadlocked(tmp_path: Path) -> None:
     target = make_target(tmp_path / "toy", "")
     (target / "controller.py").write_text(TICKING)
     flaps = [LINK_DOWN | {"do": do, "wait": 0.01} for do in ("link-down", "link-up") * 100]

@@ -33,6 +33,7 @@ from winnow.testbed.processes.process import Process
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.trace.commands import CommandFate, add_fates, fate_of
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.processes import Readiness
 from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
 
@@ -61,6 +62,7 @@ class Testbed(Deployment):
         self.is_still = False
         self.has_started = False
         self._started_s = inf  # when the start-up ended
+        self._sound_s = inf  # when a settle last found no violation
         self.has_probed = False  # with a probe that no recorded input would bring about again
         self.commands: dict[str, CommandFate] = {}  # of inputs
         self.inputs = 0
@@ -138,6 +140,7 @@ class Testbed(Deployment):
 
     def note_sound(self) -> None:
         """Notes that the network has settled, and has been judged to have no violation."""
+        self._sound_s = self.now_s
         self.network.give_up_frames()
         if self._seeks_real_leaks:
             self._leak_watch.note_settled(self.quiet.idle_clock_s)
@@ -472,6 +475,27 @@ class Testbed(Deployment):
             self.has_probed = True
         return ports
 
+    def warn_of_the_unread(self) -> None:
+        """Call it before a fault that may end a deadlock, if no probe can be sent."""
+        for port in self.control_ports if self.options.watches_out_grace else ():
+            if self._may_read(port.replica) and port.has_left_any_unread:
+                self.recording.warn(
+                    f"a deadlock of replica {port.replica} is not ruled out: it had messages "
+                    "unread before a fault, but may have been waiting for another machine"
+                )
+
+    def warn_of_the_restarted(self) -> None:
+        """Call it when a violation has outlasted `grace`."""
+        for member in (each.main for each in self.replicas):
+            is_young = member.started_s > max(
+                self._sound_s, self.now_s - self.target.check.startup_s
+            )
+            if is_young and member.is_alive and member.spec.ready == Readiness():
+                self.recording.warn(
+                    f"{member} had just been started again, and may still have been loading (a "
+                    "`ready` condition would tell)"
+                )
+
     def why_unread(self, probed: list[ControlPort]) -> str:
         """Names a replica that has yet to read its probe, or returns "". A standby need not read,
         but the last replica to serve the switches is no standby until another has taken over.
@@ -586,7 +610,9 @@ class Testbed(Deployment):
             for each in self._state_invariants
             if not each.has_had_a_value
         ]
-        return (*self.recording.warnings, *self.proxy.complaints(), *self.network.warnings, *idle)
+        doubts = {log.doubt for member in self.supervisor.members for log in member._logs} - {""}
+        others = (*self.proxy.complaints(), *self.network.warnings, *sorted(doubts))
+        return (*self.recording.warnings, *others, *idle)
 
     def find_violation(self) -> Violation | None:
         """Checks the invariants at this moment, and returns a violation or None.

@@ -1,10 +1,11 @@
+import os
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.toys import LINK_DOWN, all_of, run, toy
+from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.testbed.processes.log_files import LogFile
 from winnow.trace.events import StateChange
 from winnow.trace.targets.target import Target, TargetFile
@@ -71,9 +72,39 @@ def test_a_log_that_is_overwritten_in_place_gives_its_new_lines_and_no_old_one(
     assert lines == "".join(pieces).splitlines()
 
 
-@pytest.mark.xfail(reason="it looks like a log that was only touched", strict=True)
-def test_even_a_line_that_is_written_over_its_like(tmp_path: Path) -> None:
+def test_a_line_that_is_written_over_its_like_is_seen(tmp_path: Path) -> None:
     assert lines_after_overwriting(tmp_path / "log", "ready\n", "ready\n") == ["ready"]
+
+
+def test_a_line_that_replaces_old_text_far_into_a_log_is_seen(tmp_path: Path) -> None:
+    start = "loading\n" * 20_000
+    pieces = start, "lost\n", "leaving for good\n"
+    lines = lines_after_overwriting(tmp_path / "log", f"{start}leading\n", *pieces)
+    assert lines == "".join(pieces).splitlines()
+
+
+def test_old_lines_do_not_count_again_if_a_log_is_touched_read_or_skipped(tmp_path: Path) -> None:
+    (path := tmp_path / "log").write_text("ready\n")
+    lines = list[str]()
+    with closing(LogFile(path, lines.append)) as log:
+        log.read()
+        os.utime(path, (1, 1))
+        log.read()
+        with path.open("r+b", buffering=0) as reader, path.open("r+b", buffering=0) as writer:
+            reader.read()
+            log.read()
+            writer.seek(0, os.SEEK_END)
+            writer.write(b"leading\n")
+            log.read()
+    assert lines == ["ready", "leading"]
+
+
+def test_a_restarted_replica_that_writes_over_its_old_log_is_heard_again(tmp_path: Path) -> None:
+    command = ("sh", "-c", 'exec "$@" 1<> {state_dir}/log', "sh", *toy().command)
+    target = replace(toy(), command=command, logs=("{state_dir}/log",))
+    restart = [{"do": f"controller-{do}", "replica": 0} for do in ("crash", "start")]
+    lines = LINK_DOWN, SETTLE, *restart, SETTLE, LINK_DOWN | {"do": "link-up"}
+    assert len(all_of(run(tmp_path, target, *lines), StateChange)) == 4
 
 
 def logging_to_a_file(target: Target) -> Target:

@@ -114,6 +114,10 @@ class ControlPort:
         return any(self._in_use())
 
     @property
+    def has_left_any_unread(self) -> bool:
+        return any(each.is_unread for each in self._in_use())
+
+    @property
     def is_mute(self) -> bool:
         """Whether the replica has connections, and has spoken on none of them."""
         connections = self._connections.values()

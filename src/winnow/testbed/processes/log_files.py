@@ -12,6 +12,8 @@ from typing import Any, BinaryIO
 import re2  # type: ignore[import-untyped]
 import regex  # type: ignore[import-untyped]
 
+from winnow.testbed.processes.log_writers import RewriteWatch
+
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
 _MAX_LINE_BYTES = 64 << 10
 _MAX_KEPT_BYTES = 1 << 20  # of a longer line, to tell whether a state may have been in its end
@@ -140,6 +142,7 @@ class LogFile:
         self._stream: BinaryIO | None = None
         self._tripwire: _Tripwire | None = None
         self._head = b""  # the start of what has been read
+        self._rewriting = RewriteWatch()
 
     def read(self) -> None:
         # What was written just before a rotation is still in the old file.
@@ -149,6 +152,16 @@ class LogFile:
                 self.close()
                 self._stream = self._path.open("rb", buffering=0)
                 self._drain()
+
+    @property
+    def doubt(self) -> str:
+        """Says that some of the file's lines may have been missed, or is empty."""
+        if not self._rewriting.is_in_doubt:
+            return ""
+        return (
+            f"the old lines of {self._path.name} were skipped or written again, and count only "
+            "once (open a log for appending, or empty it)"
+        )
 
     def pass_over(self) -> None:
         """Goes past what the file holds already, and hands none of it on."""
@@ -180,15 +193,21 @@ class LogFile:
         if len(head) < len(self._head) or (self._tripwire and self._tripwire.is_tripped()):
             self.close()  # it is read from its start when it has been opened again
             return
-        if head != self._head:
+        status, old_bytes = os.fstat(self._stream.fileno()), self._stream.tell() - len(data)
+        if span := self._rewriting.look(status, old_bytes, has_changed=head != self._head):
+            if span.start == 0:
+                self._lines.unfinished = b""
+            self._lines.feed(os.pread(self._stream.fileno(), len(span), span.start))
+            head = os.pread(self._stream.fileno(), len(head), 0)
+        elif head != self._head:
             self._feed_changed_lines(head)
         self._head = head + data[: _HEAD_BYTES - len(head)]
         if data:
             self._lines.feed(data)
 
     def _feed_changed_lines(self, head: bytes) -> None:
-        """Hands on the lines that were written over old ones. The others may be left over from an
-        earlier life of the writer, and must not count again.
+        """Hands on the lines that a writer which is gone has written over old ones. The others may
+        be left over from before, and must not count again.
         """
         *lines, unfinished = head.split(b"\n")
         changed, offset = LineReader(self._on_line), 0
@@ -205,4 +224,4 @@ class LogFile:
         if self._stream:
             self._stream.close()
         self._stream, self._tripwire, self._lines.unfinished = None, None, b""
-        self._head = b""
+        self._head, self._rewriting = b"", RewriteWatch()

@@ -186,7 +186,6 @@ def settle(
                 if not unjudged and probes:
                     unjudged = obstacle(Reason.HANG, work.why_stuck())
                 if not unjudged and testbed.is_judged():
-                    testbed.note_sound()
                     return _judge_by_commands(testbed, clock, grace_s)
                 if not unjudged or elapsed_s >= patience_s:
                     return Settled(None, unjudged=unjudged or _why_dead(testbed))
@@ -198,6 +197,7 @@ def settle(
             if is_late and age.has_had_its_chance(clock):
                 if testbed.proxy.has_waiting_calls:
                     return Settled(None, unjudged=_CALL_WAITS)
+                testbed.warn_of_the_restarted()
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
 
@@ -222,6 +222,7 @@ def look_for_deadlock(testbed: Testbed) -> Settled:
     """Probes the replicas in the middle of a run. If one reads nothing, the run is unjudged."""
     probed = probe_in_mid_run(testbed)
     if not probed:
+        testbed.warn_of_the_unread()
         return Settled(None)
     patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
     patience_s += testbed.startup_left_s
@@ -253,6 +254,10 @@ def _judge_by_commands(testbed: Testbed, clock: GraceClock, grace_s: float) -> S
         return Settled(None, was_starved=True, unjudged=too_slow)
     if violation and testbed.proxy.has_waiting_calls and not testbed.crash:
         return Settled(None, unjudged=_CALL_WAITS)
+    if violation and not testbed.crash:
+        testbed.warn_of_the_restarted()
+    elif not violation:
+        testbed.note_sound()
     return Settled(violation, unjudged=_why_dead(testbed))
 
 
