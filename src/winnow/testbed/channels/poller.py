@@ -17,6 +17,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from winnow.testbed.channels.core_waits import CoreWaits
 from winnow.testbed.channels.owners import far_unread_bytes
 
 _READ_BYTES = 1 << 16
@@ -53,6 +54,8 @@ class Poller:
         self.unacknowledged: set[Wire] = set()
         self.urgent: dict[Wire, None] = {}
         self.stalls = Stalls()
+        self._has_carried_heartbeats = False
+        self._core_waits = CoreWaits()
         self._waited_at_s = self._kept_up_at_s = 0.0
 
     def tick(self) -> float:
@@ -118,7 +121,10 @@ class Poller:
     def _note_keeping_up(self) -> None:
         real_s = self.tick() - self.skipped_s
         gap_s, self._kept_up_at_s = real_s - self._kept_up_at_s, real_s
-        if gap_s > _STALL_S:
+        # With no heartbeat to hold up, a wait for the core parts nobody, and is only a lag.
+        self._has_carried_heartbeats |= bool(self.urgent)
+        queued_s = 0.0 if self._has_carried_heartbeats else self._core_waits.take(real_s)
+        if gap_s - queued_s > _STALL_S:
             self.stalls = self.stalls._replace(frozen_s=self.stalls.frozen_s + gap_s)
 
     def serve(self, ready: list[tuple[int, int]]) -> None:

@@ -1,0 +1,78 @@
+"""Which stalls of Winnow's own loop cost a replay its outcome."""
+
+import os
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+import typer
+
+from tests.testbed.toys import LINK_DOWN, run, toy
+from winnow.cli.local.replay import replay
+from winnow.replay.attempt import Attempt
+from winnow.replay.driver import Replayer
+from winnow.replay.rival import on_one_core
+from winnow.testbed.channels.poller import Poller
+from winnow.testbed.run import Run
+from winnow.trace.file import encode_trace
+
+
+@pytest.fixture
+def busy_loops() -> Iterator[None]:
+    """Leaves this process about a tenth of one core."""
+    with on_one_core():
+        loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(9)]
+        yield
+    for loop in loops:
+        loop.kill()
+        loop.wait()
+
+
+def wait_for_the_core(seconds: float) -> None:
+    until_s = time.monotonic() + seconds
+    while time.monotonic() < until_s:
+        os.sched_yield()
+
+
+@pytest.mark.usefixtures("busy_loops")
+@pytest.mark.parametrize(
+    ("stall", "has_had_heartbeats", "is_frozen"),
+    [(wait_for_the_core, False, False), (wait_for_the_core, True, True), (time.sleep, False, True)],
+)
+def test_a_wait_for_the_core_is_a_freeze_only_if_winnow_carries_heartbeats(
+    stall: Callable[[float], None], has_had_heartbeats: bool, is_frozen: bool
+) -> None:
+    """A stop is one in any case. Replicas may make a new connection for each heartbeat."""
+    with closing(Poller()) as poller:
+        connection: Any = object()
+        poller.urgent.update({connection: None} if has_had_heartbeats else {})
+        poller.wait(0)
+        poller.urgent.clear()
+        stall(0.4)
+        poller.wait(0)
+        assert poller.stalls.lagged_s and bool(poller.stalls.frozen_s) == is_frozen
+
+
+def test_replay_does_not_pass_if_its_only_violation_came_in_a_frozen_replay(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    path, apply, attempt = tmp_path / "failure.trace", Run.apply, Replayer.attempt
+    path.write_bytes(encode_trace(run(tmp_path, toy(MODE="crash"), LINK_DOWN)))
+
+    def apply_after_a_freeze(*given: Any) -> None:
+        time.sleep(0.3)
+        apply(*given)
+
+    def fail_only_once(replayer: Replayer, kept: None, log: Path) -> Attempt:
+        return attempt(replayer, kept, log) if "1" in log.name else Attempt("missed", "")
+
+    monkeypatch.setattr(Run, "apply", apply_after_a_freeze)
+    monkeypatch.setattr(Replayer, "attempt", fail_only_once)
+    with pytest.raises(typer.Exit) as ending:
+        replay(path, times=2, jobs=1)
+    assert ending.value.exit_code == 4
+    assert "may have caused what it saw: crash" in capsys.readouterr().err
