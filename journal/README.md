@@ -24,6 +24,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Following one cause](following-one-cause.md)
 - [What a starved replay may prove](starved-replays.md)
 - [Long turns on one core](long-turns.md)
+- [Sound replays that were thrown away as frozen](a-session-shares-one-core.md)
 - [What one replay costs a one-core worker](cost-of-a-replay.md)
 
 ## The search, and its results
@@ -35,6 +36,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The tail of the search](the-tail-of-the-search.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
+- [Finding a crash's noise by experiment](finding-a-crashs-noise.md)
 - [A bug is its mistake](a-bug-is-its-mistake.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [Hunting for false answers](hunting-false-answers.md)

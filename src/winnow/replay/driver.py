@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.diagnose import diagnose
 from winnow.replay import both_ways
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
+from winnow.replay.crash_noise import CrashNoise
 from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
 from winnow.replay.playing import ReplayPlayer
@@ -76,6 +77,7 @@ class Replayer:
         self._trace = trace
         self._target = target or recorded
         self._options = options
+        self._noise = CrashNoise(trace.summary.violation)
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
         ways = both_ways.ways_to_replay(self._target, trace)
@@ -101,7 +103,10 @@ class Replayer:
         """
 
         def once(way: Way, log: Path | None) -> Attempt:
-            return self._attempt(way, subsequence, log, real_time, has_rival)
+            def run(path: Path | None) -> Attempt:
+                return self._attempt(way, subsequence, path, real_time, has_rival)
+
+            return self._noise.replay(run, log) if self._may_run_twice else run(log)
 
         return both_ways.worst_of(once, self.ways, log)
 
@@ -146,6 +151,7 @@ class Replayer:
                 on_one_core() if has_rival else nullcontext(),
                 open_run(header, gate, log, options, plan.habits.quiet_s) as run,
             ):
+                run.mark_noise = self._noise.marked
                 run.probes_from = self._trace.summary.probed_before
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = True

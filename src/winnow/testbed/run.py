@@ -93,6 +93,8 @@ class Run:
         self._makers: dict[tuple[str, str], int] = {}  # see `fault_made_by`
         self.startup_s = 0.0
         self.sought: Violation | None = None  # the violation that a replay is trying to reproduce
+        # In a replay, this notes which words of a crash are random.
+        self.mark_noise: Callable[[Violation], Violation] = lambda violation: violation
         self.probes_from: int | None = None  # in a replay, the recording's `probed_before`
         self._probed_before: int | None = None
         self._violation: Violation | None = None
@@ -115,6 +117,7 @@ class Run:
         if self._earlier:
             return self._earlier
         violation = self._violation or self.testbed.crash
+        violation = violation and self.mark_noise(violation)
         if violation is None or not self._last_burst:
             return violation
         numbers, lines = zip(*self._last_burst, strict=True)

@@ -200,7 +200,7 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
         if times_said[name] == 1 and not (new_lines and _LOW_LEVEL.search(entry.line)):
             new_lines[name] = entry.line
     # It is never empty, so that silence can be told from an older trace, which did not note it.
-    said = " ".join(map(_digest, remembered or [""]))
+    said = " ".join(map(digest_of, remembered or [""]))
     if not new_lines:
         return replace(words, said=said)
     has_company = len(new_lines.keys() & remembered[:_ENTRIES_SEARCHED]) > 1
@@ -232,7 +232,7 @@ def _has_fresh_report(words: Words) -> bool:
     return bool(words.names) and not words.is_stale
 
 
-def _digest(name: str) -> str:
+def digest_of(name: str) -> str:
     return f"{zlib.crc32(_unmasked(name).encode(errors='replace')):08x}"
 
 
@@ -377,7 +377,7 @@ def _lacks_the_complaint(recorded: Words, seen: Words) -> bool:
 def _has_news_for(one: Words, other: Words) -> bool:
     """Whether one crash ends with a line that the other never said."""
     return any(
-        _digest(line) not in other.said and not _has_another_random_name(line, one, other)
+        digest_of(line) not in other.said and not _has_another_random_name(line, one, other)
         for line in one.new_lines
     )
 
@@ -412,7 +412,7 @@ def _plain_complaint(words: Words) -> str:
     """The hash of the log's very last line, if that is new and is the best guess at the cause."""
     if _has_fresh_report(words) or not words.new_lines or words.new_lines[0] in words.loose_lines:
         return ""
-    digest = _digest(words.new_lines[0])
+    digest = digest_of(words.new_lines[0])
     return digest if words.said.startswith(digest) else ""
 
 
@@ -494,7 +494,7 @@ def _with_new_lines_unfolded(words: LastWords, folded: Words, log: Sequence[str]
         tuple(renamed.get(each, each) for each in lines)
         for lines in (folded.new_lines, folded.loose_lines)
     )
-    said = dict.fromkeys([*map(_digest, reversed(entries.values())), *folded.said.split()])
+    said = dict.fromkeys([*map(digest_of, reversed(entries.values())), *folded.said.split()])
     return replace(words, new_lines=new_lines, loose_lines=loose_lines, said=" ".join(said))
 
 

@@ -23,7 +23,7 @@ from enum import IntEnum
 
 from msgspec.structs import replace
 
-from winnow.trace.crashes import is_same_crash
+from winnow.trace.crash_names import is_one_crash
 from winnow.trace.violation import Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
@@ -114,7 +114,7 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     if manner_of(one) != manner_of(other) or _deafness(other) > _deafness(one):
         return _Likeness.NONE
     if recorded.invariant == "crash":
-        return _Likeness.SAME_PLACE if is_same_crash(one, other) else _Likeness.NONE
+        return _Likeness.SAME_PLACE if is_one_crash(one, other) else _Likeness.NONE
     if one.kind == "uncaught":  # its message cannot always be read, and is then left out
         less, more = sorted((one.place, other.place), key=len)
         return _Likeness.SAME_PLACE if f"{more}:".startswith(f"{less}:") else _Likeness.NONE

@@ -25,10 +25,14 @@ class Words(Struct, frozen=True, omit_defaults=True):
 
 
 class LastWords(Words, frozen=True, omit_defaults=True):
-    """Adds what it takes to compare a crash with one that an earlier version has recorded."""
+    """Adds the evidence of crash_names.py, and what it takes to compare a crash with one that an
+    earlier version has recorded.
+    """
 
     is_unfolded: bool = False  # padded and structured lines were read, which such a version did not
     folded: Words | None = None  # what it would have read, if that differs
+    declared: str | None = None  # its name by the target's `crash_name`; "" if no line matched that
+    noise: tuple[str, ...] = ()  # its lines with a star for each word that is known to be random
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

@@ -6,27 +6,53 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from winnow.trace.crashes import TAIL_LINES, read_crash
+from winnow.testbed.processes.log_files import LinePattern
+from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES, read_crash
 from winnow.trace.violation import Violation, Witness
+
+_LONGEST_NAME = 200
 
 
 def crash_violation(
-    replica: int, exit_status: int, log: Sequence[str], process: str = "", stale_lines: int = 0
+    replica: int,
+    exit_status: int,
+    log: Sequence[str],
+    process: str = "",
+    stale_lines: int = 0,
+    pattern: str = "",
 ) -> Violation:
     """Makes the `crash` violation for a process that exited, from its exit status and its log.
 
     If the controller has several processes, `process` names the one that exited, so that crashes of
     different ones are never taken for the same bug. The first `stale_lines` of the log were printed
-    before the latest group of inputs.
+    before the latest group of inputs. `pattern` is the target's `crash_name`.
     """
     kind = _kind_of(exit_status)
     reading = read_crash(log, kind, stale_lines)
-    who, place = f"replica {replica}", reading.last_words.names
+    name, line = _declared_name(pattern, log[stale_lines:]) if pattern else (None, "")
+    who, place, error = (
+        f"replica {replica}",
+        name or reading.last_words.names,
+        line or reading.error,
+    )
     if process:
         who, place = f"process {process} of {who}", f"{process}: {place}".rstrip(": ")
-    text = f"{who} exited with {kind}" + (f": {reading.error}" if reading.error else "")
-    last_words = replace(reading.last_words, process=process)
+    text = f"{who} exited with {kind}" + (f": {error}" if error else "")
+    last_words = replace(reading.last_words, process=process, declared=name)
     return Violation("crash", (Witness(kind, place, text, last_words=last_words),))
+
+
+def _declared_name(pattern: str, log: Sequence[str]) -> tuple[str, str]:
+    """The name that a target's `crash_name` gives to a crash, and the line that it is from.
+
+    That is the last line which matches. Both are "" if none does.
+    """
+    search = LinePattern(pattern).search
+    for line in reversed(log):
+        if found := search(line):
+            name = " ".join(filter(None, found.groupdict().values())) or found[0]
+            return name[:_LONGEST_NAME], line[:SHORTENED_LINE].strip()
+    return "", ""
 
 
 def tail_with_the_error(log: Sequence[str], exit_status: int) -> list[str]:

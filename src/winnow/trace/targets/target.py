@@ -92,6 +92,7 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     declared: tuple[DeclaredInvariant, ...] = ()  # the file's [[invariant]] tables
     # Patterns that no line of the output or the logs may match. Unset for the same reason.
     never: tuple[str, ...] | UnsetType = UNSET
+    crash_name: str | UnsetType = UNSET  # a pattern for the line that names a crash. Likewise
 
     @property
     def names(self) -> tuple[str, ...]:

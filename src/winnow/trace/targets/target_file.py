@@ -295,6 +295,11 @@ def _check_invariants(check: Check) -> None:
         if re.search(pattern, ""):
             remedy = "put a word of the forbidden line in it"
             raise FlawError(("check", "never", index), f"this matches an empty line ({remedy})")
+    if isinstance(check.crash_name, str):
+        _check_pattern(check.crash_name, ("check", "crash_name"))
+        if re.search(check.crash_name, ""):
+            remedy = "put a word of the line that names a crash in it"
+            raise FlawError(("check", "crash_name"), f"this matches an empty line ({remedy})")
     for index, name in enumerate(check.invariants):
         keys = ("check", "invariants", index)
         file, _, function = name.partition(":")
@@ -387,6 +392,11 @@ def _all_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
 
 
 def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:
+    if isinstance(check.crash_name, str):
+        _check_pattern(check.crash_name, ("check", "crash_name"))
+        if re.search(check.crash_name, ""):
+            remedy = "put a word of the line that names a crash in it"
+            raise FlawError(("check", "crash_name"), f"this matches an empty line ({remedy})")
     for index, name in enumerate(check.invariants):
         if name in INVARIANTS:
             continue

@@ -1,0 +1,155 @@
+"""Crashes whose logs alone cannot say whether they are one."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.minimize.toy import failure, make_target, winnow
+from tests.testbed.processes.test_crash import crash, loaded, python
+from winnow.replay.attempt import Attempt
+from winnow.replay.crash_noise import CrashNoise
+from winnow.testbed.processes.crash import crash_violation
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import read_trace
+from winnow.trace.sameness import same_violation
+from winnow.trace.targets.target_file import load_target
+
+WITH_A_RANDOM_WORD = [
+    "ERROR request WORD failed\nno route",
+    "no route for request WORD",
+    python("react", "LookupError: no session WORD"),
+    '{"level":"fatal","event":"WORD","msg":"no route"}',
+    '{"level":"fatal","text":"no route","ctx":"request WORD"}',
+    "session WORD opened by WORD\n"
+    + "".join(f"closing part a{letter}\n" for letter in "abcdefghijklmnopqrstuvwxyz")
+    + "no route",
+]
+# Each pair may be two crashes, or one crash of a controller that now and then says something else.
+AMBIGUOUS = {
+    "a line follows": ("no route\nthe lease went backwards", "no route"),
+    "a silent recording": ("", "the lease went backwards"),
+    "a farewell follows": ("the lease went backwards\ngoodbye", "goodbye"),
+    "like temporary files": tuple(
+        python("f", "OSError") + f"\ncannot load /etc/old-{it}" for it in ("routes", "leases")
+    ),
+    "padded, no level": ("   412 no route", "   412 the lease went backwards"),
+    "buried": tuple(f"{it}\n{loaded(500)}" for it in ("no route", "the lease went backwards")),
+}
+
+
+def outcomes(recorded: str, logs: list[str]) -> list[str]:
+    """Replays a controller whose runs crash with these logs in turn, until none is left."""
+    noise, left, made = CrashNoise(crash(recorded)), logs[::-1], []
+
+    def run(_log: Path | None) -> Attempt:
+        seen = noise.marked(crash(left.pop()))
+        is_hit = same_violation(crash(recorded), seen)
+        return Attempt("reproduced" if is_hit else "missed", "", violation=seen)
+
+    while left:
+        made.append(noise.replay(run, None))
+    return [each.outcome for each in made]
+
+
+def worded(log: str, *words: str) -> list[str]:
+    return [log.replace("WORD", word) for word in words]
+
+
+@pytest.mark.parametrize("log", WITH_A_RANDOM_WORD)
+def test_noise_that_looks_like_a_complaint_makes_no_other_crash(log: str) -> None:
+    """Only the first replay is repeated."""
+    recorded, *runs = worded(log, "qhzkwa", "mbxrte", "vdlpyc", "sfgjno")
+    assert outcomes(recorded, runs) == ["reproduced"] * 2
+
+
+def test_a_word_that_the_same_inputs_bring_again_still_makes_another_crash() -> None:
+    assert outcomes("cannot read", ["cannot send"] * 3) == ["missed"] * 2
+
+
+def test_a_repetition_that_happens_to_meet_the_recorded_crash_raises_no_rate() -> None:
+    logs = worded("cannot WORD", "send", "read", "send", "read")
+    assert outcomes("cannot read", logs) == ["missed"] * 2
+
+
+def test_a_random_word_hides_no_other_complaint_in_its_line() -> None:
+    same = worded("request WORD cannot read", "mbxrte", "vdlpyc")
+    other = worded("request WORD cannot send", "sfgjno", "uitcbe")
+    assert outcomes("request qhzkwa cannot read", same + other) == ["reproduced", "missed"]
+
+
+def are_one_by(pattern: str, logs: tuple[str, ...]) -> bool:
+    one, other = (crash_violation(0, 1, log.splitlines(), pattern=pattern) for log in logs)
+    assert same_violation(one, other) == same_violation(other, one)
+    return same_violation(one, other)
+
+
+@pytest.mark.parametrize("case", AMBIGUOUS)
+def test_a_declared_name_decides_either_way_what_the_logs_alone_cannot(case: str) -> None:
+    assert not are_one_by("(?P<what>route|lease)", AMBIGUOUS[case])
+    assert are_one_by("DIED: .*", tuple(f"DIED: of a loop\n{log}" for log in AMBIGUOUS[case]))
+
+
+def test_only_the_named_groups_of_a_line_since_the_last_inputs_name_a_crash() -> None:
+    pattern, log = r"DIED \w+: (?P<why>.*)", ["DIED qhzkwa: no route", "FATAL no leader"]
+    named, unnamed = (crash_violation(0, 1, log, "", stale, pattern) for stale in (0, 1))
+    assert (named.witnesses[0].place, unnamed.witnesses[0].place) == ("no route", log[1])
+
+
+def toy(folder: Path, last_words: str, pattern: str | None = None) -> Path:
+    """A controller that exits once switch 3 has reported a port."""
+    code = f"""
+    import random, string
+    def react(switch):
+        name = "".join(random.choices(string.ascii_lowercase, k=9))
+        if switch == 3:
+            sys.exit({last_words})
+    """
+    settings = make_target(folder / "toy", code) / "target.toml"
+    if pattern is not None:
+        settings.write_text(f"{settings.read_text()}crash_name = {json.dumps(pattern)}\n")
+    return settings
+
+
+@pytest.mark.parametrize("pattern", ["(", ".*"])
+def test_a_pattern_that_can_name_no_crash_is_refused(tmp_path: Path, pattern: str) -> None:
+    with pytest.raises(BadInputError, match=r"target\.toml:6: "):
+        load_target(toy(tmp_path, "1", pattern))
+
+
+def test_a_target_names_its_crash_in_a_trace_and_its_replay(tmp_path: Path) -> None:
+    target = toy(tmp_path, r'f"DIED no route\n{name}"', "DIED (?P<why>.*)")
+    trace = failure(tmp_path, target, 2)
+    violation = read_trace(trace).summary.violation
+    assert violation and violation.witnesses[0].place == "no route"
+    assert winnow("replay", trace, "--times", 2)[1]["reproduced"]
+
+
+def certified(folder: Path, last_words: str) -> dict[str, object]:
+    result = folder / "minimal.trace"
+    status, _, errors = winnow(
+        "minimize", failure(folder, toy(folder, last_words), 2), "-o", result
+    )
+    assert status == 0, errors
+    status, answer, errors = winnow("verify", result)
+    assert status == 0 and answer["inputs"] == 1, errors
+    return answer
+
+
+def test_a_crash_with_a_random_name_gets_a_certified_result_with_no_declaration(
+    tmp_path: Path,
+) -> None:
+    assert "no route for request" in str(
+        certified(tmp_path, 'f"no route for request {name}"')["claim"]
+    )
+
+
+def test_a_certificate_quotes_both_logs_where_it_cannot_tell_a_remark_from_another_crash(
+    tmp_path: Path,
+) -> None:
+    """Nothing outside shows whether the toy exits because of its lease, or only remarks on it."""
+    claim = str(
+        certified(tmp_path, r'"the lease went backwards\n" * (1 in down) + "goodbye"')["claim"]
+    )
+    assert '''"the lease went backwards" and "goodbye", and a replay's with "goodbye"''' in claim
+    assert "two bugs may look alike" in claim
