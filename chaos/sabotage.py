@@ -231,8 +231,8 @@ SABOTAGES = {
         (
             Edit(
                 "farm/launcher/voter.py",
-                "if not confirmed:",
-                "if not confirmed or not self.copy.head.version:",
+                "if report.leads:",
+                "if report.leads and self.copy.head.version:",
             ),
         ),
     ),

@@ -11,6 +11,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec import structs
+
 from winnow.farm.operate import configure
 from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.operate.readiness import bring_up
@@ -24,9 +26,24 @@ Result = TypeVar("Result")
 
 
 class Rig:
-    def __init__(self, folder: Path, tls: bool = False) -> None:
+    def __init__(self, folder: Path, tls: bool = False, voter_count: int = len(STORES)) -> None:
+        """`voter_count` is for a new farm, which gets just so many stores."""
         self.farm = LocalFarm(folder)
-        self.farm.create_if_new(tls)
+        is_new = not self.farm.exists
+        self.farm.create_if_new(tls, stores=voter_count)
+        if is_new:
+            self.reconfigure(voter_count=voter_count)
+
+    @property
+    def stores(self) -> tuple[str, ...]:
+        return tuple(store.name for store in self.farm.config().coordinator.access.stores)
+
+    def reconfigure(self, **changes: object) -> None:
+        """Changes `Access` in the files of all roles."""
+        config = self.farm.config()
+        for role in (config.store, config.coordinator, config.worker):
+            role.access = structs.replace(role.access, **changes)
+        config.save(self.farm.config_folder)
 
     async def up(self) -> None:
         await bring_up(self.farm, [node for node in self.farm.plan(0) if node.role == "store"])
@@ -153,9 +170,11 @@ class Rig:
 
 
 @contextlib.asynccontextmanager
-async def running_stores(folder: Path, tls: bool = False) -> AsyncIterator[Rig]:
+async def running_stores(
+    folder: Path, tls: bool = False, voter_count: int = len(STORES)
+) -> AsyncIterator[Rig]:
     """Their data is deleted afterwards. Their logs stay."""
-    rig = Rig(folder, tls)
+    rig = Rig(folder, tls, voter_count)
     try:
         await rig.up()
         yield rig

@@ -8,5 +8,13 @@ from bench.storage.rig import Rig, running_stores
 
 @pytest.fixture
 async def rig(tmp_path: Path) -> AsyncIterator[Rig]:
-    async with running_stores(tmp_path) as running:
+    """A farm of five voters, on which three must agree."""
+    async with running_stores(tmp_path, voter_count=5) as running:
+        yield running
+
+
+@pytest.fixture
+async def six(tmp_path: Path) -> AsyncIterator[Rig]:
+    """A default farm, which has six voters."""
+    async with running_stores(tmp_path, voter_count=6) as running:
         yield running

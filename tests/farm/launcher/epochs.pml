@@ -1,77 +1,92 @@
-/* Epochs and returning stores (src/winnow/farm/launcher), for the model checker Spin.
+/* The ledger's protocol (src/winnow/farm/launcher), for the model checker Spin.
  *
  * test_model.py checks it as it is, and again with each rule taken out (-DWITHOUT_...).
  *
  * A ledger is a set of writes, with one bit for each. Any step may be put off for any length of
- * time, which stands for every pause, partition and absence. NATS is taken to be a correct Raft
- * whose servers forget everything when they stop. There is no clock, so a revert says which sign it
- * leaves (-DUNNOTICED if it is too short to leave one). test_witnesses.py tests that part.
+ * time, which stands for every pause, partition and absence. The leader is left out: any write may
+ * be proposed, and once a store has been reverted, so may a rival for the same place in the ledger.
+ * There is no clock. A revert that its store notices is just an old disk, and test_witnesses.py
+ * tests which are noticed.
  *
- * Each store is one machine. test_addresses.py tests what keeps a replaced machine out.
+ * These must be defined, and bound a check.
  *
- * These must be defined, and bound a check. Crashes are not limited.
- *
+ *   VOTERS      5 or 6
  *   WRITES      at most 2
+ *   CRASHES     of any number of stores at once. Without this one, they are not limited
  *   BAD_DISKS   empty or old at a time
- *   TRIES       to start an epoch, of which WORDS may be an operator's
- *   REVERTS     of a store with its memory. It counts as one of two bad disks. A pause, which the
- *               store takes for a revert, counts as one of these too
+ *   REVERTS     of a store with its memory, by any length of time, which nobody notices
+ *   TRIES       to start an epoch, of which WORDS may be an operator's (`--go-on`)
  *   HANGS       of a launcher
  *   UNFIT       1 if stores may be left out of an epoch's start, for their disks
- *   MAJORITIES  1 if three running stores may start an epoch among themselves
+ *   SLOW_RETURNS 1 if anything may happen between a store's fresh write and its catching up
+ *   GROWTH      1 if a sixth voter is added
+ *   REPLACEMENT 1 if a voter is replaced, while its old machine runs on
  *
- * -DSTAYING_AMONG_THREE adds a rule that was turned down. See MAY_BE_SAVED below.
- *
- * Safety is the assertions and the last lines of this file. With -DPROGRESS, the faults end at
- * some moment, and all five stores must then come to run with one ledger, with no operator.
+ * Safety is the assertions and the last lines of this file. With -DPROGRESS, the faults end at some
+ * moment, with LOST stores gone for good, and the others must then come to run with one ledger.
  */
 
-mtype = { waiting, admitted, running, stuck,        /* what a store is doing */
+mtype = { waiting, admitted, running, stuck, gone,  /* what a store is doing */
           idle, fence, reserve, adopt, start };     /* the steps of epochs.start_epoch */
 
+/* There are two lists of members: 0 is that before the growth or the replacement, and 1 that after. */
+#define MACHINES (VOTERS + GROWTH + REPLACEMENT)
+#define VOTERS_IN(list) (VOTERS + GROWTH * (list))
+#define QUORUM_OF(list) (VOTERS_IN(list) / 2 + 1)
+#define IS_LISTED(s, list) (store[s].lists >> (list) & 1)
+#define ONLY_OLD 1
+#define ONLY_NEW 2
+
 /* An epoch goes by the number of the try that started it. 0 is that of an empty disk. */
-#define EPOCHS 8
-byte decree[EPOCHS];
-byte number[EPOCHS] = { 0, 1, 0, 0, 0, 0, 0, 0 };
-byte history[EPOCHS] = { 1, 1, 0, 0, 0, 0, 0, 0 };  /* a bit for each ledger that a disk has held */
+#define EPOCHS 7
+byte decree[EPOCHS], list_of[EPOCHS];
+byte number[EPOCHS] = { 0, 1, 0, 0, 0, 0, 0 };
+byte decided[EPOCHS] = { 1, 1, 0, 0, 0, 0, 0 };     /* a bit for each ledger that a disk may hold */
 byte has_run = 2;                                   /* a bit for each epoch */
 
 typedef Store {
-    byte epoch = 1, ledger, reserved = 1;           /* on its disk */
+    byte lists = 3;                                 /* a bit for each list that names this machine */
+    byte epoch = 1, ledger, reserved = 1, list;     /* on its disk */
     mtype state = running;
-    byte has_log = true;        /* its NATS server holds what its ledger does, and not nothing */
+    byte is_sure = true;        /* it has not restarted or stood still since it last caught up */
+    byte holds;                 /* a proposed write, in memory */
+    byte has_confirmed;         /* the first write, before it was reverted */
     byte is_fenced;             /* for the try that is under way */
-    byte takes_part, is_asked;  /* in that try, and for its current step */
-    byte is_bad, is_reverted;   /* known only to us */
-#ifdef STAYING_AMONG_THREE
-    byte is_saved;              /* a snapshot of its memory was taken while only three ran */
-    byte vouches;               /* it is one of the other two, and has heard nothing new since */
-#endif
+    byte takes_part;            /* in that try: it has answered the fence */
+    byte is_bad;                /* known only to us */
 }
-Store store[5];
+Store store[MACHINES];
 
 byte fresh_epoch, fresh_ledger;             /* what the fresh write showed to an admitted store */
 mtype step = idle;
 byte try = 1, best_epoch, best_ledger;
-bool is_word, is_risky;
-byte running_in;                            /* the epoch, if three that run in it start this one */
+byte in_doubt, sound, unheard;              /* how many stores were so at the fence */
+bool is_risky, is_sixth_in_doubt;
 
 byte acknowledged, set_aside;               /* sets of writes */
-byte writes, reverts, words, hangs;
+byte first_epoch;                           /* in which the first write was decided */
+byte confirmations;                         /* of the first write, however long ago */
+byte crashes, writes, reverts, words, hangs;
 bool is_calm;
-#ifdef STAYING_AMONG_THREE
-byte saved_epoch, saved_ledger;
-#define HEARS_NEWS(it) it.vouches = false;
-#else
-#define HEARS_NEWS(it)
-#endif
 byte one, two, i;
 
 #define me store[_pid]
-#define COUNT(p) (p(0) + p(1) + p(2) + p(3) + p(4))
-#define CHOOSE(x, p) \
-    if :: p(0) -> x = 0 :: p(1) -> x = 1 :: p(2) -> x = 2 :: p(3) -> x = 3 :: p(4) -> x = 4 fi
+#if MACHINES > 5
+#define SIXTH(p) p(5)
+#else
+#define SIXTH(p) false
+#endif
+#if MACHINES > 6
+#define SEVENTH(p) p(6)
+#else
+#define SEVENTH(p) false
+#endif
+#define COUNT(p) (p(0) + p(1) + p(2) + p(3) + p(4) + SIXTH(p) + SEVENTH(p))
+#define CHOOSE(x, p) if :: p(0) -> x = 0 :: p(1) -> x = 1 :: p(2) -> x = 2 :: p(3) -> x = 3 \
+                        :: p(4) -> x = 4 :: SIXTH(p) -> x = 5 :: SEVENTH(p) -> x = 6 fi
+#define EACH for (i : 0 .. MACHINES - 1)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define LACKS(ledger, writes) (((writes) & ~(ledger)) != 0)
 #define VERSION(ledger) (((ledger) & 1) + ((ledger) >> 1))
 /* Of two epochs with one number, the token decides. Here the older wins, which is the worse. */
@@ -83,7 +98,7 @@ c_code {
 }
 inline done() {
     one = 0; two = 0; i = 0;
-    c_code { qsort(now.store, 5, sizeof(struct Store), by_content); }
+    c_code { qsort(now.store, sizeof now.store / sizeof *now.store, sizeof *now.store, by_content); }
 }
 
 inline stop(it) {
@@ -91,81 +106,50 @@ inline stop(it) {
     :: it.state == admitted -> fresh_epoch = 0; fresh_ledger = 0
     :: else
     fi;
-    HEARS_NEWS(it)
-    it.state = waiting; it.has_log = false; it.is_reverted = false
+    it.state = waiting; it.holds = false
 }
+
+inline crash(it) { stop(it); it.is_fenced = false; it.is_sure = false }
 
 /* Copy.take, and Copy.apply */
 inline take(it, new_epoch, new_ledger) {
-#ifndef UNNOTICED
+#ifndef ONLY_SETTING_ASIDE
     assert(!LACKS(new_ledger, it.ledger & acknowledged));
 #endif
 #ifndef WITHOUT_SETTING_ASIDE
     set_aside = set_aside | (it.ledger & ~new_ledger & acknowledged);
 #endif
-    HEARS_NEWS(it)
     it.epoch = new_epoch; it.ledger = new_ledger; it.reserved = MAX(it.reserved, new_epoch);
-    history[new_epoch] = history[new_epoch] | 1 << new_ledger
+    decided[new_epoch] = decided[new_epoch] | 1 << new_ledger
 }
 
-/* ---- A running epoch: replica.py and witnesses.py ---- */
+inline begin_to_vote(it) {
+    stop(it); it.state = running; it.is_sure = true; it.is_bad = false; it.is_fenced = false;
+    it.list = MAX(it.list, list_of[it.epoch])
+}
 
-/* All that a store may see of its revert: that its clock has a gap, or that the only peers whom it
- * meets are strangers. A peer's clock that has leapt is one more such sign.
- * With all the rules, these come to the same. */
-#define STOOD_STILL 1
-#define AMONG_STRANGERS 2
-#ifdef WITHOUT_DOUBTING_STRANGERS
-#define SIGN AMONG_STRANGERS
+/* ---- A running epoch: leader.py and follower.py ---- */
+
+#define QUORUM QUORUM_OF(list_of[me.epoch])
+#define IS_LEVEL(s) (store[s].state == running && store[s].epoch == me.epoch && \
+                     store[s].ledger == me.ledger && !store[s].holds)
+/* Without reverts the leader knows what is decided, so it does not matter who holds that. */
+#define MAY_PROPOSE (IS_LEVEL(_pid) && (reverts > 0 || decided[me.epoch] >> me.ledger == 1))
+#define CAN_COMMIT (MAY_PROPOSE && COUNT(IS_LEVEL) >= QUORUM)
+#define COMES_NEXT(next) ((decided[me.epoch] >> (next) & 1) && !LACKS(next, me.ledger) && \
+                          VERSION(next) == VERSION(me.ledger) + 1)
+#ifdef WITHOUT_HOLDING
+#define HOLDERS 1
 #else
-#define SIGN STOOD_STILL
+#define HOLDERS QUORUM
 #endif
 
-#if defined(UNNOTICED) || defined(WITHOUT_WITNESSES)
-#define FINDS_OUT(s) false
-#elif defined(WITHOUT_LEAVING_AFTER_A_STANDSTILL)
-#define FINDS_OUT(s) (store[s].is_reverted && store[s].is_reverted != STOOD_STILL)
-#elif defined(WITHOUT_DOUBTING_STRANGERS)
-#define FINDS_OUT(s) (store[s].is_reverted && store[s].is_reverted != AMONG_STRANGERS)
-#else
-#define FINDS_OUT(s) store[s].is_reverted
-#endif
-#define VOTES(s) (store[s].state == running && store[s].epoch == me.epoch)
-#define LOG(s) (store[s].has_log -> 1 + store[s].ledger : 0)
-#define CAN_FOLLOW(s) (VOTES(s) && s != _pid && LOG(s) <= LOG(_pid))
-#define CAN_FOLLOW_TOO(s) (CAN_FOLLOW(s) && s != one)
-#define IS_BEHIND(s) (VOTES(s) && LOG(s) < LOG(_pid))
-#define CAN_LEAD (VOTES(_pid) && me.has_log && COUNT(CAN_FOLLOW) >= 2)
-#define AGREES(s) (VOTES(s) && !FINDS_OUT(s) && LOG(s) == LOG(_pid))
-#define CAN_COMMIT (AGREES(_pid) && me.has_log && COUNT(AGREES) >= 3)
-
-/* Its server has the latest entry. The store applies that, or crashes first. */
-inline follow(it) {
-    if
-    :: take(it, me.epoch, me.ledger); it.has_log = true
-    :: !is_calm -> stop(it)
-    fi
-}
-
-/* Raft: this server leads two others whose logs are no later than its own. */
-inline order(write) {
-    CHOOSE(two, CAN_FOLLOW_TOO);
-    if
-    :: FINDS_OUT(_pid) || FINDS_OUT(one) || FINDS_OUT(two) ->
-        /* NATS cannot be kept from voting. Those that it has misled apply nothing, and leave. */
-#ifdef WITHOUT_THE_LAST_WORD
-        take(me, me.epoch, (me.ledger | write));
-#endif
-        stop(me); stop(store[one]); stop(store[two])
-    :: else ->
-        take(me, me.epoch, (me.ledger | write)); follow(store[one]); follow(store[two])
-    fi
-}
+inline stop_counting() { confirmations = 0; first_epoch = 0 }
 
 /* ---- Returning to it: voter.py ---- */
 
 #ifdef WITHOUT_THE_FRESH_WRITE
-#define CAN_ADMIT VOTES(_pid)
+#define CAN_ADMIT (me.state == running)
 #else
 #define CAN_ADMIT CAN_COMMIT
 #endif
@@ -174,248 +158,306 @@ inline order(write) {
 #else
 #define LEAST_VERSION VERSION(fresh_ledger)
 #endif
+#ifdef WITHOUT_IDENTITIES
+#define IS_A_MEMBER(s) true
+#else
+#define IS_A_MEMBER(s) IS_LISTED(s, list_of[me.epoch])
+#endif
 /* A fenced store is patient for a while, which is long enough once the faults have ended. */
 #define CAN_RETURN(s) (store[s].state == waiting && RANK(store[s].epoch) <= RANK(me.epoch) && \
-                       !(is_calm && store[s].is_fenced))
+                       IS_A_MEMBER(s) && !(is_calm && store[s].is_fenced))
 #define IS_ADMITTED(s) (store[s].state == admitted)
-#define IS_SOURCE(s) (store[s].state == running && store[s].epoch == fresh_epoch && \
+#define IS_SOURCE(s) (store[s].is_sure && store[s].epoch == fresh_epoch && \
                       VERSION(store[s].ledger) >= LEAST_VERSION)
 #define IS_LEFT_BEHIND(s) (store[s].state == running && RANK(store[s].epoch) < RANK(me.epoch))
 
-inline come_back(it, source) {
-    take(it, source.epoch, source.ledger); stop(it); it.state = running; it.is_bad = false
-}
+/* ---- Starting a new one: quorum.py and epochs.py ---- */
 
-/* ---- Starting a new one: epochs.py ---- */
-
-#define IS_ASKED(s) store[s].is_asked
-#define HAS_THE_BEST(s) (store[s].takes_part && store[s].ledger == best_ledger)
-#define IS_ASKED_TO(it) (step == it && me.is_asked && me.state != stuck)
-#ifdef WITHOUT_THE_TOKEN
-#define IS_FENCED true
+/* The one rule: no quorum can be made of absent stores and of those whose disks may be bad. */
+#ifdef WITHOUT_DOUBT
+#define SUSPECTS(doubted) 0
 #else
-#define IS_FENCED me.is_fenced
+#define SUSPECTS(doubted) MIN(2, doubted)
 #endif
+#define SUFFICE(list, heard, doubted) (VOTERS_IN(list) - (heard) + SUSPECTS(doubted) < QUORUM_OF(list))
 
-#ifdef WITHOUT_STILL_RUNNING
-#define MAY_BE_FENCED true
-#else
-#define MAY_BE_FENCED \
-    (running_in == 0 || (me.state == running && me.epoch == running_in && !FINDS_OUT(_pid)))
-#endif
 #define TAKES_PART(s) store[s].takes_part
-#ifdef WITHOUT_ASKING_THE_UNFIT
-#define MAY_BE_LEFT_OUT true
+#define TAKES_PART_OF_OLD(s) (store[s].takes_part && IS_LISTED(s, 0))
+#define HAS_THE_BEST(s) (store[s].takes_part && store[s].ledger == best_ledger)
+#ifdef WITHOUT_THE_TOKEN
+#define IS_FENCED(s) true
 #else
-#define MAY_BE_LEFT_OUT IS_FENCED
+#define IS_FENCED(s) store[s].is_fenced
 #endif
+#ifdef WITHOUT_ASKING_THE_UNFIT
+#define MAY_BE_LEFT_OUT(s) true
+#else
+#define MAY_BE_LEFT_OUT(s) IS_FENCED(s)
+#endif
+#ifdef WITHOUT_THE_RECORD_OF_MEMBERS
+#define KNOWS_BETTER(s) false
+#else
+#define KNOWS_BETTER(s) (store[s].list > list_of[try])
+#endif
+/* If the best copy is from an epoch of five voters, the rule must hold for those five too. */
+#if GROWTH && !defined(WITHOUT_THE_OLD_QUORUM)
+#define SUFFICE_FOR_THE_BEST \
+    (list_of[best_epoch] || SUFFICE(0, COUNT(TAKES_PART_OF_OLD), in_doubt - is_sixth_in_doubt))
+#else
+#define SUFFICE_FOR_THE_BEST true
+#endif
+
+inline forget_the_answers() {
+    best_epoch = 0; in_doubt = 0; sound = 0; unheard = 0; is_sixth_in_doubt = false
+}
 
 inline give_up() {
     d_step {
-        if :: step == fence -> decree[try] = 0; number[try] = 0 :: else fi;
-        step = idle; best_epoch = 0; best_ledger = 0; is_word = false; is_risky = false;
-        running_in = 0;
-        for (i : 0 .. 4) {
-            store[i].takes_part = false; store[i].is_asked = false; store[i].is_fenced = false
-        }
+        if :: step == fence -> decree[try] = 0; number[try] = 0; list_of[try] = 0 :: else fi;
+        step = idle; best_ledger = 0; is_risky = false; forget_the_answers();
+        EACH { store[i].takes_part = false; store[i].is_fenced = false }
         skip
     }
 }
 
 /* ---- Faults ---- */
 
+#define HAS_MEMORY(s) (store[s].is_sure || store[s].is_fenced || IS_ADMITTED(s))
+#define HAS_MEMORY_TOO(s) (HAS_MEMORY(s) && (s) > _pid && (s) > one)
 #define IS_BAD(s) store[s].is_bad
-#define MAY_GO_BAD(limit) (!is_calm && COUNT(IS_BAD) - me.is_bad < limit)
-#define WAS_HELD(epoch) (history[epoch] != 0)
-#define WAS_HELD_THEN(ledger) (history[one] >> ledger & 1)
+#define WAS_HELD(epoch) (decided[epoch] != 0 && (epoch == 0 || IS_LISTED(i, list_of[epoch])))
+#define WAS_HELD_THEN(ledger) (decided[one] >> (ledger) & 1)
 
-/* To any ledger that any disk has ever held. */
+/* Takes store i back to any ledger that any disk has ever held. */
 inline go_back() {
     CHOOSE(one, WAS_HELD); CHOOSE(two, WAS_HELD_THEN);
-    me.epoch = one; me.reserved = one; me.ledger = two
+    store[i].epoch = one; store[i].reserved = one; store[i].ledger = two;
+    store[i].list = list_of[one]
 }
 
-/* The rule that was turned down: while only three run, one that has stood still stays, if the other
- * two have not restarted, and have heard nothing of it or of the absent two that it does not know. */
-#define IS_WAITING(s) (store[s].state == waiting)
-#define VOUCHES(s) store[s].vouches
-#define MAY_BE_SAVED (CAN_COMMIT && step == idle && COUNT(IS_WAITING) == 2 && saved_epoch == 0)
+bool is_set_up;
 
-active [5] proctype a_store() {
+active [MACHINES] proctype a_store() {
+    is_set_up;
     do
-    :: atomic { CAN_LEAD && !is_calm && writes < WRITES ->
-        CHOOSE(one, CAN_FOLLOW); order(1 << writes); writes++; done() }
-    :: atomic { CAN_LEAD && COUNT(IS_BEHIND) > 0 -> CHOOSE(one, IS_BEHIND); order(0); done() }
+    /* A write is decided once a quorum holds it. Each store then applies it, and confirms that. */
+    :: atomic { !is_calm && writes < WRITES && MAY_PROPOSE && COUNT(IS_LEVEL) >= HOLDERS ->
+        two = COUNT(IS_LEVEL) - HOLDERS;
+        EACH {
+            if
+            :: REVERTS && IS_LEVEL(i) && one < HOLDERS -> store[i].holds = true; one++
+            :: REVERTS && IS_LEVEL(i) && two > 0 -> two--
+            :: else
+            fi
+        }
+        first_epoch = (writes -> first_epoch : me.epoch);
+        decided[me.epoch] = decided[me.epoch] | 1 << (me.ledger | 1 << writes); writes++; done() }
+    :: atomic { me.state == running && COUNT(COMES_NEXT) > 0 ->
+        CHOOSE(one, COMES_NEXT);
+        confirmations = confirmations + (first_epoch && (one & ~me.ledger & 1) && !me.has_confirmed);
+        take(me, me.epoch, one); me.holds = false;
+        if
+        :: confirmations == QUORUM -> acknowledged = acknowledged | 1; stop_counting()
+        :: else
+        fi;
+        done() }
     /* A client gets an answer, which must not lack anything that an earlier one had. */
-    :: atomic { CAN_COMMIT && LACKS(acknowledged, me.ledger) ->
-        acknowledged = acknowledged | me.ledger }
-#ifndef UNNOTICED
-    :: atomic { CAN_COMMIT && LACKS(me.ledger, acknowledged) -> assert(false) }
+    :: atomic { CAN_COMMIT && acknowledged != me.ledger ->
+#ifndef ONLY_SETTING_ASIDE
+        assert(!LACKS(me.ledger, acknowledged));
 #endif
+        acknowledged = acknowledged | me.ledger }
 
-    /* Three others commit a fresh write for a store that waits. It takes a copy, now or later. */
+    /* A quorum commits a fresh write for a store that waits. It takes a copy, now or later. */
     :: atomic { CAN_ADMIT && COUNT(CAN_RETURN) > 0 ->
         CHOOSE(one, CAN_RETURN); store[one].is_fenced = false;
-#ifdef STAYING_AMONG_THREE
-        /* Any three of one epoch that commit include one of the two, if they are still in it. */
-        for (i : 0 .. 4) { store[i].vouches = store[i].vouches && store[i].epoch != me.epoch }
-#endif
         if
-        :: come_back(store[one], me)
-        :: COUNT(IS_ADMITTED) == 0 && !is_calm ->
+        :: take(store[one], me.epoch, me.ledger); begin_to_vote(store[one])
+        :: SLOW_RETURNS && COUNT(IS_ADMITTED) == 0 ->
             store[one].state = admitted; fresh_epoch = me.epoch; fresh_ledger = me.ledger
         fi;
         done() }
     :: atomic { me.state == admitted && COUNT(IS_SOURCE) > 0 ->
-        CHOOSE(one, IS_SOURCE); come_back(me, store[one]); done() }
+        CHOOSE(one, IS_SOURCE); take(me, fresh_epoch, store[one].ledger); begin_to_vote(me); done() }
     :: atomic { me.state == admitted && COUNT(IS_SOURCE) == 0 -> stop(me); done() }
-
-    /* The reasons to leave: run.py, witnesses.py and watchdog.py. */
 #ifndef WITHOUT_LEAVING_AN_OLD_EPOCH
     :: atomic { CAN_COMMIT && COUNT(IS_LEFT_BEHIND) > 0 ->
         CHOOSE(one, IS_LEFT_BEHIND); stop(store[one]); done() }
 #endif
-    :: atomic { FINDS_OUT(_pid) -> stop(me); done() }
 #ifndef WITHOUT_THE_WATCHDOG
-    :: atomic { me.state == stuck -> stop(me); done() }
+    :: atomic { me.state == stuck -> crash(me); done() }
 #endif
 
-    /* The four steps of a new epoch. An old disk differs from an empty one only at a fence. */
-    :: atomic { IS_ASKED_TO(fence) && MAY_BE_FENCED && (is_word || !is_calm || !CAN_COMMIT) ->
-        if
-        :: me.is_bad && me.epoch == 0 -> go_back()
-        :: else
-        fi;
-#ifndef WITHOUT_STOPPING_AT_THE_FENCE
-        stop(me);
+    /* The faults: a crash or a long pause, a hang, a bad disk and a revert. */
+#ifdef CRASHES
+    :: atomic { !is_calm && crashes < CRASHES && HAS_MEMORY(_pid) ->
+        crashes++; crash(me);
+        do
+        :: COUNT(HAS_MEMORY_TOO) > 0 -> CHOOSE(one, HAS_MEMORY_TOO); crash(store[one])
+        :: break
+        od;
+        done() }
+#else
+    :: atomic { !is_calm -> crash(me); done() }
 #endif
-        me.is_fenced = true; me.is_asked = false;
-        decree[try] = MAX(decree[try], MAX(decree[me.epoch], decree[me.reserved]));
-        number[try] = MAX(number[try], MAX(number[me.epoch], number[me.reserved]) + 1);
-        if
-        :: 4 * RANK(me.epoch) + VERSION(me.ledger) >= 4 * RANK(best_epoch) + VERSION(best_ledger) ->
-            best_epoch = me.epoch; best_ledger = me.ledger
-        :: else
-        fi;
-        is_risky = is_risky || (is_word && me.is_bad); done() }
-    :: atomic { IS_ASKED_TO(reserve) && IS_FENCED ->
-#ifndef WITHOUT_RESERVING
-        me.reserved = try;
-#endif
-        me.is_asked = false; done() }
-    :: atomic { IS_ASKED_TO(adopt) && IS_FENCED && COUNT(HAS_THE_BEST) > 0 ->
-        stop(me); take(me, try, best_ledger); me.is_asked = false; done() }
-    :: atomic { IS_ASKED_TO(start) && IS_FENCED ->
-        me.state = running; me.has_log = true; me.is_bad = false; has_run = has_run | 1 << try;
-        me.is_fenced = false; me.is_asked = false; done() }
-    /* A store whose disk is full says so, but only if it is still fenced. */
-    :: atomic { UNFIT && !is_calm && (IS_ASKED_TO(reserve) || IS_ASKED_TO(adopt)) &&
-                MAY_BE_LEFT_OUT && COUNT(TAKES_PART) > 3 ->
-        me.takes_part = false; me.is_asked = false; done() }
-    /* A store that refuses a step, or has forgotten that it was asked, ends the try. */
-    :: atomic { IS_ASKED_TO(fence) && !is_word && CAN_COMMIT -> give_up(); done() }
-    :: atomic { IS_ASKED_TO(fence) && !MAY_BE_FENCED -> give_up(); done() }
-    :: atomic { IS_ASKED_TO(adopt) && COUNT(HAS_THE_BEST) == 0 -> give_up(); done() }
-#ifndef WITHOUT_GIVING_UP
-    :: atomic { me.is_asked && step != fence && !me.is_fenced -> give_up(); done() }
-#endif
-
-    /* The faults: a crash, a pause, a hang, a bad disk and a revert. */
-    :: atomic { !is_calm -> stop(me); me.is_fenced = false; done() }
-    :: atomic { !is_calm && reverts < REVERTS && me.state == running ->
-        reverts++; me.is_reverted = STOOD_STILL; done() }
     :: atomic { !is_calm && hangs < HANGS && me.state == running ->
-        hangs++; stop(me); me.state = stuck; done() }
-    :: atomic { MAY_GO_BAD(BAD_DISKS) ->
-        stop(me); me.is_fenced = false; me.is_bad = true;
-        me.epoch = 0; me.reserved = 0; me.ledger = 0; done() }
-    :: atomic { MAY_GO_BAD(2) && reverts < REVERTS ->
-        stop(me); me.is_fenced = false; me.is_bad = true; reverts++; go_back();
+        hangs++; crash(me); me.state = stuck; done() }
+    :: atomic { !is_calm && COUNT(IS_BAD) - me.is_bad < BAD_DISKS ->
+        crash(me); me.is_bad = true;
+        me.epoch = 0; me.reserved = 0; me.ledger = 0; me.list = 0; done() }
+    :: atomic { !is_calm && reverts < REVERTS ->
+        reverts++; me.has_confirmed = first_epoch && (me.ledger & 1);
+        stop(me); me.is_sure = true; i = _pid; go_back();
         if
-        :: has_run >> me.epoch & 1 -> me.state = running; me.has_log = true; me.is_reverted = SIGN
-        :: else
+        :: has_run >> me.epoch & 1 -> me.state = running; me.is_fenced = false
+        :: true
         fi;
         done() }
-#ifdef STAYING_AMONG_THREE
-    :: atomic { MAY_BE_SAVED ->
-        for (i : 0 .. 4) { store[i].vouches = VOTES(i) && i != _pid }
-        me.is_saved = true; saved_epoch = me.epoch; saved_ledger = me.ledger; done() }
-    :: atomic { me.is_saved && COUNT(VOUCHES) == 2 && MAY_GO_BAD(2) ->
-        stop(me); me.is_fenced = false; me.is_bad = true; me.is_saved = false;
-        me.epoch = saved_epoch; me.reserved = saved_epoch; me.ledger = saved_ledger;
-        me.state = running; me.has_log = true; done() }
-#endif
     od
 }
 
-#define RUNS_WITH(it, s) (store[s].state == running && store[s].epoch == store[it].epoch)
-#define HAS_A_QUORUM(it) \
-    (RUNS_WITH(it, 0) + RUNS_WITH(it, 1) + RUNS_WITH(it, 2) + RUNS_WITH(it, 3) + RUNS_WITH(it, 4) > 2)
-#define RUNS(s) (store[s].state == running && !FINDS_OUT(s))
-#define IS_LEVEL(s) (RUNS(s) && RUNS_WITH(one, s) && store[s].ledger == store[one].ledger)
-
-inline begin(may_leave_two_out) {
-    try++; assert(try < EPOCHS); step = fence;
-    for (i : 0 .. 4) { store[i].takes_part = true }
+/* A fenced store does nothing but these steps, so it loses no case to take each step on all stores
+ * at once. An old disk differs from an empty one only at the fence. */
+inline answer_the_fence(it) {
     if
-    :: may_leave_two_out ->
-        CHOOSE(one, TAKES_PART); CHOOSE(two, TAKES_PART);
-        store[one].takes_part = false; store[two].takes_part = false
-    :: true
+    :: it.is_bad && it.epoch == 0 -> go_back()
+    :: else
     fi;
-    for (i : 0 .. 4) { store[i].is_asked = store[i].takes_part }
+#ifndef WITHOUT_STOPPING_AT_THE_FENCE
+    stop(it);
+#endif
+    it.is_fenced = true; it.takes_part = true;
+    decree[try] = MAX(decree[try], MAX(decree[it.epoch], decree[it.reserved]));
+    number[try] = MAX(number[try], MAX(number[it.epoch], number[it.reserved]) + 1);
+    if
+    :: 4 * RANK(it.epoch) + VERSION(it.ledger) >= 4 * RANK(best_epoch) + VERSION(best_ledger) ->
+        best_epoch = it.epoch; best_ledger = it.ledger
+    :: else
+    fi;
+    in_doubt = in_doubt + !it.is_sure; sound = sound + !it.is_bad;
+    is_sixth_in_doubt = is_sixth_in_doubt || (GROWTH && it.lists == ONLY_NEW && !it.is_sure);
 }
 
-/* Voter._keep_convening on the first store, or the operator's command. Either may crash. */
+/* A store or an operator may hold either list, and may hear any of the voters in it. */
+#define MAY_ANSWER(s) (IS_LISTED(s, list_of[try]) && !KNOWS_BETTER(s) && \
+                       store[s].state != stuck && store[s].state != gone)
+inline begin(is_word) {
+    try++; assert(try < EPOCHS); step = fence; decree[try] = is_word * try;
+    if
+    :: GROWTH || REPLACEMENT -> list_of[try] = 1
+    :: true
+    fi;
+    EACH {
+        if
+        :: MAY_ANSWER(i) -> answer_the_fence(store[i])
+        :: MAY_ANSWER(i) && !is_calm && unheard < 2 -> unheard++
+        :: else
+        fi
+    }
+    if
+    :: COUNT(TAKES_PART) >= QUORUM_OF(list_of[try]) &&
+       (is_word || SUFFICE(list_of[try], COUNT(TAKES_PART), in_doubt) && SUFFICE_FOR_THE_BEST) ->
+        /* A word that rests on fewer than three sound disks gives up what only others hold. */
+        is_risky = is_word && sound < 3; forget_the_answers(); step = reserve
+    :: else -> give_up(); try = try - is_calm
+    fi
+}
+
+/* A store may miss a later step, which ends the try. That matters only if something follows. */
+#define MAY_BE_MISSED (!is_calm && (try <= TRIES || LOST > 0 || step == start))
+inline take_the_step() {
+    EACH {
+        if
+        :: TAKES_PART(i) && IS_FENCED(i) ->
+            if
+            :: step == reserve ->
+#ifndef WITHOUT_RESERVING
+                store[i].reserved = try;
+#endif
+                store[i].list = MAX(store[i].list, list_of[try])
+            :: step == adopt -> stop(store[i]); take(store[i], try, best_ledger)
+            :: step == start && store[i].epoch == try ->
+                begin_to_vote(store[i]); has_run = has_run | 1 << try
+            :: else
+            fi
+        :: TAKES_PART(i) && (!IS_FENCED(i) || MAY_BE_MISSED) -> two = true
+        /* A store whose disk is full says so, but only if it is still fenced. */
+        :: TAKES_PART(i) && UNFIT && step != start && MAY_BE_LEFT_OUT(i) &&
+           COUNT(TAKES_PART) > QUORUM_OF(list_of[try]) -> store[i].takes_part = false
+        :: !TAKES_PART(i)
+        fi
+    }
+    if
+    :: two || step == start -> give_up()
+    :: else -> step = (step == reserve -> adopt : start)
+    fi
+}
+
+#define IS_THERE(s) (store[s].state != gone)
+#define IS_SURE(s) store[s].is_sure
+#define RUNS_WITH(it, s) (store[s].state == running && store[s].epoch == store[it].epoch)
+#define HAS_A_QUORUM(it) (RUNS_WITH(it, 0) + RUNS_WITH(it, 1) + RUNS_WITH(it, 2) + \
+    RUNS_WITH(it, 3) + RUNS_WITH(it, 4) + (VOTERS > 5 && RUNS_WITH(it, VOTERS - 1)) >= QUORUM_OF(0))
+
+/* convener.py on any store, or the operator's command. Either may crash. */
 active proctype convener() {
+    atomic {
+#if GROWTH || REPLACEMENT
+        crash(store[0]); store[0].lists = ONLY_NEW; store[0].epoch = 0; store[0].reserved = 0;
+#endif
+#if REPLACEMENT
+        store[0].is_bad = true; store[1].lists = ONLY_OLD;
+#endif
+        is_set_up = true; done()
+    }
     do
     :: atomic { step == idle && (is_calm -> COUNT(HAS_A_QUORUM) == 0 : try <= TRIES) ->
-#ifdef WITHOUT_ALL_FIVE
-        begin(true);
-#else
-        begin(false);
-#endif
-        done() }
+        begin(false); done() }
+#if WORDS
     :: atomic { step == idle && !is_calm && try <= TRIES && words < WORDS ->
-        words++; is_word = true; begin(true); decree[try] = try; done() }
-    :: atomic { MAJORITIES && step == idle && !is_calm && try <= TRIES && COUNT(RUNS) > 2 ->
-        CHOOSE(one, RUNS);
+        words++; begin(true); done() }
+#endif
+    :: atomic { step != idle ->
         if
-        :: COUNT(IS_LEVEL) > 2 ->
-            running_in = store[one].epoch; try++; step = fence;
-            for (i : 0 .. 4) { store[i].takes_part = IS_LEVEL(i) }
-            do
-            :: COUNT(TAKES_PART) > 3 -> CHOOSE(two, TAKES_PART); store[two].takes_part = false
-            :: break
-            od;
-            for (i : 0 .. 4) { store[i].is_asked = store[i].takes_part }
+        :: step == adopt && is_risky -> acknowledged = acknowledged & best_ledger; stop_counting()
         :: else
         fi;
-        done() }
-    :: atomic { step != idle && COUNT(IS_ASKED) == 0 ->
         if
-        :: step == fence -> best_epoch = 0; step = reserve
-        :: step == reserve ->
-            /* A word that rests on a bad disk gives up whatever only the absent stores hold. */
-            acknowledged = (is_risky -> acknowledged & best_ledger : acknowledged); step = adopt
-        :: step == adopt -> step = start
-        :: step == start -> give_up()
+        :: step == adopt && COUNT(HAS_THE_BEST) == 0 -> give_up()
+        :: else -> take_the_step()
         fi;
-        for (i : 0 .. 4) { store[i].is_asked = store[i].takes_part }
         done() }
     :: atomic { step != idle && !is_calm -> give_up(); done() }
 #ifdef PROGRESS
-    :: atomic { !is_calm -> is_calm = true }
+    /* Any five go on. So does a quorum, if three of it are sure. */
+    :: atomic { !is_calm ->
+        do
+        :: COUNT(IS_THERE) > VOTERS - LOST ->
+            CHOOSE(one, IS_THERE); crash(store[one]); store[one].state = gone
+        :: else -> break
+        od;
+        if
+        :: COUNT(IS_THERE) >= 5 || COUNT(IS_SURE) >= 3 -> is_calm = true
+        :: else -> EACH { store[i].state = (IS_THERE(i) -> store[i].state : waiting) }
+        fi;
+        done() }
 #endif
     od
 }
 
-#define IS_WHOLE(s) (RUNS_WITH(0, s) && store[s].has_log && store[s].ledger == store[0].ledger)
-#define ON_A_DISK \
-    (store[0].ledger | store[1].ledger | store[2].ledger | store[3].ledger | store[4].ledger)
+#define IS_WHOLE(s) (store[s].state == running && HAS_A_QUORUM(s) && \
+                     decided[store[s].epoch] >> store[s].ledger == 1)
+#define HAS_THE_FIRST(s) (store[s].ledger & 1)
 
+/* These describe what must never happen. */
 #ifdef PROGRESS
-ltl the_farm_becomes_whole { [] (is_calm -> <> (COUNT(IS_WHOLE) == 5)) }
+never the_farm_stays_unwhole {
+    do :: true :: is_calm -> break od;
+accept:
+    do :: COUNT(IS_WHOLE) < VOTERS - LOST od
+}
 #else
-ltl no_write_is_destroyed { [] ((acknowledged & ~(ON_A_DISK | set_aside)) == 0) }
+never a_write_is_destroyed {
+    do :: assert(!(acknowledged & ~set_aside & 1) || COUNT(HAS_THE_FIRST) > 0) od
+}
 #endif

@@ -1,129 +1,89 @@
-"""Two stores come back from a partition with writes in their logs that were never committed."""
+"""Two stores come back from a partition in which they took writes that were never committed."""
 
 import asyncio
-import contextlib
-import signal
-from collections.abc import AsyncIterator, Sequence
+import shutil
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 
-from bench.storage.rig import STORES, Rig, patiently
-from tests.farm.launcher.staging import servers_of, signal_servers, staged
-from winnow.farm.store.calls import Head, LedgerCall, Reply, Report, Write
-from winnow.farm.store.interface import EMPTY, StoreError
-from winnow.farm.store.lease import Lease
+from bench.storage.rig import until
+from tests.farm.launcher.voters import Voters, running_voters
+from winnow.farm.launcher import leader
 
 pytestmark = pytest.mark.anyio
 
-# If they all reached its log, NATS would take five minutes or more to undo this many.
 OVERRULED = 300
-BEFORE = [b"before %d" % number for number in range(10)]
-DURING = [b"during %d" % number for number in range(OVERRULED + 50)]
+SAVED = ["before", *(f"during{number}" for number in range(OVERRULED + 50))]
 
 
 @dataclass
 class Split:
-    rig: Rig
-    minority: list[str]  # their servers are frozen, and each has a dead end in its log
-    leader: str  # of the three that went on
-    followers: list[str]
-    head: Head | None  # the leader's
+    farm: Voters
+    minority: list[str]  # the first of them was the leader
+    majority: list[str]  # the first of them is
 
 
-async def append(rig: Rig, log: str, entries: Sequence[bytes]) -> None:
-    async with rig.client() as storage:
-        await patiently(lambda: storage.ledger.read(log))
-        lease = Lease(storage.ledger, log, EMPTY)
-        for entry in entries:
-            await lease.append([entry])
+@pytest.fixture(params=[5, 6])
+async def split(tmp_path: Path, request: pytest.FixtureRequest) -> AsyncIterator[Split]:
+    async with running_voters(tmp_path, request.param) as farm:
+        names = await farm.whole()
+        minority, majority = names[:2], names[2:]
+        await farm.write(names[0], SAVED[0])
+        farm.cut_off(minority)
+        tries = (farm.try_to_write([minority[at % 2]], f"vain{at}") for at in range(OVERRULED))
+        assert not any(await asyncio.gather(*tries))
+        for entry in SAVED[1:]:
+            await farm.write(majority[0], entry)
+        yield Split(farm, minority, await farm.whole(*majority))
 
 
-async def write_in_vain(rig: Rig, names: Sequence[str]) -> None:
-    """For longer than a route stays open, or a frozen server would find them in its socket."""
-    async with rig.client() as storage:
-        stores = [store for store in storage.caller.access.stores if store.name in names]
-        for number in range(OVERRULED):
-            call = LedgerCall(requests=(Write(f"vain.{number}", EMPTY, "id", (b"entry",), 1),))
-            with contextlib.suppress(StoreError):
-                await storage.caller.ask(stores[number % 2], "call", call, Reply, within_s=0.01)
-                pytest.fail("two stores acknowledged a write")
-            await asyncio.sleep(0.015)
+async def assert_nothing_is_lost(split: Split) -> None:
+    assert await split.farm.entries(split.minority[0]) == SAVED
+    await split.farm.write(split.minority[0], "after")
+    assert not split.farm.set_aside_files()
 
 
-async def make_a_split(rig: Rig) -> Split | None:
-    """Freezing each side in turn does what a partition does, and needs no root."""
-    await append(rig, "before", BEFORE)
-    deposed = await rig.leader()
-    companion, *majority = [name for name in STORES if name != deposed]
-    minority = [deposed, companion]
-    servers = servers_of(rig, minority)
-    signal_servers(rig, signal.SIGSTOP, majority)
-    await write_in_vain(rig, minority)
-    signal_servers(rig, signal.SIGSTOP, minority)
-    signal_servers(rig, signal.SIGCONT, majority)
-
-    def has_ended() -> bool:
-        """A new server starts with an empty log, so the dead end goes with the old one."""
-        return servers_of(rig, minority) != servers
-
-    def is_cut_off(report: Report) -> bool:
-        return not report.in_touch or has_ended()
-
-    await append(rig, "during", DURING)
-    leader = await rig.leader()
-    await rig.wait_for(is_cut_off, *minority)
-    head = (await rig.wait_for(lambda report: report.is_confirmed, leader))[leader].head
-    if has_ended():
-        return None
-    return Split(rig, minority, leader, sorted(set(majority) - {leader}), head)
+async def test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up(split: Split) -> None:
+    await until(lambda: not any(split.farm.report(name).is_whole for name in split.minority))
+    split.farm.cut_off([])
+    for name in await split.farm.whole(*split.minority):
+        head = split.farm.report(name).head
+        assert head and head.version == len(SAVED)
+    await split.farm.kill(*split.majority[:2])
+    await assert_nothing_is_lost(split)
 
 
-@pytest.fixture
-async def split(tmp_path: Path) -> AsyncIterator[Split]:
-    async with staged(tmp_path, make_a_split) as made:
-        yield made
-
-
-@pytest.fixture
-def rig(split: Split) -> Rig:
-    return split.rig
-
-
-async def assert_nothing_is_lost(rig: Rig) -> None:
-    async with rig.client() as storage:
-        assert (await patiently(lambda: storage.ledger.read("before"))).entries == BEFORE
-        assert (await patiently(lambda: storage.ledger.read("during"))).entries == DURING
-    await append(rig, "after", [b"after"])
-
-
-async def test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up(
-    rig: Rig, split: Split
+async def test_two_stores_with_dead_ends_make_a_quorum_with_the_last_good_ones(
+    split: Split,
 ) -> None:
-    head = split.head
-    signal_servers(rig, signal.SIGCONT, split.minority)
-    whole: set[str] = set()
-    async with asyncio.timeout(120):
-        while len(whole) < 2:
-            for name, report in (await rig.reports()).items():
-                if name in split.minority and report.is_whole:
-                    assert head and report.head and report.head.version >= head.version
-                    whole.add(name)
-    await rig.kill(split.leader, split.followers[0])
-    await assert_nothing_is_lost(rig)
+    await split.farm.kill(*split.majority[:2])
+    split.farm.cut_off([])
+    await assert_nothing_is_lost(split)
 
 
-async def test_two_stores_with_dead_ends_make_a_quorum_with_the_last_good_one(
-    rig: Rig, split: Split
+async def test_dead_ends_do_not_outlive_a_power_cut(split: Split) -> None:
+    await split.farm.kill(*split.farm.names)
+    for name in split.majority[:2]:
+        shutil.rmtree(split.farm.folder / name)
+    split.farm.cut_off([])
+    await split.farm.start(*split.farm.names)
+    await assert_nothing_is_lost(split)
+
+
+async def test_a_follower_that_has_missed_more_than_the_leader_keeps_catches_up_from_a_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    await rig.kill(split.leader, split.followers[0])
-    signal_servers(rig, signal.SIGCONT, split.minority)
-    await assert_nothing_is_lost(rig)
-
-
-async def test_dead_ends_do_not_outlive_a_power_cut(rig: Rig, split: Split) -> None:
-    await rig.kill(*STORES)
-    rig.wipe(split.leader, split.followers[1])
-    await rig.up()
-    await assert_nothing_is_lost(rig)
+    monkeypatch.setattr(leader, "KEPT_BATCHES", 20)
+    async with running_voters(tmp_path, 6) as farm:
+        names = await farm.whole()
+        for lost in ([], names[1:3]):  # The second time, there is no quorum without it.
+            farm.cut_off(names[-1:])
+            for number in range(50):
+                await farm.write(names[0], f"{len(lost)}-{number}")
+            await farm.kill(*lost)
+            await until(lambda: not farm.report(names[-1]).is_whole)
+            farm.cut_off([])
+            await farm.whole()
+        assert len(await farm.entries(names[-1])) == 100

@@ -14,7 +14,8 @@ from msgspec import structs
 from bench.storage.rig import STORES, Rig, patiently
 from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
 from winnow.farm.config import StoreAddress
-from winnow.farm.launcher.epochs import Fence, Fenced, decree, most_advanced, obstacle, start_epoch
+from winnow.farm.launcher.epochs import Fence, Fenced, decree, start_epoch
+from winnow.farm.launcher.quorum import most_advanced
 from winnow.farm.operate.backup import restore
 from winnow.farm.store.calls import REPORT_S, Caller, Epoch, Head, Report, framed
 from winnow.farm.store.interface import EMPTY, StoreError, UnavailableError, UnknownOutcomeError
@@ -39,24 +40,6 @@ def test_the_most_advanced_is_found_by_decree_then_epoch_then_version() -> None:
 
 def test_of_copies_that_differ_at_one_version_the_commonest_is_taken() -> None:
     assert most_advanced({"odd": Head(Epoch(0, 4), 900, "z"), "b": SOUND, "c": SOUND}) != "odd"
-
-
-@pytest.mark.parametrize(
-    ("heads", "reason"),
-    [
-        ([SOUND] * 4, "waiting for store5"),
-        ([Head()] * 3, "waiting for store4, store5"),
-        ([Head(), None, Head(), SOUND, SOUND], "waiting for an operator"),
-        ([None] * 5, "waiting for an operator"),
-        ([Head(), None, SOUND, SOUND, SOUND], None),
-        ([Head()] * 5, None),
-    ],
-)
-def test_an_epoch_starts_unaided_only_with_all_five_and_at_most_two_bad_disks(
-    heads: list[Head | None], reason: str | None
-) -> None:
-    found = obstacle(STORES, dict(zip(STORES, heads, strict=False)))
-    assert found is None if reason is None else reason in str(found)
 
 
 async def assert_all_wait_for(rig: Rig, absent: str, *names: str) -> None:
@@ -140,6 +123,39 @@ async def test_after_a_power_cut_three_stores_go_on_only_at_the_operator_s_word(
     await assert_saved(rig, blob_id)
 
 
+async def test_after_a_power_cut_five_of_six_go_on_by_themselves_with_two_old_disks(
+    six: Rig,
+) -> None:
+    """One store is gone for good. Of the five that return, only store4 has the last writes."""
+    await six.kill("store5", "store6")
+    six.back_up("store2", "store3")
+    await save_things(six)
+    await six.kill(*six.stores)
+    six.restore("store2", "store3", only="ledger")
+    stale = ("store2", "store3", "store5", "store6")
+    six.start(*stale)
+    await assert_all_wait_for(six, "store1, store4", *stale)
+    six.start("store4")
+    async with six.client() as storage:
+        await patiently(lambda: storage.ledger.append("after", [b"x"], EMPTY, "once"), 30)
+    assert await entries_of(six) == ENTRIES
+
+
+async def test_the_word_needs_four_of_six_and_loses_nothing_if_three_are_sound(six: Rig) -> None:
+    await six.kill("store5", "store6")
+    await save_things(six)
+    await six.kill(*six.stores)
+    six.wipe("store1")
+    six.start("store4", "store5", "store6")
+    await assert_all_wait_for(six, "store1, store2, store3", "store4", "store5", "store6")
+    with pytest.raises(UnavailableError, match="an epoch needs 4"):
+        await decree(six.farm.config().store.access)
+    six.start("store1")
+    await assert_all_wait_for(six, "store2, store3", "store1")
+    await decree(six.farm.config().store.access)
+    assert await entries_of(six) == ENTRIES
+
+
 async def test_the_word_starts_three_stores_though_the_operator_reaches_two_more(rig: Rig) -> None:
     """Those two are cut off from the three. They freeze as the epoch starts, to stand for that."""
     access, cut_off = rig.farm.config().store.access, {"store1", "store4"}
@@ -154,11 +170,11 @@ async def test_the_word_starts_three_stores_though_the_operator_reaches_two_more
             answer = await super().ask(store, path, *rest)
             if isinstance(answer, Fenced):
                 side = cut_off if store.name in cut_off else set(STORES) - cut_off
-                return structs.replace(answer, hears=tuple(side.intersection(answer.hears)))
+                return structs.replace(answer, reaches=len(side))
             return answer
 
     async with contextlib.aclosing(Operator(access)) as caller:
-        await start_epoch(caller, access.stores, is_decreed=True)
+        await start_epoch(caller, access.stores)
     await assert_saved(rig, blob_id)
     rig.signal(signal.SIGCONT, *cut_off)
     await rig.whole(*STORES)
@@ -272,7 +288,7 @@ async def _outlive_a_failed_start(rig: Rig, failed: Epoch) -> None:
             async for frame in caller.snapshot(access.stores[1], EMPTY):
                 yield frame
 
-        fence = Fence(failed.token, False, heeds_addresses=True)
+        fence = Fence(failed.token, caller.members, access.stores[0])
         for store in access.stores[1:]:
             await caller.ask(store, "fence", fence, Fenced, 60)
             await caller.ask(store, "reserve", failed, bool, 60)
@@ -288,7 +304,7 @@ async def _outlive_a_failed_start(rig: Rig, failed: Epoch) -> None:
     await assert_saved(rig, blob_id)
 
 
-async def test_with_all_five_there_a_cluster_that_hangs_is_replaced(rig: Rig) -> None:
+async def test_the_ledger_goes_on_while_most_nats_servers_hang(rig: Rig) -> None:
     blob_id = await save_things(rig)
     for name in STORES[:3]:
         os.kill(rig.server_pids(name)[0], signal.SIGSTOP)
@@ -320,7 +336,7 @@ async def test_a_source_that_loses_its_disk_during_a_start_takes_nothing_with_it
 
     async with contextlib.aclosing(SlowCaller(access)) as caller:
         with pytest.raises(StoreError):
-            await start_epoch(caller, access.stores[1:], is_decreed=True)
+            await start_epoch(caller, access.stores[1:])
         await asyncio.gather(*wipes.values())
     rig.start("store1")
     assert await entries_of(rig) == ENTRIES

@@ -19,7 +19,7 @@ from bench.storage.rig import STORES, Rig, until
 from chaos.machine import pids_of
 from tests.farm.launcher.saving import assert_saved, save_things
 from winnow.farm.config import StoreAddress
-from winnow.farm.launcher import blob_supervisor, server
+from winnow.farm.launcher import blob_supervisor
 from winnow.farm.launcher.epochs import decree, start_epoch
 from winnow.farm.operate.configure import STORE_FILE
 from winnow.farm.store.bus import dial, hang_up
@@ -33,14 +33,15 @@ IMPATIENT = "from winnow.farm.launcher import watchdog; watchdog.STUCK_S = watch
 # A store with the fault that was found: one of its tasks goes on when it is cancelled.
 DEAF_STORE = f"""{IMPATIENT}8
 import asyncio, contextlib, runpy
-from winnow.farm.launcher import run
+from winnow.farm.launcher import voter
 
-async def never_end(*_):
+async def never_end(work):
     while True:
         with contextlib.suppress(asyncio.CancelledError):
-            await asyncio.sleep(1)
+            await work()
 
-run.ServerRun._leave_an_old_epoch = never_end
+watch = voter.Voter._watch
+voter.Voter._watch = lambda *arguments: never_end(lambda: watch(*arguments))
 runpy.run_module("winnow.farm.launcher")
 """
 # Each launcher adds a line to a file, and then does what it is told.
@@ -97,7 +98,9 @@ async def test_no_call_to_nats_swallows_a_cancellation(rig: Rig) -> None:
     access = rig.farm.config().store.access
     client = await dial(access, access.stores[0], "system")
     try:
-        assert not await count_ignored_cancellations(lambda: server.standing(client, "store1"))
+        assert not await count_ignored_cancellations(
+            lambda: client.request("$SYS.REQ.SERVER.PING.IDZ", b"", 2)
+        )
     finally:
         await hang_up(client)
     await rig.kill("store1")
@@ -163,7 +166,7 @@ async def test_a_step_is_given_up_if_its_store_answers_and_knows_nothing_of_it(r
     access = rig.farm.config().store.access
     async with contextlib.aclosing(Forgotten(access)) as caller, asyncio.timeout(120):
         with pytest.raises(StoreError, match="store2"):
-            await start_epoch(caller, access.stores[:3], is_decreed=True)
+            await start_epoch(caller, access.stores[:3])
 
 
 async def test_a_blob_server_that_hangs_is_replaced(rig: Rig) -> None:
@@ -188,7 +191,7 @@ async def test_a_blob_server_that_hangs_before_its_first_answer_is_replaced(
     monkeypatch.setattr(sys, "executable", str(hanging))
     monkeypatch.setattr(blob_supervisor, "STUCK_S", 1)
     supervisor = blob_supervisor.BlobSupervisor(Mock(), tmp_path, "store1", tmp_path)
-    running = asyncio.create_task(supervisor.keep_running(Mock(objection="", sure_until_s=0.0)))
+    running = asyncio.create_task(supervisor.keep_running(lambda: True))
     try:
         await until(lambda: count_lines(tmp_path / "starts") > 1, 30)
     finally:

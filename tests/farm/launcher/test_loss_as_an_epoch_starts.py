@@ -1,56 +1,105 @@
-"""Three stores that are in touch, and whose NATS cluster can never elect a leader."""
+"""Stores that are lost at the worst moment of a change of leader."""
 
 import asyncio
+import time
 from pathlib import Path
 
 import pytest
 
-from bench.storage.rig import STORES, Rig, patiently
-from tests.farm.launcher.saving import ENTRIES, assert_saved, save_things
-from winnow.farm.launcher.epochs import Fence, Fenced
-from winnow.farm.launcher.server import find_binary
-from winnow.farm.store.interface import UnavailableError
+from bench.storage.rig import until
+from tests.farm.launcher.voters import running_voters
+from winnow.farm.launcher import convener, leader
+from winnow.farm.store.calls import Head
 
 pytestmark = pytest.mark.anyio
 
+RESUMPTION_S = 30
 
-async def test_three_stores_go_on_if_two_are_lost_after_all_five_have_begun_the_epoch(
-    rig: Rig, tmp_path: Path
+
+@pytest.mark.parametrize(
+    ("count", "step"), [(5, "reserve"), (5, "start"), (6, "fence"), (6, "adopt"), (6, "start")]
+)
+async def test_a_quorum_goes_on_if_the_store_that_replaces_a_lost_leader_is_lost_too(
+    tmp_path: Path, count: int, step: str
 ) -> None:
-    blob_id = await save_things(rig)
-    await rig.kill(*STORES)
-    # The moment is short, so the servers of those two are held up until they are lost.
-    config, slow, hold = rig.farm.config(), tmp_path / "slow-server", tmp_path / "hold"
-    slow.write_text(
-        f"""#!/bin/sh\ngrep -q '"server_name": "store[45]"' "$2" && test -e {hold} && exec sleep 600
-        exec {find_binary(config.store)} "$@"\n"""
-    )
-    slow.chmod(0o700)
-    hold.touch()
-    config.store.nats_server = str(slow)
-    config.save(rig.farm.config_folder)
-    rig.start(*STORES)
-    await rig.wait_for(lambda report: report.state != "waiting", *STORES)
-    await rig.kill("store4", "store5")
+    async with running_voters(tmp_path, count) as farm:
+        deposed, successor, *others = await farm.whole()
+        await farm.write(deposed, "before")
+        is_lost = asyncio.Event()
 
-    async with rig.client() as storage:
-        page = await patiently(lambda: storage.ledger.read("job"), 60)
-        assert page.entries == ENTRIES
+        async def lose_the_successor(name: str, path: str) -> None:
+            if (name, path) == (others[1], step):
+                farm.cut_off([successor])
+                is_lost.set()
 
-    hold.unlink()
-    rig.start("store4", "store5")
-    await rig.whole(*STORES)
-    await rig.kill("store1", "store2")
-    await assert_saved(rig, blob_id)
+        farm.before_a_call = lose_the_successor
+        await farm.kill(deposed)
+        await until(is_lost.is_set)
+        await farm.write(others[0], "after", RESUMPTION_S)
+        assert await farm.entries(others[0]) == ["before", "after"]
 
 
-async def test_a_store_that_has_restarted_is_not_one_of_three_that_start_an_epoch(rig: Rig) -> None:
-    head = (await rig.whole(*STORES))["store1"].head
-    await rig.kill(*STORES)
-    rig.start("store1")
-    await rig.wait_for(lambda report: report.head is not None, "store1")
-    assert head is not None
-    async with rig.client() as storage, asyncio.timeout(120):
-        store, fence = storage.caller.access.voters[0], Fence("token", False, head.epoch)
-        with pytest.raises(UnavailableError, match="no longer running"):
-            await storage.caller.ask(store, "fence", fence, Fenced, 60)
+@pytest.mark.parametrize("count", [5, 6])
+async def test_a_quorum_goes_on_if_two_are_lost_after_all_have_begun_the_epoch(
+    tmp_path: Path, count: int
+) -> None:
+    async with running_voters(tmp_path, count) as farm:
+        await farm.write("store1", "before")
+        await farm.kill(*farm.names)
+        is_released = asyncio.Event()
+
+        async def commit_nothing(_: str, path: str) -> None:
+            if path in ("order", "hello"):
+                await is_released.wait()
+
+        farm.before_a_call = commit_nothing
+        farm.cut_off(farm.names[:3])
+        await farm.start(*farm.names)
+        await until(lambda: all(farm.report(name).head for name in farm.names))
+        farm.cut_off([])
+        await until(lambda: all(farm.report(name).leader for name in farm.names))
+        await farm.kill("store1", "store2")
+        is_released.set()
+        assert await farm.entries("store3", RESUMPTION_S) == ["before"]
+
+
+async def test_a_write_that_only_a_lost_leader_has_synced_does_not_make_it_set_its_ledger_aside(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        deposed, other, *_ = await farm.whole()
+        decide = leader.Leader._decide
+
+        def decide_and_be_cut_off(deciding: leader.Leader) -> None:
+            proposed = deciding._proposed
+            decide(deciding)
+            if proposed and proposed.calls and deciding._proposed is None:
+                farm.cut_off([deposed])
+                monkeypatch.undo()
+
+        monkeypatch.setattr(leader.Leader, "_decide", decide_and_be_cut_off)
+        assert not await farm.try_to_write([deposed], "unfinished")
+        await farm.write(other, "after")
+        farm.cut_off([])
+        await farm.whole()
+        assert await farm.entries(deposed) == ["unfinished", "after"]
+        assert not farm.set_aside_files()
+
+
+async def test_a_leader_whose_disk_is_slow_hands_over_to_another_store(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(convener, "STALL_S", 1.0)
+    async with running_voters(tmp_path, 6) as farm:
+        slow, *others = await farm.whole()
+        copy = farm.voters[slow].copy
+        save_head = copy._save_head
+
+        def save_slowly(head: Head) -> None:
+            time.sleep(0.3)
+            save_head(head)
+
+        monkeypatch.setattr(copy, "_save_head", save_slowly)
+        async with asyncio.timeout(120):
+            while not any(farm.report(name).leads for name in others):
+                await farm.write(slow, str(time.monotonic_ns()))

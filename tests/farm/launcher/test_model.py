@@ -1,6 +1,6 @@
 """Has Spin check epochs.pml in every state within some bounds, and with each rule taken out.
 
-For wider bounds: python -m tests.farm.launcher.test_model WRITES=1 BAD_DISKS=2 TRIES=2
+For wider bounds: python -m tests.farm.launcher.test_model VOTERS=6 WRITES=1 BAD_DISKS=2 TRIES=2
 """
 
 import shutil
@@ -12,18 +12,21 @@ from pathlib import Path
 import pytest
 
 MODEL = Path(__file__).with_name("epochs.pml")
-BOUNDS = ("WRITES", "BAD_DISKS", "TRIES", "WORDS", "REVERTS", "HANGS", "UNFIT", "MAJORITIES")
+BOUNDS = ("WRITES", "BAD_DISKS", "TRIES", "WORDS", "REVERTS", "HANGS", "UNFIT", "LOST")
+CHANGES = ("SLOW_RETURNS", "GROWTH", "REPLACEMENT")
 
-RETURNS = "WRITES=2 BAD_DISKS=2 REVERTS=1"
-COLD_STARTS = "WRITES=1 BAD_DISKS=2 TRIES=1"
-WORDS = "WRITES=1 BAD_DISKS=1 TRIES=1 WORDS=1"
-REVERTS = "WRITES=2 REVERTS=1 TRIES=1"
-UNFIT_STORES = "WRITES=1 BAD_DISKS=1 TRIES=1 UNFIT=1"
-MAJORITIES = "WRITES=1 BAD_DISKS=2 TRIES=1 MAJORITIES=1"
-UNNOTICED_REVERTS = "WRITES=2 REVERTS=1 UNNOTICED"
-AFTER_HANGS = "WRITES=1 BAD_DISKS=2 REVERTS=1 HANGS=1 PROGRESS"
-AFTER_FAILED_STARTS = "WRITES=1 BAD_DISKS=1 TRIES=1 PROGRESS"
-AFTER_WORDS = "WRITES=1 TRIES=1 WORDS=1 PROGRESS"
+RETURNS = "VOTERS=6 WRITES=2 BAD_DISKS=2 SLOW_RETURNS=1"
+# Without crashes, any five stores may still start an epoch, just as they do after a power cut.
+NEW_EPOCHS = "VOTERS=6 WRITES=1 BAD_DISKS=2 TRIES=1 CRASHES=0"
+FIVE = "VOTERS=5 WRITES=1 BAD_DISKS=2 TRIES=1 UNFIT=1"
+WORDS = "VOTERS=6 WRITES=1 BAD_DISKS=1 TRIES=1 WORDS=1 CRASHES=0"
+REVERTS = "VOTERS=6 WRITES=2 REVERTS=1 TRIES=1 CRASHES=0"
+REVERTS_OF_FIVE = "VOTERS=5 WRITES=2 REVERTS=1 ONLY_SETTING_ASIDE"
+GROWTH = "VOTERS=5 GROWTH=1 WRITES=1 BAD_DISKS=2 TRIES=1 CRASHES=0"
+REPLACEMENT = "VOTERS=6 REPLACEMENT=1 WRITES=1 BAD_DISKS=2 TRIES=1 CRASHES=0"
+AFTER_HANGS = "VOTERS=6 WRITES=1 BAD_DISKS=2 HANGS=1 LOST=1 PROGRESS"
+AFTER_FAILED_STARTS = "VOTERS=6 TRIES=1 LOST=2 PROGRESS"
+AFTER_WORDS = "VOTERS=5 WRITES=1 TRIES=1 WORDS=1 CRASHES=0 PROGRESS"
 
 A_LOSS, A_STANDSTILL = "assertion violated", "acceptance cycle"
 
@@ -34,7 +37,7 @@ pytestmark = pytest.mark.skipif(
 
 def check(settings: str, folder: Path) -> str:
     """What Spin's verifier prints."""
-    defaults = [f"{bound}=0" for bound in BOUNDS if f"{bound}=" not in settings]
+    defaults = [f"{bound}=0" for bound in (*BOUNDS, *CHANGES) if f"{bound}=" not in settings]
     definitions = [f"-D{each}" for each in (*defaults, *settings.split())]
     is_about_progress = "PROGRESS" in settings
     # The sorting of the stores is beyond Spin's own reduction of the states.
@@ -49,7 +52,7 @@ def check(settings: str, folder: Path) -> str:
 @pytest.mark.parametrize(
     "settings",
     [
-        *(RETURNS, COLD_STARTS, WORDS, REVERTS, UNNOTICED_REVERTS, UNFIT_STORES, MAJORITIES),
+        *(RETURNS, NEW_EPOCHS, FIVE, WORDS, REVERTS, REVERTS_OF_FIVE, GROWTH, REPLACEMENT),
         *(AFTER_HANGS, AFTER_FAILED_STARTS, AFTER_WORDS),
     ],
 )
@@ -64,20 +67,18 @@ def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Pa
     ("rule", "settings", "harm"),
     [
         ("THE_FRESH_WRITE", RETURNS, A_LOSS),
-        ("WITNESSES", RETURNS, A_LOSS),
-        ("LEAVING_AFTER_A_STANDSTILL", RETURNS, A_LOSS),
-        ("DOUBTING_STRANGERS", RETURNS, A_LOSS),
-        ("ASKING_THE_UNFIT", UNFIT_STORES, A_LOSS),
-        ("STILL_RUNNING", MAJORITIES, A_LOSS),
+        ("HOLDING", REVERTS, A_LOSS),
+        ("DOUBT", NEW_EPOCHS, A_LOSS),
+        ("ASKING_THE_UNFIT", FIVE, A_LOSS),
         ("THE_LEAST_VERSION", RETURNS, A_LOSS),
-        ("ALL_FIVE", COLD_STARTS, A_LOSS),
-        ("THE_TOKEN", COLD_STARTS, A_LOSS),
-        ("STOPPING_AT_THE_FENCE", COLD_STARTS, A_LOSS),
-        ("RESERVING", "WRITES=1 BAD_DISKS=1 TRIES=3", A_LOSS),
-        ("THE_LAST_WORD", REVERTS, A_LOSS),
-        ("SETTING_ASIDE", UNNOTICED_REVERTS, A_LOSS),
+        ("THE_TOKEN", FIVE, A_LOSS),
+        ("STOPPING_AT_THE_FENCE", NEW_EPOCHS, A_LOSS),
+        ("RESERVING", "VOTERS=5 WRITES=1 TRIES=3 CRASHES=0", A_LOSS),
+        ("SETTING_ASIDE", REVERTS_OF_FIVE, A_LOSS),
+        ("THE_OLD_QUORUM", GROWTH, A_LOSS),
+        ("THE_RECORD_OF_MEMBERS", "VOTERS=5 REPLACEMENT=1 WRITES=1 TRIES=2 CRASHES=0", A_LOSS),
+        ("IDENTITIES", REPLACEMENT, A_LOSS),
         ("THE_WATCHDOG", AFTER_HANGS, A_STANDSTILL),
-        ("GIVING_UP", AFTER_FAILED_STARTS, A_STANDSTILL),
         ("LEAVING_AN_OLD_EPOCH", AFTER_WORDS, A_STANDSTILL),
     ],
 )
@@ -85,13 +86,16 @@ def test_each_rule_is_needed(rule: str, settings: str, harm: str, tmp_path: Path
     assert f"pan:1: {harm}" in check(f"{settings} WITHOUT_{rule}", tmp_path)
 
 
-def test_a_paused_store_may_not_stay_even_if_only_three_have_been_running(tmp_path: Path) -> None:
-    """An operator may have had it go on with the absent two, before it was reverted."""
-    assert f"pan:1: {A_LOSS}" in check("WRITES=1 TRIES=1 WORDS=1 STAYING_AMONG_THREE", tmp_path)
-
-
-def test_a_third_bad_disk_is_one_too_many(tmp_path: Path) -> None:
-    assert f"pan:1: {A_LOSS}" in check("WRITES=1 BAD_DISKS=3", tmp_path)
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "VOTERS=5 WRITES=1 REVERTS=1",
+        "VOTERS=6 WRITES=1 REVERTS=1 BAD_DISKS=1 TRIES=1 CRASHES=0",
+        "VOTERS=6 WRITES=1 BAD_DISKS=3 TRIES=1 CRASHES=0",
+    ],
+)
+def test_one_fault_more_than_is_promised_can_lose_a_write(settings: str, tmp_path: Path) -> None:
+    assert f"pan:1: {A_LOSS}" in check(settings, tmp_path)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""A store has been replaced on another host, and its old machine comes back."""
+"""Stores that are replaced or added, and old machines that come back."""
 
 import asyncio
 import contextlib
@@ -7,52 +7,46 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from collections.abc import Iterator
-from pathlib import Path
 
-import msgspec
 import pytest
+from msgspec import structs
 
-from bench.storage.rig import STORES, Rig, patiently, running_stores
+from bench.storage.rig import STORES, Rig, patiently, until
 from tests.farm.launcher.saving import ENTRIES, entries_of, save_things
-from winnow.farm.blobs.client import connect_blobs
-from winnow.farm.blobs.remote import CallFailedError, remote_stores
-from winnow.farm.blobs.sealed import Key, seal
-from winnow.farm.config import COPIES
-from winnow.farm.launcher.addresses import SURE_FOR_S
-from winnow.farm.launcher.epochs import decree
-from winnow.farm.operate.configure import COORDINATOR_FILE, LOOPBACK, STORE_FILE, WORKER_FILE
-from winnow.farm.store.calls import Caller, Report
+from winnow.farm.launcher.epochs import Fence, decree
+from winnow.farm.operate.configure import LOOPBACK, STORE_FILE
+from winnow.farm.store import calls
+from winnow.farm.store.calls import Caller, LedgerCall, Report
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import EMPTY, UnavailableError
-from winnow.trace.hashing import blob_id, manifest_of
+from winnow.farm.store.members import with_a_new_identity
 
 pytestmark = pytest.mark.anyio
 
-# A store that neither asks about its address nor gives it, as the releases before this one.
-EARLIER_RELEASE = """
+# The worst that an old machine could be: it never learns that it was replaced.
+HEEDLESS = """
 import runpy
-from unittest.mock import AsyncMock
-from winnow.farm.launcher import addresses, epochs, replica, store
+from winnow.farm.store.calls import Caller
 
-fence, hello = epochs.Fence, replica._Hello
-addresses.StoreAddresses.judge = AsyncMock(return_value="")
-addresses.StoreAddresses.describe = lambda self, report: report
-epochs.Fence = lambda *fields, heeds_addresses: fence(*fields)
-replica.Replica._say_hello = lambda self, *fields: self._tell(
-    "hello", hello(self._name, self._copy.sequence, *fields)
-)
+Caller.learn = lambda *_: None
+runpy.run_module("winnow.farm.launcher", run_name="__main__")
+"""
+OTHER_PROTOCOL = """
+import runpy
+from winnow.farm.store import calls
+
+calls.PROTOCOL -= 1
 runpy.run_module("winnow.farm.launcher", run_name="__main__")
 """
 
 
 def give_a_new_host(rig: Rig, name: str, host: str = "127.0.0.2") -> None:
-    for file in (STORE_FILE, COORDINATOR_FILE, WORKER_FILE):
-        settings = msgspec.json.decode((rig.farm.config_folder / file).read_bytes())
-        (store,) = (each for each in settings["access"]["stores"] if each["name"] == name)
-        store["host"] = host
-        (rig.farm.config_folder / file).write_bytes(msgspec.json.encode(settings))
+    stores = tuple(
+        structs.replace(with_a_new_identity(store), host=host) if store.name == name else store
+        for store in rig.farm.config().store.access.stores
+    )
+    rig.reconfigure(stores=stores)
 
 
 async def restart_in_turn(rig: Rig, *names: str) -> None:
@@ -62,22 +56,26 @@ async def restart_in_turn(rig: Rig, *names: str) -> None:
         await rig.serving(name)
 
 
+async def voting(rig: Rig, *names: str) -> dict[str, Report]:
+    return await rig.wait_for(lambda each: each.is_serving and each.is_confirmed, *names)
+
+
 class OldMachine:
     """A store on a machine that keeps the configuration which the farm has now."""
 
     def __init__(self, rig: Rig, name: str) -> None:
-        self._name, self.folder = name, rig.farm.folder / "old"
-        self._access = rig.farm.config().store.access
-        self._index = [store.name for store in self._access.stores].index(name)
-        self.log = self.folder / "log"
-        self.folder.mkdir()
-        shutil.copy(rig.farm.config_folder / STORE_FILE, self.folder)
+        self.access = rig.farm.config().store.access
+        (self._address,) = (store for store in self.access.stores if store.name == name)
+        self._folder = rig.farm.folder / f"old-{name}"
+        self.disk, self.log = self._folder / "disk", self._folder / "log"
+        self._folder.mkdir()
+        self.config = shutil.copy(rig.farm.config_folder / STORE_FILE, self._folder)
 
     @contextlib.contextmanager
-    def running(self, is_earlier: bool = False) -> Iterator[None]:
-        program = ["-c", EARLIER_RELEASE] if is_earlier else ["-m", "winnow.farm.launcher"]
-        command = [sys.executable, *program, "--name", self._name]
-        command += ["--config", str(self.folder / STORE_FILE), "--dir", str(self.folder / "disk")]
+    def running(self, program: str | None = None) -> Iterator[None]:
+        start = ["-c", program] if program else ["-m", "winnow.farm.launcher"]
+        command = [sys.executable, *start, "--name", self._address.name]
+        command += ["--config", str(self.config), "--dir", str(self.disk)]
         with (
             self.log.open("w") as log,
             subprocess.Popen(command, stderr=log, start_new_session=True) as process,
@@ -85,289 +83,235 @@ class OldMachine:
             try:
                 yield
             finally:
-                os.killpg(process.pid, signal.SIGKILL)
+                process.terminate()
+                process.wait()
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
 
-    async def takes_blobs(self) -> bool:
-        async with remote_stores(self._access) as stores:
-            try:
-                await stores[self._index].stock()
-            except CallFailedError:
-                return False
-            return True
+    async def says(self, words: str) -> None:
+        await until(lambda: words in self.log.read_text())
 
-    async def saves_an_upload(self) -> bool:
-        data = os.urandom(100)
-        async with remote_stores(self._access) as stores:
-            try:
-                await stores[self._index].save(Key(blob_id(data), 0), seal(data, manifest_of(data)))
-            except CallFailedError:
-                return False
-            return True
-
-    async def settled(self, words: str = "has its place") -> Report:
-        """Its report, once it either serves or says these words."""
-        address = self._access.stores[self._index]
-        async with asyncio.timeout(120), contextlib.aclosing(Caller(self._access)) as caller:
-            while True:
-                report = await caller.report(address)
-                if report and (report.is_serving or words in report.detail):
-                    return report
-                await asyncio.sleep(0.1)
+    def has_taken_part(self) -> bool:
+        log = self.log.read_text()
+        return any(sign in log for sign in ("starting epoch", "fetching the", "Route connection"))
 
 
-async def replace_store1(rig: Rig) -> OldMachine:
-    await rig.kill("store1")
-    old = OldMachine(rig, "store1")
-    shutil.move(rig.farm.folder_of("store1"), old.folder / "disk")
-    give_a_new_host(rig, "store1")
-    rig.start("store1")
-    await rig.serving("store1")
-    await restart_in_turn(rig, *STORES[1:])
-    await rig.whole(*STORES)
+async def replace(rig: Rig, name: str, host: str = "127.0.0.2") -> OldMachine:
+    """No other store is restarted, so all of them still run with the old configuration."""
+    await rig.kill(name)
+    old = OldMachine(rig, name)
+    shutil.move(rig.farm.folder_of(name), old.disk)
+    give_a_new_host(rig, name, host)
+    rig.start(name)
+    await rig.wait_for(lambda report: report.is_serving, name)
     return old
 
 
-async def assert_undisturbed(rig: Rig, old: OldMachine) -> None:
-    await asyncio.sleep(3)
-    assert "Route connection created" not in old.log.read_text()
-    await rig.whole(*STORES)
+async def test_an_old_machine_with_any_disk_or_release_does_not_disturb_its_replacement(
+    six: Rig,
+) -> None:
+    await save_things(six)
+    old = await replace(six, "store1")
+    heads = {report.head for report in (await voting(six, *six.stores)).values()}
+    for program, words in [
+        (OTHER_PROTOCOL, "cannot work with this one"),
+        (HEEDLESS, "lists another machine as store1"),
+        (None, "another machine has its place"),
+        (None, "another machine has its place"),  # this time with an empty disk
+    ]:
+        with old.running(program):
+            await old.says(words)
+            await asyncio.sleep(3)
+            assert not old.has_taken_part()
+            assert {each.head for each in (await voting(six, *six.stores)).values()} == heads
+        if program is None:
+            assert "serves blobs" not in old.log.read_text()
+            shutil.rmtree(old.disk)
 
 
-async def test_a_replaced_stores_old_machine_does_not_disturb_its_replacement(rig: Rig) -> None:
-    """No store remembers the address 127.0.0.2, at which the old machine lists itself."""
-    await rig.whole(*STORES)
-    give_a_new_host(rig, "store2")
-    old = OldMachine(rig, "store2")
-    give_a_new_host(rig, "store2", LOOPBACK)
-    with old.running():
-        assert (await old.settled()).state == "waiting"
-        await assert_undisturbed(rig, old)
+async def test_an_old_machine_does_not_stand_in_while_its_replacement_is_down(six: Rig) -> None:
+    """Its disk would be one of the four that have a write, and nobody would ever ask it again."""
+    old = await replace(six, "store1")
+    await six.kill("store1", "store5", "store6")
+    with old.running(HEEDLESS):
+        await old.says("waiting")
+        async with connect(old.access, six.farm.folder_of("client")) as storage:
+            with pytest.raises(TimeoutError):
+                await patiently(lambda: storage.ledger.append("job", ENTRIES, EMPTY, "once"), 15)
+    assert not old.has_taken_part()
 
 
-async def test_an_old_machine_does_not_stand_in_while_its_replacement_is_down(rig: Rig) -> None:
-    """Its disk would be one of the three that have a write, and nobody would ever ask it again."""
-    old = await replace_store1(rig)
-    await rig.kill("store1")
-    with old.running():
-        assert (await old.settled()).state == "waiting"
-
-
-async def test_an_old_machine_takes_no_blobs_once_it_hears_of_its_replacement(rig: Rig) -> None:
-    """A coordinator with the old configuration would count it as one of three copies.
-
-    While no other store answers it cannot know, and a rightful store must take blobs then.
-    """
-    old = await replace_store1(rig)
-    await rig.kill(*STORES)
-    with old.running():
-        async with asyncio.timeout(120):
-            while not await old.takes_blobs():
-                await asyncio.sleep(0.1)
-        rig.start(*STORES[1:])
-        await old.settled()
-        async with asyncio.timeout(30):
-            while await old.takes_blobs():
-                await asyncio.sleep(0.1)
-        await asyncio.sleep(3)
-        assert not await old.takes_blobs()
-
-
-@pytest.mark.parametrize("is_earlier", [False, True])
+@pytest.mark.parametrize("program", [None, HEEDLESS], ids=["heedful", "heedless"])
 async def test_an_old_machine_does_not_start_an_epoch_without_the_last_writes(
-    rig: Rig, is_earlier: bool
+    six: Rig, program: str | None
 ) -> None:
-    """Only two disks are lost. The third that has the writes is that of the replacement."""
-    old = await replace_store1(rig)
-    await rig.kill("store4", "store5")
-    await save_things(rig)
-    await rig.kill("store1", "store2", "store3")
-    rig.wipe("store2", "store3")
-    rig.start(*STORES[1:])
-    await rig.wait_for(lambda report: "waiting for store1" in report.detail, *STORES[1:])
-    with old.running(is_earlier):
-        await old.settled("a new epoch" if is_earlier else "has its place")
+    """Two of the four disks with the writes are lost, and two are absent. Every store that runs has
+    been given the old configuration again, so only two disks know of the replacement.
+    """
+    old = await replace(six, "store1")
+    await voting(six, *six.stores)
+    await six.kill("store5", "store6")
+    await save_things(six)
+    await six.kill(*six.stores)
+    six.wipe("store2", "store3")
+    config = six.farm.config_folder / STORE_FILE
+    current = config.read_bytes()
+    shutil.copy(old.config, config)
+    running = ("store2", "store3", "store5", "store6")
+    six.start(*running)
+    with old.running(program):
+        await old.says("no epoch could be started" if program else "has its place")
+        await six.wait_for(lambda report: "waiting for store1, store4" in report.detail, *running)
+        config.write_bytes(current)
+        six.start("store1")
+        assert await entries_of(six) == ENTRIES
+    assert not old.has_taken_part()
+
+
+async def test_a_store_that_is_replaced_while_it_leads_stops_and_a_client_follows_by_itself(
+    six: Rig,
+) -> None:
+    await save_things(six)
+    await six.kill(*six.stores)
+    old = OldMachine(six, "store1")
+    shutil.move(six.farm.folder_of("store1"), old.disk)
+    with old.running():
+        six.start(*six.stores[1:5])
+        await old.says("caught up, and serving")
+        six.start("store6")
+        await voting(six, *six.stores)
+        async with six.client() as storage:
+            give_a_new_host(six, "store1")
+            six.start("store1")
+            await voting(six, *six.stores)
+            await old.says("its NATS server is stopped: another machine has its place")
+            await old.says("the blob server ended")
+            await six.kill("store2", "store3")
+            assert (await patiently(lambda: storage.ledger.read("job"))).entries == ENTRIES
+
+
+async def test_the_old_machine_of_a_store_that_holds_only_blobs_takes_none(six: Rig) -> None:
+    await six.add_store()
+    old = await replace(six, "store7")
+    await six.wait_for(lambda report: report.takes_blobs, "store7")
+    with old.running():
+        await old.says("has its place")
         await asyncio.sleep(3)
-        rig.start("store1")
-        assert await entries_of(rig) == ENTRIES
+    assert "serves blobs" not in old.log.read_text()
 
 
-@pytest.mark.xfail(reason="NATS takes any server that has the secret", strict=False)
-async def test_an_old_machine_of_an_earlier_release_does_not_disturb_its_replacement(
-    rig: Rig,
+async def test_a_store_moves_back_to_its_first_host_while_another_is_lost(six: Rig) -> None:
+    await save_things(six)
+    await replace(six, "store1")
+    await six.kill("store1", "store5", "store6")
+    six.wipe("store1")
+    give_a_new_host(six, "store1", LOOPBACK)
+    six.start("store1")
+    assert await entries_of(six) == ENTRIES
+
+
+async def test_stores_restart_though_they_list_a_machine_that_has_not_been_started(
+    six: Rig,
 ) -> None:
-    old = await replace_store1(rig)
-    with old.running(is_earlier=True):
-        await old.settled("in touch with fewer")
-        await assert_undisturbed(rig, old)
+    await save_things(six)
+    await six.kill("store2", "store5")
+    give_a_new_host(six, "store2")
+    await restart_in_turn(six, "store1", "store3")
+    assert await entries_of(six) == ENTRIES
 
 
-async def test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob(rig: Rig) -> None:
-    """Its blob server asks nobody, like one that has no launcher. The replacement is down."""
-    access = rig.farm.config().coordinator.access
-    old = await replace_store1(rig)
-    await rig.kill("store1")
-    command = [sys.executable, "-m", "winnow.farm.blobs", "--name", "store1"]
-    command += ["--config", str(old.folder / STORE_FILE), "--dir", str(old.folder / "disk")]
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
-        try:
-            async with asyncio.timeout(120), connect_blobs(access) as blobs:
-                while not await old.takes_blobs():
-                    await asyncio.sleep(0.1)
-                for number in range(20):
-                    saved = await blobs.put(b"trace %d" % number)
-                    assert len([*rig.farm.folder.glob(f"nodes/*/blobs/*/{saved}.0")]) >= COPIES
-        finally:
-            server.kill()
+async def test_one_old_configuration_does_not_keep_out_two_stores_that_have_moved(six: Rig) -> None:
+    await save_things(six)
+    old = await replace(six, "store1")
+    await replace(six, "store2", "127.0.0.3")
+    await six.kill(*six.stores)
+    six.start("store1", "store2")
+    await six.wait_for(lambda report: report.head is not None, "store1", "store2")
+    shutil.copy(old.config, six.farm.config_folder / STORE_FILE)
+    six.start("store3", "store4", "store5")
+    await voting(six, *six.stores[:5])
+    assert await entries_of(six) == ENTRIES
 
 
-async def test_an_old_machine_that_has_heard_from_nobody_takes_no_blobs(rig: Rig) -> None:
-    old = await replace_store1(rig)
-    await rig.kill(*STORES)
+async def test_two_stores_that_are_gone_for_good_are_replaced_while_the_farm_waits(
+    six: Rig,
+) -> None:
+    await save_things(six)
+    await six.kill(*six.stores)
+    six.wipe("store1", "store2")
+    six.start(*six.stores[2:])
+    await six.wait_for(lambda each: "waiting for store1, store2" in each.detail, *six.stores[2:])
+    give_a_new_host(six, "store1", "127.0.0.2")
+    give_a_new_host(six, "store2", "127.0.0.3")
+    six.start("store1", "store2")
+    await voting(six, *six.stores)
+    await six.kill("store3", "store4")
+    assert await entries_of(six) == ENTRIES
+
+
+async def test_an_operators_word_with_an_old_configuration_goes_to_the_new_machine(
+    six: Rig,
+) -> None:
+    await save_things(six)
+    old = await replace(six, "store1")
     with old.running():
-        await old.settled("waiting for")
-        async with asyncio.timeout(120):
-            while not await old.takes_blobs():  # it must give out what it has, as any store does
-                await asyncio.sleep(0.1)
-        until_s = time.monotonic() + 5
-        while time.monotonic() < until_s:
-            assert not await old.saves_an_upload()
+        await old.says("has its place")
+        assert set((await decree(old.access)).heads) == set(six.stores)
+        assert await entries_of(six) == ENTRIES
+    assert not old.has_taken_part()
 
 
-async def test_a_store_takes_uploads_only_while_it_hears_two_others(rig: Rig) -> None:
-    """It could be replaced during a cut, and not know that when the cut heals."""
-    store1 = OldMachine(rig, "store1")  # which is only a client of that store here
-    await rig.kill("store4", "store5")
-    await asyncio.sleep(SURE_FOR_S + 1)
-    assert await store1.saves_an_upload()
-    await rig.kill("store3")
-    async with asyncio.timeout(60):
-        while await store1.saves_an_upload():
-            await asyncio.sleep(0.5)
-    rig.start("store3")  # the ledger waits for all five now, but three can save a blob
-    async with rig.client() as storage:
-        await patiently(lambda: storage.blobs.put(b"a trace"))
+async def test_a_second_machine_that_was_given_a_stores_identity_by_hand_stays_out(
+    six: Rig,
+) -> None:
+    """A machine looks like this if it was replaced before stores had identities."""
+    stores = six.farm.config().store.access.stores
+    six.reconfigure(stores=(structs.replace(stores[0], host="127.0.0.2"), *stores[1:]))
+    twin = OldMachine(six, "store1")
+    six.reconfigure(stores=stores)
+    with twin.running():
+        await twin.says("lists another machine as store1")
+        await six.whole(*six.stores)
+        await six.kill(*six.stores)
+        six.start(*six.stores[2:])
+        await twin.says("no epoch could be started")
+        await six.wait_for(lambda each: "waiting for store1" in each.detail, *six.stores[2:])
+    assert not twin.has_taken_part()
 
 
-async def test_the_old_machine_of_a_store_that_holds_only_blobs_takes_none(rig: Rig) -> None:
-    await rig.add_store()
-    await rig.whole("store6")
-    await rig.kill("store6")
-    old = OldMachine(rig, "store6")
-    shutil.move(rig.farm.folder_of("store6"), old.folder / "disk")
-    give_a_new_host(rig, "store6")
-    rig.start("store6")
-    await restart_in_turn(rig, *STORES)
-    await rig.whole("store6")
-    with old.running():
-        await old.settled()
-        for _ in range(50):
-            assert not await old.saves_an_upload()
-            await asyncio.sleep(0.1)
+async def test_a_node_of_another_protocol_can_neither_use_the_ledger_nor_stop_it(
+    six: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(calls, "PROTOCOL", calls.PROTOCOL - 1)
+    async with contextlib.aclosing(Caller(six.farm.config().store.access)) as caller:
+        store, fence = caller.members.voters[0], Fence("token", caller.members, None)
+        for path, body in [("call", LedgerCall()), ("fence", fence)]:
+            with pytest.raises(UnavailableError, match="cannot work with this one"):
+                await caller.ask(store, path, body, bool, 60)
 
 
-async def test_a_machine_that_was_replaced_before_the_upgrade_loses_no_writes(rig: Rig) -> None:
-    """Only two disks are lost. The third that has the writes is that of the replacement."""
-    old = await replace_store1(rig)
-    await rig.kill("store4", "store5")
+@pytest.mark.parametrize("held_blobs", [False, True])
+async def test_a_farm_of_five_gets_its_sixth_voter_with_no_restart_of_the_others(
+    rig: Rig, held_blobs: bool
+) -> None:
     await save_things(rig)
-    await rig.kill("store1", "store2", "store3")
-    for name in STORES:  # earlier releases did not keep this file
-        (rig.farm.folder_of(name) / "addresses.json").unlink()
-    rig.wipe("store2", "store3")
-    rig.start(*STORES[1:])
-    await rig.wait_for(lambda report: "waiting for store1" in report.detail, *STORES[1:])
-    # The others should go on waiting. They serve only if the old machine starts an epoch.
-    with old.running(is_earlier=True), contextlib.suppress(TimeoutError):
-        await rig.serving(*STORES[1:], timeout_s=30)
-    rig.start("store1")
+    if held_blobs:
+        await rig.add_store()
+        await rig.stop("store6")
+    else:
+        grown = rig.farm.config()
+        grown.add_stores([LOOPBACK])
+        grown.save(rig.farm.config_folder)
+    rig.reconfigure(voter_count=6)
+    rig.start("store6")
+    reports = await voting(rig, *STORES, "store6")
+    assert all(each.head and each.head.epoch.voter_count == 6 for each in reports.values())
+
+    # No old configuration takes it back to five, of which three would be enough.
+    await rig.kill(*STORES, "store6")
+    rig.reconfigure(voter_count=5)
+    rig.start(*STORES[1:], "store6")
     assert await entries_of(rig) == ENTRIES
-
-
-async def test_nor_does_it_stand_in_if_it_was_upgraded_too(rig: Rig) -> None:
-    old = await replace_store1(rig)
-    await rig.kill(*STORES)
-    for folder in (old.folder / "disk", *map(rig.farm.folder_of, STORES)):
-        (folder / "addresses.json").unlink()
-    await rig.up()
-    await rig.kill("store1")
-    for _ in range(2):  # nor may its first start make its disk look like one of this release
-        with old.running():
-            assert (await old.settled()).state == "waiting"
-
-
-async def test_a_store_that_is_to_move_stays_through_an_election_while_it_is_needed(
-    rig: Rig,
-) -> None:
-    """The others are restarted with its new address before the new machine has been started."""
-    while (leader := await rig.leader()) in ("store1", "store5"):
-        await restart_in_turn(rig, leader)
-    await rig.kill("store5")
-    access = rig.farm.config().coordinator.access
-    give_a_new_host(rig, "store1")
-    await restart_in_turn(rig, *(name for name in STORES[1:4] if name != leader))
-    await rig.kill(leader)
-    async with connect(access, rig.farm.folder_of("client")) as storage:
-        await patiently(lambda: storage.ledger.append("job", ENTRIES, EMPTY, write_id="once"))
-    assert "has its place" not in rig.farm.log_of("store1").read_text()
-
-
-async def test_a_store_moves_back_to_its_first_host_while_another_is_lost(rig: Rig) -> None:
-    """The other three have retired that address, and cannot be restarted without its vote."""
-    await replace_store1(rig)
-    await rig.kill("store1", "store5")
-    rig.wipe("store1")
-    give_a_new_host(rig, "store1", LOOPBACK)
-    rig.start("store1")
-    await rig.serving("store1")
-    await restart_in_turn(rig, *STORES[1:4])
-
-
-async def test_an_operators_word_does_not_stop_the_farm_for_a_store_that_stays_out(
-    rig: Rig,
-) -> None:
-    """The operator's file still lists the old machine."""
-    access = rig.farm.config().store.access
-    old = await replace_store1(rig)
-    await rig.kill("store1")
-    with old.running():
-        await old.settled()
-        with pytest.raises(UnavailableError, match="store1 takes no part"):
-            await decree(access)
-        assert not any(report.is_fenced for report in (await rig.reports()).values())
-        await save_things(rig)
-    await decree(access)
-    assert await entries_of(rig) == ENTRIES
-
-
-async def test_two_replacements_vote_before_any_other_store_lists_them(rig: Rig) -> None:
-    """The other three could not be restarted in turn without them."""
-    await rig.kill("store2", "store3")
-    rig.wipe("store2", "store3")
-    give_a_new_host(rig, "store2", "127.0.0.2")
-    give_a_new_host(rig, "store3", "127.0.0.3")
-    rig.start("store2", "store3")
-    await rig.serving("store2", "store3")
-    await restart_in_turn(rig, "store1", "store4", "store5")
-    await rig.whole(*STORES)
-
-
-async def test_the_stores_stay_whole_for_half_a_minute_beside_a_machine_that_none_lists(
-    tmp_path: Path,
-) -> None:
-    """The old machine's own configuration still lists it, at the address 127.0.0.2."""
-    async with running_stores(tmp_path / "farm") as rig:
-        await rig.whole(*STORES)
-        settings = msgspec.to_builtins(rig.farm.config().store)
-        settings["access"]["stores"][1]["host"] = "127.0.0.2"
-        (config := tmp_path / "store.json").write_bytes(msgspec.json.encode(settings))
-        command = [sys.executable, "-m", "winnow.farm.launcher", "--name", STORES[1]]
-        command += ["--config", str(config), "--dir", str(tmp_path / "old")]
-        with subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True) as old:
-            try:
-                for _ in range(100):
-                    await asyncio.sleep(0.3)
-                    reports = await rig.reports()
-                    details = {name: each.detail for name, each in reports.items()}
-                    assert sum(each.is_whole for each in reports.values()) == 5, details
-            finally:
-                os.killpg(old.pid, signal.SIGKILL)
+    await rig.kill("store5", "store6")
+    async with rig.client() as storage:
+        await until(lambda: "and 4 are needed" in str(storage.health().refusal))

@@ -155,7 +155,7 @@ async def test_a_farm_that_is_whole_after_broken_handshakes_survives_the_loss_of
     rig: Rig,
 ) -> None:
     one, other, *lost = await followers(rig)
-    await asyncio.to_thread(break_off_handshakes, rig, one, other, "ledger")
+    await asyncio.to_thread(break_off_handshakes, rig, one, other, "system")
     await asyncio.sleep(5)  # what the stores say is a few seconds old
     await rig.whole(*STORES, timeout_s=HEALING_S)
     await rig.kill(*lost)
@@ -165,9 +165,9 @@ async def test_a_farm_that_is_whole_after_broken_handshakes_survives_the_loss_of
 
 async def test_stores_that_say_they_are_whole_can_lose_any_two(rig: Rig) -> None:
     holder, peer, *lost = await followers(rig)
-    async with dead_route(rig, holder, peer, "ledger"):
+    async with dead_route(rig, holder, peer, "system"):
         await rig.whole(*STORES, timeout_s=60)
-        assert await messages_pass(rig, holder, peer, "ledger", 5)
+        assert await messages_pass(rig, holder, peer, "system", 5)
         await rig.kill(*lost)
         await assert_writes_resume(rig)
 
@@ -184,7 +184,6 @@ async def test_stores_that_say_they_are_whole_carry_the_bus_between_all(rig: Rig
 async def test_the_last_three_stores_work_though_two_of_them_lack_a_route(
     rig: Rig, account: str
 ) -> None:
-    """No server can be restarted, since it would need three others to return."""
     peer, third, *lost = await followers(rig)
     (leader,) = set(STORES) - {peer, third, *lost}
     async with dead_route(rig, leader, peer, account), contextlib.AsyncExitStack() as stack:
@@ -223,10 +222,14 @@ def test_a_store_that_runs_is_missed_though_all_its_routes_are_gone() -> None:
     assert stores["store1"].missing(10) == [("store2", account) for account in ACCOUNTS]
 
 
-@pytest.mark.parametrize(("running", "restarted"), [(5, ["store4"]), (4, ["store4"]), (3, [])])
-def test_one_store_at_a_time_restarts_its_server_and_only_if_it_can_return(
-    running: int, restarted: list[str]
-) -> None:
+@pytest.mark.parametrize(("running", "restarted"), [(5, "store4"), (4, "store4"), (3, "store2")])
+def test_one_store_at_a_time_restarts_its_server(running: int, restarted: str) -> None:
     names = STORES[:running]
     stores = probed({("store1", "store2", "bus"), ("store3", "store4", "system")}, names)
-    assert [name for name in names if stores[name].is_the_one_to_restart(names, 10)] == restarted
+    assert [name for name in names if stores[name].is_the_one_to_restart(10)] == [restarted]
+
+
+def test_a_store_whose_server_hears_no_other_sends_its_nodes_elsewhere() -> None:
+    stores = probed({("store1", other, each) for other in STORES[1:] for each in ACCOUNTS})
+    carriers = [name for name in STORES if stores[name].may_carry_the_bus({*STORES} - {name}, 10)]
+    assert carriers == [*STORES[1:]]

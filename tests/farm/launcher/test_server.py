@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 import re
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -13,13 +12,13 @@ from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, running_stores
 from winnow.farm.blobs.client import connect_blobs
-from winnow.farm.launcher import server
+from winnow.farm.launcher.routes import PROBE
 from winnow.farm.machines.keys import machine_named_in, new_key
 from winnow.farm.operate.configure import new_farm
 from winnow.farm.operate.readiness import all_whole, hear_from_stores
 from winnow.farm.records.roster import Roster
 from winnow.farm.store import calls, ledger
-from winnow.farm.store.bus import dial
+from winnow.farm.store.bus import BEACON, dial
 from winnow.farm.store.calls import Caller
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import EMPTY, UnavailableError
@@ -31,17 +30,6 @@ pytestmark = pytest.mark.anyio
 async def rig(tmp_path_factory: pytest.TempPathFactory) -> AsyncIterator[Rig]:
     async with running_stores(tmp_path_factory.mktemp("farm"), tls=True) as running:
         yield running
-
-
-async def test_there_is_one_stream_with_five_replicas_and_a_bound(rig: Rig) -> None:
-    access = rig.farm.config().store.access
-    client = await dial(access, access.stores[0], "ledger")
-    (stream,) = json.loads((await client.request("$JS.API.STREAM.LIST", timeout=30)).data)[
-        "streams"
-    ]
-    await client.close()
-    assert (stream["config"]["num_replicas"], stream["state"]["consumer_count"]) == (5, 0)
-    assert 0 < stream["config"]["max_bytes"] < 2**30
 
 
 async def test_reading_leaves_nothing_on_any_store(rig: Rig) -> None:
@@ -123,7 +111,7 @@ async def test_a_revoked_key_is_thrown_off_the_bus_and_opens_nothing_and_others_
     await kept.close()
 
 
-async def test_so_is_the_key_of_an_unlisted_host_whose_name_looks_like_an_identity(
+async def test_an_unlisted_host_whose_name_looks_like_an_identity_can_be_revoked(
     rig: Rig,
 ) -> None:
     config = rig.farm.config()
@@ -153,8 +141,7 @@ async def test_case_4_a_worker_can_neither_touch_the_ledger_nor_hide_a_blob(rig:
         await storage.ledger.append("secret", [b"entry"], EMPTY)
         blob_id = await storage.blobs.put(b"precious")
         before = await rig.whole(*STORES)
-        targets = [f"$JS.API.STREAM.{verb}.{server.STREAM}" for verb in ("PURGE", "DELETE")]
-        targets += [server.PROPOSED, server.COMMITTED, "hello", "receipt.store1"]
+        targets = [PROBE, BEACON]
         targets += [f"blobs{shelf}.{blob_id}.{blob_id}" for shelf in range(4)]
         own_subject = f"winnow.coordinator.one.{machine_named_in(access.password)}"
         forged = {"Status": "404", "Nats-Sequence": "1000000"}
@@ -164,9 +151,8 @@ async def test_case_4_a_worker_can_neither_touch_the_ledger_nor_hide_a_blob(rig:
             await client.publish(own_subject, reply=target, headers=forged)
         await client.flush()
         await client.close()
-        for account in ("ledger", "system"):
-            with pytest.raises(nats.errors.Error):
-                await dial(access, access.stores[0], account)
+        with pytest.raises(nats.errors.Error):
+            await dial(access, access.stores[0], "system")
         for secret in ("", access.password):
             guess = structs.replace(access, ledger_secret=secret)
             async with contextlib.aclosing(Caller(guess)) as caller:

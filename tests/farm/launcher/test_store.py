@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
+from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, flip_bit, patiently, until
 from chaos.machine import pids_of
@@ -16,9 +17,9 @@ from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_t
 from winnow.farm.blobs.remote import by_preference, remote_stores
 from winnow.farm.blobs.sealed import Key
 from winnow.farm.config import COPIES
-from winnow.farm.launcher import run, voter
+from winnow.farm.launcher import bus_server, disk
 from winnow.farm.launcher.copy import verify
-from winnow.farm.launcher.replica import DivergedError, Replica
+from winnow.farm.launcher.follower import Follower, FollowerReceipt, LeaderOrder
 from winnow.farm.launcher.store import serve
 from winnow.farm.operate.configure import STORE_FILE
 from winnow.farm.store.calls import LedgerCall, Read, Reply
@@ -49,18 +50,18 @@ async def test_a_store_returns_to_a_running_epoch_only_through_three_others(rig:
     blob_id = await save_things(rig)
     await rig.kill("store1")
     rig.restore("store1")
-    # A store that was paused itself would have to return too, so only store4's server is.
-    (server,) = rig.server_pids("store4")
-    rig.signal(signal.SIGSTOP, "store5")
-    os.kill(server, signal.SIGSTOP)
-    await rig.wait_for(lambda report: not report.is_confirmed, "store2", "store3", "store4")
+    rig.signal(signal.SIGSTOP, "store4", "store5")
+    await rig.wait_for(lambda report: not report.is_confirmed, "store2", "store3")
     rig.start("store1")
-    await rig.wait_for(lambda report: "it may not vote until" in report.detail, "store1")
-    assert not rig.server_pids("store1")
+    await rig.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    assert not (await rig.reports())["store1"].is_sure
 
-    os.kill(server, signal.SIGCONT)
-    reports = await rig.wait_for(lambda report: report.is_serving, "store1")
-    assert {report.head and report.head.epoch.number for report in reports.values()} == {1}
+    rig.signal(signal.SIGCONT, "store4", "store5")
+    head = (await rig.whole(*STORES))["store1"].head
+    follower = max(set(STORES) - {await rig.leader()})
+    await rig.kill(follower)
+    rig.start(follower)
+    assert (await rig.whole(*STORES))[follower].head == head, "It needed a new epoch."
     await rig.kill("store2")
     await assert_saved(rig, blob_id)
 
@@ -243,7 +244,7 @@ async def _restarted_in_this_process(rig: Rig, name: str) -> AsyncIterator[None]
 async def test_a_store_whose_disk_is_full_has_no_vote_until_there_is_room(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(voter, "LEAST_FREE_BYTES", 2**62)
+    monkeypatch.setattr(disk, "LEAST_FREE_BYTES", 2**62)
     async with _restarted_in_this_process(rig, "store3"):
         await rig.wait_for(lambda report: report.detail == "its disk is full", "store3")
         blob_id = await save_things(rig)
@@ -256,7 +257,7 @@ async def test_a_store_whose_disk_is_full_has_no_vote_until_there_is_room(
 async def test_a_server_that_hangs_alone_is_started_afresh(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(run, "BEHIND_S", 3.0)
+    monkeypatch.setattr(bus_server, "SILENT_S", 3.0)
     async with _restarted_in_this_process(rig, "store3"):
         await rig.whole("store3")
         (server,) = [pid for pid in pids_of(os.getpid(), "nats") if _parent_of(pid) == os.getpid()]
@@ -269,14 +270,18 @@ async def test_a_server_that_hangs_alone_is_started_afresh(
 async def test_a_sound_copy_that_three_others_contradict_is_set_aside_and_shown(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def disagree(*_: object) -> bool:
-        monkeypatch.undo()
-        raise DivergedError
+    obey = Follower.obey
+
+    def disagree(follower: Follower, order: LeaderOrder) -> FollowerReceipt:
+        if order.has_diverged:
+            monkeypatch.undo()
+        receipt = obey(follower, order)
+        return structs.replace(receipt, hashes=dict.fromkeys(receipt.hashes, b"another"))
 
     await save_things(rig)
     async with _restarted_in_this_process(rig, "store3"):
         held = (await rig.whole("store3"))["store3"].head
-        monkeypatch.setattr(Replica, "_is_agreed", disagree)
+        monkeypatch.setattr(Follower, "obey", disagree)
         await rig.wait_for(lambda report: report.detail.startswith("SET ASIDE"), "store3")
         await rig.whole(*STORES)
     (kept,) = rig.farm.folder_of("store3").glob("ledger/set-aside-*.sqlite")

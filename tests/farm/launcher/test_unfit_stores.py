@@ -12,9 +12,11 @@ import pytest
 from bench.storage.rig import STORES, Rig, patiently
 from tests.farm.blobs.test_damaged_file_system import BLOCK_BYTES, Disk
 from tests.farm.launcher.saving import ENTRIES, entries_of, save_things
-from winnow.farm.launcher.epochs import Fenced, decree, obstacle_among
+from tests.farm.launcher.test_quorum import FIVE
+from winnow.farm.launcher.epochs import decree
+from winnow.farm.launcher.quorum import obstacle
 from winnow.farm.operate.backup import back_up, restore
-from winnow.farm.store.calls import Epoch, Head
+from winnow.farm.store.calls import Epoch, Head, Report
 from winnow.farm.store.interface import EMPTY
 
 pytestmark = pytest.mark.anyio
@@ -78,7 +80,7 @@ async def test_one_store_that_cannot_use_its_ledger_does_not_keep_four_sound_one
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])
-async def test_nor_does_one_whose_disk_has_become_read_only(
+async def test_a_store_whose_disk_has_become_read_only_does_not_keep_four_sound_ones_waiting(
     farm: tuple[Rig, Disk], ending: str
 ) -> None:
     """After a kill, its last writes are only in SQLite's journal."""
@@ -129,14 +131,14 @@ OLD, NEW = Head(Epoch(0, 4), 610, "a"), Head(Epoch(0, 4), 900, "b")
 @pytest.mark.parametrize(
     ("victim", "reason"),
     [
-        (Fenced(OLD, Epoch(), is_unfit=True), None),
-        (Fenced(None, Epoch(), is_unfit=True), None),
-        (Fenced(NEW, Epoch(), is_unfit=True), "the last writes: waiting for store1"),
-        (Fenced(None, Epoch(), is_unfit=True, is_unread=True), "waiting for store1"),
+        (Report("", "waiting", head=OLD, is_unfit=True), None),
+        (Report("", "waiting", head=None, is_unfit=True), None),
+        (Report("", "waiting", head=NEW, is_unfit=True), "the last writes: waiting for store1"),
+        (Report("", "waiting", head=None, is_unfit=True, is_unread=True), "waiting for store1"),
     ],
 )
 def test_an_unfit_store_is_waited_for_if_it_may_have_the_last_writes_and_is_not_damaged(
-    victim: Fenced, reason: str | None
+    victim: Report, reason: str | None
 ) -> None:
-    found = obstacle_among(STORES, dict.fromkeys(SOUND, Fenced(OLD, Epoch())) | {VICTIM: victim})
+    found = obstacle(FIVE, dict.fromkeys(SOUND, Report("", "waiting", head=OLD)) | {VICTIM: victim})
     assert found is None if reason is None else reason in str(found)

@@ -1,4 +1,4 @@
-"""Five stores that greet each other, with no network and no real time."""
+"""Stores that greet each other, with no network and no real time."""
 
 import contextlib
 import copy
@@ -12,22 +12,23 @@ from winnow.farm.launcher.witnesses import WentBackError, Witnesses
 
 LAGGARDS, HOLDERS = ("store1", "store2"), ("store4", "store5")
 THE_THREE = (*LAGGARDS, "store3")
+SIX, THE_FOUR = (*STORES, "store6"), (*THE_THREE, "store6")
 TICK_S = 0.25
 
 
 class Farm:
-    def __init__(self, age_s: float = 5) -> None:
-        self.clocks_s = {name: 1000.0 * number for number, name in enumerate(STORES)}
-        self.rates = dict.fromkeys(STORES, 1.0)
-        self.stores = {name: Witnesses(name, 0, self.clocks_s[name]) for name in STORES}
+    def __init__(self, age_s: float = 5, names: Sequence[str] = STORES) -> None:
+        self.clocks_s = {name: 1000.0 * number for number, name in enumerate(names)}
+        self.rates = dict.fromkeys(names, 1.0)
+        self.stores = {name: Witnesses(name, (0, 1, 0), self.clocks_s[name]) for name in names}
         self.counted: set[tuple[str, str]] = set()  # who has counted whom as in touch
-        self.run(age_s, STORES)
+        self.run(age_s, names)
 
     def run(self, seconds: float, *sides: Sequence[str]) -> None:
         """A store that is on no side says nothing, though its machine runs."""
         self.counted = set()
         for _ in range(int(seconds / TICK_S)):
-            for name in STORES:
+            for name in self.stores:
                 self.clocks_s[name] += TICK_S * self.rates[name]
                 self.stores[name].tick(self.clocks_s[name])
             for side in sides:
@@ -37,7 +38,7 @@ class Farm:
                         self.counted.add((name, peer))
 
     def restart(self, name: str) -> None:
-        self.stores[name] = Witnesses(name, 9, self.clocks_s[name])
+        self.stores[name] = Witnesses(name, (0, 1, 9), self.clocks_s[name])
 
     def snapshot(self, name: str) -> tuple[Witnesses, float]:
         return copy.deepcopy(self.stores[name]), self.clocks_s[name]
@@ -75,7 +76,7 @@ def test_a_reverted_store_finds_out_before_two_laggards_count_on_it(
 def test_a_later_run_is_remembered_though_its_machine_s_clock_was_behind() -> None:
     farm = Farm()
     snapshot, saved_at_s = farm.stores["store3"], farm.clocks_s["store3"]
-    farm.stores["store3"], farm.clocks_s["store3"] = Witnesses("store3", 7, 0.0), 0.0
+    farm.stores["store3"], farm.clocks_s["store3"] = Witnesses("store3", (0, 1, 7), 0.0), 0.0
     farm.run(2, STORES)
     farm.stores["store3"], farm.clocks_s["store3"] = snapshot, saved_at_s + 2
     with pytest.raises(WentBackError, match="remembers more"):
@@ -98,7 +99,9 @@ def test_a_revert_is_noticed_if_the_laggards_have_restarted_since_and_have_met_i
 
 
 @pytest.mark.parametrize("restarted", [LAGGARDS, LAGGARDS[:1]])
-def test_or_if_they_have_restarted_without_meeting_it(restarted: Sequence[str]) -> None:
+def test_a_revert_is_noticed_if_the_laggards_have_restarted_without_meeting_it(
+    restarted: Sequence[str],
+) -> None:
     farm = Farm()
     snapshot = farm.snapshot("store3")
     for name in restarted:
@@ -110,7 +113,7 @@ def test_or_if_they_have_restarted_without_meeting_it(restarted: Sequence[str]) 
 
 
 @pytest.mark.parametrize("is_a_founder", [True, False])
-def test_or_if_the_snapshot_was_taken_before_it_had_met_anyone(is_a_founder: bool) -> None:
+def test_a_store_reverted_to_before_it_had_met_anyone_is_not_counted(is_a_founder: bool) -> None:
     farm = Farm(age_s=0 if is_a_founder else 5)
     if not is_a_founder:
         farm.restart("store3")
@@ -121,21 +124,12 @@ def test_or_if_the_snapshot_was_taken_before_it_had_met_anyone(is_a_founder: boo
     assert not farm.makes_a_quorum_with_the_laggards()
 
 
-def test_or_if_it_went_back_by_less_than_clocks_drift_in_a_long_partition() -> None:
+def test_a_store_reverted_by_less_than_clocks_drift_in_a_long_partition_is_not_counted() -> None:
     farm = Farm()
     farm.run(3000, LAGGARDS, ("store3", *HOLDERS))
     snapshot = farm.snapshot("store3")
     farm.run(20, LAGGARDS, ("store3", *HOLDERS))
     farm.stores["store3"], farm.clocks_s["store3"] = snapshot
-    assert not farm.makes_a_quorum_with_the_laggards()
-
-
-@pytest.mark.xfail(reason="it looks exactly like a short delay", strict=True)
-def test_or_if_it_went_back_by_only_two_seconds() -> None:
-    farm = Farm()
-    snapshot, _ = farm.snapshot("store3")
-    farm.run(2, LAGGARDS, ("store3", *HOLDERS))
-    farm.stores["store3"] = snapshot
     assert not farm.makes_a_quorum_with_the_laggards()
 
 
@@ -155,7 +149,7 @@ def test_a_silence_is_no_jump_though_two_stores_never_end_theirs(awake: Sequence
     assert farm.are_in_touch(*STORES[:3])
 
 
-def test_nor_is_a_silence_of_a_store_that_is_cut_off() -> None:
+def test_the_silence_of_a_store_that_is_cut_off_is_not_taken_for_a_revert() -> None:
     farm = Farm()
     farm.run(20, LAGGARDS, ("store3", *HOLDERS))
     farm.run(20, ["store2"], ("store3", *HOLDERS))
@@ -163,7 +157,7 @@ def test_nor_is_a_silence_of_a_store_that_is_cut_off() -> None:
     assert farm.are_in_touch(*THE_THREE)
 
 
-def test_nor_a_silence_while_the_others_restart_if_only_one_store_is_lost() -> None:
+def test_four_stores_meet_though_one_was_silent_while_two_others_restarted() -> None:
     farm = Farm()
     farm.run(600, (*LAGGARDS, *HOLDERS))
     for name in LAGGARDS:
@@ -172,13 +166,13 @@ def test_nor_a_silence_while_the_others_restart_if_only_one_store_is_lost() -> N
     assert farm.are_in_touch(*STORES[:4])
 
 
-def test_nor_the_loss_of_two_founders_before_anyone_has_met_them() -> None:
+def test_three_founders_meet_though_two_were_lost_before_anyone_had_met_them() -> None:
     farm = Farm(age_s=0)
     farm.run(10, THE_THREE)
     assert farm.are_in_touch(*THE_THREE)
 
 
-def test_nor_a_long_partition_between_clocks_that_drift() -> None:
+def test_a_long_partition_between_clocks_that_drift_is_not_taken_for_a_revert() -> None:
     farm = Farm()
     farm.rates["store3"] = 0.995
     farm.run(1000, LAGGARDS, ("store3", *HOLDERS))
@@ -186,18 +180,16 @@ def test_nor_a_long_partition_between_clocks_that_drift() -> None:
     assert farm.are_in_touch(*STORES)
 
 
-@pytest.mark.xfail(reason="drift could hide a revert", raises=WentBackError, strict=True)
-def test_three_stores_go_on_after_one_was_cut_off_for_two_minutes_while_two_were_lost() -> None:
-    farm = Farm()
-    farm.run(120, LAGGARDS, ["store3"])
-    farm.run(10, THE_THREE)
-    assert farm.are_in_touch(*THE_THREE)
+def test_four_of_six_meet_again_after_one_was_cut_off_for_two_minutes_while_two_were_lost() -> None:
+    farm = Farm(names=SIX)
+    farm.run(120, (*LAGGARDS, "store6"), ["store3"])
+    farm.run(10, THE_FOUR)
+    assert farm.are_in_touch(*THE_FOUR)
 
 
-@pytest.mark.xfail(reason="a new run's clock proves nothing", raises=WentBackError, strict=True)
-def test_or_if_one_restarted_during_the_cut_and_two_are_lost_as_it_heals() -> None:
-    farm = Farm()
+def test_four_of_six_meet_if_one_restarted_during_a_cut_and_two_are_lost_as_it_heals() -> None:
+    farm = Farm(names=SIX)
     farm.restart("store1")
-    farm.run(30, (*LAGGARDS, *HOLDERS), ["store3"])
-    farm.run(10, THE_THREE)
-    assert farm.are_in_touch(*THE_THREE)
+    farm.run(30, (*LAGGARDS, *HOLDERS, "store6"), ["store3"])
+    farm.run(10, THE_FOUR)
+    assert farm.are_in_touch(*THE_FOUR)

@@ -60,7 +60,7 @@ async def test_another_program_on_a_stores_port_counts_as_a_store_that_fails(sta
 async def test_a_store_is_not_taken_for_silent_because_its_asker_was_held_up(
     pauses_s: list[float],
 ) -> None:
-    report = Report("store1", "serving", protocol=PROTOCOL)
+    report = Report("store1", "serving", protocol=PROTOCOL, identity="store1/0/")
     remaining_s = pauses_s.copy()
 
     async def answer(_: web.BaseRequest) -> web.Response:

@@ -104,14 +104,14 @@ def _outdated_lists(reports: "dict[str, Report]") -> list[str]:
     places = {
         name: address
         for name, report in reports.items()
-        for address in report.listed
+        for address in report.members.stores
         if address.name == name
     }
     return [
         f"{name} lists {address.name} at another address than {address.name} does: restart the one"
         " that has the old store.json (docs/operations.md, Replacing a machine)."
         for name, report in reports.items()
-        for address in report.listed
+        for address in report.members.stores
         if places.get(address.name, address) != address
     ]
 

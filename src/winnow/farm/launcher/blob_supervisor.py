@@ -5,17 +5,15 @@ replicated log, but not on a machine that was replaced, where nobody would look 
 """
 
 import asyncio
+import contextlib
 import logging
-import os
 import sys
 from asyncio.subprocess import Process
 from collections.abc import Callable
 from pathlib import Path
 
-from winnow.farm.blobs import leave
 from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.config import Access
-from winnow.farm.launcher.addresses import StoreAddresses
 from winnow.farm.launcher.watchdog import STUCK_S, child, work_of
 from winnow.farm.store.calls import HAS_AN_OLD_FILE
 
@@ -36,6 +34,7 @@ class BlobSupervisor:
         self._command += ["--config", str(config_path), "--dir", str(folder)]
         self.stock: Stock | None = None
         self._silence = "its blob server is starting"
+        self._process: Process | None = None
 
     def complaint(self) -> str:
         """Why this store cannot yet be counted on to hold all its stored files, or "" if it can."""
@@ -67,26 +66,22 @@ class BlobSupervisor:
             return ""
         return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
 
-    async def keep_running(self, addresses: StoreAddresses) -> None:
-        descriptor = os.memfd_create("leave")
-        environment = os.environ | {leave.VARIABLE: str(descriptor)}
+    async def keep_running(self, may_run: Callable[[], bool]) -> None:
+        while True:
+            self.stock = None
+            while not may_run():
+                await asyncio.sleep(ASK_EVERY_S / 10)
+            async with child(self._command) as self._process:
+                await self._outlast(self._process, may_run)
+            logger.warning("the blob server ended with status %s", self._process.returncode)
+            await asyncio.sleep(RESTART_S)
 
-        def may_run() -> bool:
-            """It also renews the blob server's leave to take uploads."""
-            leave.give_leave(descriptor, addresses.sure_until_s)
-            return addresses.is_judged and not addresses.objection
-
-        try:
-            while True:
-                self.stock = None
-                while not may_run():
-                    await asyncio.sleep(ASK_EVERY_S / 10)
-                async with child(self._command, [descriptor], environment=environment) as process:
-                    await self._outlast(process, may_run)
-                logger.warning("the blob server ended with status %s", process.returncode)
-                await asyncio.sleep(RESTART_S)
-        finally:
-            os.close(descriptor)
+    def restart(self) -> None:
+        """Ends the blob server, so that its successor takes stock of the disk afresh."""
+        self.stock = None
+        if self._process is not None:
+            with contextlib.suppress(ProcessLookupError):
+                self._process.kill()
 
     async def _outlast(self, process: Process, may_run: Callable[[], bool]) -> None:
         """Returns once the blob server has exited, must stop, or has not answered for STUCK_S.

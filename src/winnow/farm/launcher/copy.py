@@ -87,7 +87,7 @@ class SnapshotHeader(Struct, frozen=True):
     """
 
     head: Head
-    sequence: int  # the last message of the epoch's stream that the source had applied
+    sequence: int  # the last batch of the epoch that the source had applied
     after: int
 
 
@@ -97,9 +97,10 @@ class Copy:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.head: Head | None = None  # None while it is closed, or lost to damage
-        # The last message of the epoch's stream that it has applied. That is not saved, since a
-        # store that restarts catches up from another store.
+        # The last batch of the epoch that it has applied. That is not saved, since a store
+        # that restarts catches up from another store.
         self.sequence = 0
+        self.write_s = 0.0  # a moving average of how long `apply` takes when it writes
         self._damaged_path = path.with_suffix(".damaged")
         self._incoming_path = path.with_name("incoming.sqlite")
         self._database: sqlite3.Connection | None = None
@@ -188,13 +189,13 @@ class Copy:
         return False
 
     def apply(self, batches: Sequence[Sequence[Write | Read]]) -> list[Reply]:
-        """Carries out the writes and reads that Raft has committed, in one SQLite transaction.
+        """Carries out the writes and reads that have been decided, in one SQLite transaction.
 
-        Each item of `batches` is one committed message, and gets one reply. If none of them appends
+        Each item of `batches` gets one reply. If none of them appends
         anything, nothing is written to the disk.
         """
         assert self.head is not None
-        head, replies = self.head, []
+        head, replies, began_s = self.head, [], time.monotonic()
         with self._transaction():
             for requests in batches:
                 answers = []
@@ -209,6 +210,8 @@ class Copy:
                 replies.append(Reply(head, tuple(answers)))
             if head != self.head:
                 self._save_head(head)
+        if head != self.head:
+            self.write_s += (time.monotonic() - began_s - self.write_s) / 8
         self.head = head
         self.sequence += len(batches)
         return replies
@@ -295,7 +298,7 @@ class Copy:
         own, head = self.head or Head(), structs.replace(cover.head, epoch=epoch)
         if cover.head.epoch != epoch and not is_new:
             raise MismatchError("it was offered a copy of the ledger from another epoch")
-        # A source that has applied no message of this epoch is not running, and may itself have an
+        # A source that has applied no batch of this epoch is not running, and may itself have an
         # old disk.
         if epoch < own.epoch or (cover.sequence < max(self.sequence, 1) and not is_new):
             raise MismatchError("it was offered a copy of the ledger that may be behind its own")

@@ -1,39 +1,30 @@
-"""How the stores restart the replicated log when no majority is running that they could rejoin.
+"""How the stores start a new *epoch*: when they have no leader, or their list of voters changes.
 
-Each such cold start begins a new *epoch*. An acknowledged write is on three disks, of which two may
-since have gone bad. Only by hearing all five can anyone be sure to hear the third. Say that the
-power comes back, and the copies are:
+quorum.py says which stores may do that. Say that the power comes back, and the copies are:
 
     store1  epoch 4, version 900      store4  epoch 4, version 610  (it had been down)
     store2  epoch 4, version 650      store5  epoch 4, version 610  (so had this)
-            (a restored old disk)     store3  empty
+            (a restored old disk)     store3  empty                 store6  gone for good
 
-Four of them could elect a leader, and lose 250 writes. So nobody votes yet:
-
-1. Fence. Each store stops its NATS server if it has one, checks its copy, and says where it is.
-   That is final: the old epoch can confirm nothing more.
-2. Reserve. Each notes that epoch 5 is taken. If this try fails, the next one gets 6 and ranks no
-   lower, so a disk that is left over from this one can never outrank the epoch that did run.
+1. Fence. Each store stops voting, and says where its copy is. That is final: the old epoch can
+   confirm nothing more. A store refuses if it knows of a later list of voters.
+2. Reserve. Each saves the list of voters, and notes that epoch 5 is taken. If this try fails, the
+   next one gets 6, so a disk that is left over from this one can never outrank the epoch that ran.
 3. Adopt. Each takes the most advanced copy, store1's, and saves it as that of epoch 5; but only if
    store1 still has what it had when it was fenced.
-4. Start. Once all have, they start a new NATS cluster, which no server of epoch 4 can join.
+4. Start. Once all have, one of them begins to lead, and the others to follow.
 
-The first store does this by itself. An operator's order or a restore does the same with as few as
-three stores, and raises the epoch's *decree*, the number by which epochs are ranked first, so that
-no disk that was absent can ever outrank it.
+Any store does this by itself (see convener.py). An operator's order or a restore does the same with
+any quorum, and raises the epoch's *decree*, the number by which epochs are ranked first, so that no
+disk that was absent can ever outrank it.
 
 A store whose disk is full or fails is fenced and heard like the others, and is then left out of the
-steps that it cannot take, so long as three remain.
-
-Three stores that are still running need not wait for all five, since none of them can have an old
-disk, and one of any three has each acknowledged write. So if their NATS cluster gets nothing done,
-they take the same steps among themselves.
+steps that it cannot take, so long as a quorum remains.
 """
 
 import asyncio
 import collections
 import contextlib
-import itertools
 import math
 import secrets
 import statistics
@@ -43,55 +34,64 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from winnow.farm.config import QUORUM, REPLICAS, Access, StoreAddress
+from winnow.farm.config import Access, StoreAddress
 from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
-from winnow.farm.store.calls import OTHER_RELEASE, Caller, Epoch, Head, Report, UnfitError, framed
+from winnow.farm.launcher.quorum import (
+    count_contacts,
+    has_a_slow_disk,
+    most_advanced,
+    obstacle,
+    sure_among,
+)
+from winnow.farm.store.calls import (
+    OTHER_RELEASE,
+    Batch,
+    Caller,
+    Epoch,
+    Head,
+    Report,
+    UnfitError,
+    framed,
+)
 from winnow.farm.store.interface import UnavailableError
+from winnow.farm.store.members import Members
 from winnow.farm.tasks import stop
 
 # A step has no time limit, since it may have to copy the whole ledger. A store that has stopped
 # working on its step is given up after a few reports that say so, and one that is stuck in it is
 # killed by its watchdog.
 STEP_S = math.inf
-SILENT_REPORTS = 4
+SILENT_REPORTS = 3
 
 Result = TypeVar("Result")
 
 
 class Fence(Struct, frozen=True):
-    """Tells a store to stop voting on writes, so that the stores can safely make a new
-    cold start.
-    """
+    """Tells a store to stop voting, so that an epoch can be started with these members."""
 
     token: str
-    is_decreed: bool
-    # If this is given, only a store that is still running in that epoch may answer.
-    running_in: Epoch | None = None
-    # A store that was replaced would not have sent this. Earlier releases do not say.
-    heeds_addresses: bool = False
+    members: Members
+    convener: StoreAddress | None  # the store that is starting it, or None for an operator
+
+    @property
+    def is_decreed(self) -> bool:
+        return self.convener is None
 
 
 class Fenced(Struct, frozen=True):
-    """A store's answer when it is told to stop voting: how far its copy of the log has
-    finally got.
-    """
+    """A store's answer once it has stopped voting."""
 
-    head: Head | None
+    report: Report
     reserved: Epoch
-    # The stores that it can reach. It finds that out only if an operator started the epoch.
-    hears: tuple[str, ...] = ()
-    unix_s: float = 0.0  # by its own clock
-    is_unfit: bool = False  # these two are as in a Report
-    is_unread: bool = False
+    reaches: int = 0  # how many voters answer it. It finds that out only for an operator
+    held: Batch | None = None  # which it was about to apply
 
 
 class Start(Struct, frozen=True):
-    """Tells a store to start a new NATS cluster for the replicated log, with the stores in
-    `founders`.
-    """
-
     epoch: Epoch
-    founders: tuple[str, ...]
+    leader: str
+    sure: frozenset[str]  # the stores that need not meet each other anew
+    unfinished: bytes = b""  # the calls that the leader is to commit first
 
 
 class EpochStarted(Struct, frozen=True):
@@ -100,90 +100,26 @@ class EpochStarted(Struct, frozen=True):
     heads: dict[str, Head | None]  # as they were when they were fenced
 
 
-def obstacle(voters: Sequence[str], heads: Mapping[str, Head | None]) -> str | None:
-    """Why the stores may not restart the replicated log without an operator, or None if they may.
+def leader_among(fenced: Mapping[str, Fenced], convener: StoreAddress | None) -> str:
+    """Picks a store that reaches the most others, since an operator may span a partition."""
+    reports = {name: each.report for name, each in fenced.items()}
 
-    They may not while a store is absent or too many disks are bad, since the latest writes could
-    then be lost. `heads` says how far the log has got on each store that answers.
+    def merit(name: str) -> tuple[int, bool, int, bool]:
+        is_convener = convener is not None and name == convener.name
+        contacts = count_contacts(name, reports)
+        return fenced[name].reaches, not has_a_slow_disk(name, reports), contacts, is_convener
+
+    return max(fenced, key=merit)
+
+
+def unfinished_after(best: Head, fenced: Mapping[str, Fenced]) -> bytes:
+    """The calls of the batch that an absent store may have applied after the best copy's last.
+
+    Nobody was told its outcome, so it could be dropped. But that store would then have a write that
+    the others lack, and would have to set its whole ledger aside.
     """
-    if absent := [name for name in voters if name not in heads]:
-        return (
-            f"no quorum is running, so all {REPLICAS} stores are needed to tell which has the last"
-            f" writes: waiting for {', '.join(absent)}"
-        )
-    bad = [name for name, head in heads.items() if head in (None, Head())]
-    is_new_farm = all(head is not None and not head.version for head in heads.values())
-    if len(bad) > REPLICAS - QUORUM and not is_new_farm:
-        return (
-            f"the disks of {', '.join(bad)} are empty or damaged, and they may have been the only"
-            " ones with the last writes: waiting for an operator"
-        )
-    return None
-
-
-def obstacle_among(voters: Sequence[str], answers: Mapping[str, Report | Fenced]) -> str | None:
-    """Like `obstacle`, but it also takes account of stores that cannot use their disks."""
-    heads = {name: each.head for name, each in answers.items() if not each.is_unread}
-    if reason := obstacle(voters, heads):
-        return reason
-    fit = {name: head for name, head in heads.items() if not answers[name].is_unfit}
-    unfit, best = ", ".join(name for name in heads if name not in fit), most_advanced(heads)
-    if len(fit) < QUORUM:
-        return f"{QUORUM} stores must be able to write: waiting for {unfit}"
-    if best is not None and heads[best] not in fit.values():
-        return f"only a store that cannot write has the last writes: waiting for {best}"
-    return None
-
-
-def stalled_majority(reports: Mapping[str, Report]) -> list[str]:
-    """The stores that may start an epoch among themselves, if they go on committing nothing.
-
-    There are three or more, or none. They are in touch, and have the same copy.
-    """
-    running = {name: each.head for name, each in reports.items() if each.in_touch}
-    is_majority = len(running) >= QUORUM and len(set(running.values())) == 1
-    return list(running) if is_majority else []
-
-
-def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
-    """Names the store that has the most up-to-date copy of the replicated log.
-
-    That is the copy from the latest cold start (epoch), with the highest version. If several such
-    copies differ in content, it picks the content that most stores have.
-    """
-    held = {name: head for name, head in heads.items() if head is not None}
-    holders = collections.Counter(held.values())
-
-    def rank(name: str) -> tuple[Epoch, int, int]:
-        return held[name].epoch, held[name].version, holders[held[name]]
-
-    return max(held, key=rank, default=None)
-
-
-def founders_among(fenced: Mapping[str, Fenced]) -> tuple[str, ...]:
-    """The largest group of these stores that can all reach each other, to start a new NATS cluster.
-
-    An operator may reach both sides of a partition, and a new cluster elects no leader until all
-    the stores that start it have met.
-    """
-    for size in range(len(fenced), QUORUM - 1, -1):
-        for group in itertools.combinations(fenced, size):
-            if all(set(group) <= set(fenced[name].hears) for name in group):
-                return group
-    return tuple(fenced)
-
-
-def has_voting_quorum(reports: Mapping[str, Report]) -> bool:
-    """Whether three stores, a majority, are serving the replicated log since its latest cold start.
-
-    A store that is still catching up does not count, since it may need the others to finish.
-    """
-    epochs = {name: report.head.epoch for name, report in reports.items() if report.head}
-    latest = max(epochs.values(), default=None)
-    voting = [
-        name for name in epochs if epochs[name] == latest and reports[name].state == "serving"
-    ]
-    return len(voting) >= QUORUM
+    held = [each.held for each in fenced.values() if each.held and each.report.head == best]
+    return max(held, key=lambda batch: batch.sequence).calls if held else b""
 
 
 def require_this_release(reports: Mapping[str, Report]) -> None:
@@ -198,64 +134,47 @@ async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
     stores have.
     """
     async with contextlib.aclosing(Caller(access)) as caller:
-        reports = await caller.reports(access.voters)
+        await caller.reports(access.voters)  # The stores may know of later voters than the file.
+        reports = await caller.reports(caller.members.voters)
         require_this_release(reports)
-        fit = [name for name, report in reports.items() if not report.is_unfit]
-        # It would refuse its fence, by which time the others had stopped. And to leave it out would
-        # drop its last writes, should it be the rightful machine after all.
-        if name := next((name for name in fit if reports[name].stays_out), None):
-            raise UnavailableError(
-                f"{name} takes no part, since {reports[name].detail}: give every store the same"
-                f" list of stores as this command has, or stop {name} to go on without it"
-            )
-        present = [store for store in access.voters if store.name in fit]
-        return await start_epoch(caller, present, is_decreed=True, backup=backup)
+        fit = [caller.members.named(name) for name, each in reports.items() if not each.is_unfit]
+        return await start_epoch(caller, fit, backup=backup)
 
 
 async def start_epoch(
     caller: Caller,
     stores: Sequence[StoreAddress],
-    is_decreed: bool,
+    convener: StoreAddress | None = None,
     backup: Copy | None = None,
-    running_in: Epoch | None = None,
 ) -> EpochStarted:
-    """Makes a cold start of the replicated log on these stores.
+    """Starts an epoch on these stores, from their most advanced copy or else from `backup`.
 
-    It stops them voting, reserves a number for the new start (the epoch), gives each the most
-    up-to-date copy or else `backup`, and starts a new NATS cluster. It raises a StoreError if any
-    step fails, and it is always safe to try again. With `running_in`, all these stores must still
-    be running in that epoch, and the absent ones are not waited for.
+    Without a `convener` it is an operator's order. It raises a StoreError if any step fails, and it
+    is always safe to try again.
     """
-    if len(stores) < QUORUM:
+    members = caller.members
+    if len(stores) < members.quorum or not set(stores) <= set(members.voters):
         raise UnavailableError(
-            f"only {len(stores)} stores answer and can write, and an epoch needs {QUORUM}: start"
-            " others, with empty disks if need be"
+            f"only {len(stores)} stores answer and can write, and an epoch needs {members.quorum}:"
+            " start others, with empty disks if need be"
         )
-    names, token = tuple(store.name for store in stores), secrets.token_hex(4)
-
-    fence = Fence(token, is_decreed, running_in, heeds_addresses=True)
+    names, fence = [store.name for store in stores], Fence(secrets.token_hex(4), members, convener)
     fencing = (caller.ask(store, "fence", fence, Fenced, STEP_S) for store in stores)
     fenced = dict(zip(names, await _from_each(caller, stores, fencing), strict=True))
-    voters = [store.name for store in caller.access.voters]
-    if not is_decreed and running_in is None and (reason := obstacle_among(voters, fenced)):
+    reports = {name: each.report for name, each in fenced.items()}
+    if not fence.is_decreed and (reason := obstacle(members, reports)):
         raise UnavailableError(reason)
 
-    heads = {name: each.head for name, each in fenced.items() if not each.is_unfit}
-    taken = [each.reserved for each in fenced.values()]
-    taken += [each.head.epoch for each in fenced.values() if each.head]
-    latest = max(each.decree for each in taken)
-    # A new decree is the current time, since an absent disk may have a decree that these stores
-    # know nothing of. The time is the stores' median, since a decree that one clock had dated a
-    # year ahead would outrank all later ones.
-    farm_time = int(statistics.median_low(each.unix_s for each in fenced.values()))
-    in_force = max(latest + 1, farm_time) if is_decreed else latest
-    epoch = Epoch(in_force, max(each.number for each in taken) + 1, token)
+    heads = {name: each.head for name, each in reports.items() if not each.is_unfit}
+    epoch = _epoch_after(fenced, fence)
     best = None if backup else most_advanced(heads)
     source: Snapshots
+    unfinished = b""
     if backup is not None:
         source = backup.snapshot
     elif best is not None and (best_head := heads[best]) is not None:
-        source = only_at(best_head, partial(caller.snapshot, stores[names.index(best)]))
+        source = only_at(best_head, partial(caller.snapshot, members.named(best)))
+        unfinished = b"" if fence.is_decreed else unfinished_after(best_head, fenced)
     else:
         raise UnavailableError("no store has a sound copy of the ledger: restore a backup")
 
@@ -264,7 +183,7 @@ async def start_epoch(
             async with _after(framed(epoch), frames) as body:
                 await caller.ask(store, "adopt", body, bool, STEP_S)
 
-        await send(source, fenced[store.name].head, hand_over)
+        await send(source, reports[store.name].head, hand_over)
 
     async def reserve(store: StoreAddress) -> None:
         await caller.ask(store, "reserve", epoch, bool, STEP_S)
@@ -272,15 +191,28 @@ async def start_epoch(
     # An unfit store is asked too. Its refusal proves that it has not voted since it was fenced.
     stores = await _those_that_can(caller, stores, reserve)
     stores = await _those_that_can(caller, stores, adopt)
-    # Only the founders are started now. The other stores return to the epoch once they can reach
-    # it, like any store that was away.
-    ready = {store.name: fenced[store.name] for store in stores}
-    start = Start(epoch, founders_among(ready) if is_decreed else tuple(ready))
-    stores = [store for store in stores if store.name in start.founders]
+    leader = leader_among({store.name: fenced[store.name] for store in stores}, convener)
+    sure = frozenset(() if fence.is_decreed else sure_among(reports))
+    start = Start(epoch, leader, sure, unfinished)
     await _from_each(
         caller, stores, (caller.ask(store, "start", start, bool, STEP_S) for store in stores)
     )
     return EpochStarted(epoch, best, heads)
+
+
+def _epoch_after(fenced: Mapping[str, Fenced], fence: Fence) -> Epoch:
+    reports = [each.report for each in fenced.values()]
+    taken = [each.reserved for each in fenced.values()]
+    taken += [report.head.epoch for report in reports if report.head]
+    in_force = max(each.decree for each in taken)
+    if fence.is_decreed:
+        # A new decree is the current time, since an absent disk may have a decree that these stores
+        # know nothing of. The time is the stores' median, since a decree that one clock had dated a
+        # year ahead would outrank all later ones.
+        farm_time = int(statistics.median_low(report.unix_s or 0 for report in reports))
+        in_force = max(in_force + 1, farm_time)
+    number = max(each.number for each in taken) + 1
+    return Epoch(in_force, number, fence.token, fence.members.voter_count)
 
 
 async def _those_that_can(
@@ -297,7 +229,7 @@ async def _those_that_can(
 
     complaints = await _from_each(caller, stores, map(complaint_of, stores))
     able = [store for store, complaint in zip(stores, complaints, strict=True) if not complaint]
-    if len(able) < QUORUM:
+    if len(able) < caller.members.quorum:
         raise UnavailableError("; ".join(filter(None, complaints)))
     return able
 
@@ -305,9 +237,7 @@ async def _those_that_can(
 async def _from_each(
     caller: Caller, stores: Sequence[StoreAddress], steps: Iterable[Awaitable[Result]]
 ) -> list[Result]:
-    """Waits for each store to finish one step of a cold start, and fails if one stops working on
-    it.
-    """
+    """Waits for each store to finish one step, and fails if one stops working on it."""
     tasks = [asyncio.ensure_future(step) for step in steps]
     silences: collections.Counter[str] = collections.Counter()
     try:

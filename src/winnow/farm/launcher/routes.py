@@ -1,14 +1,14 @@
 """Finds out whether a store's NATS server has all its routes to the other stores' servers.
 
-Two servers have three routes between them, one for each of NATS's accounts. If a route is closed in
+Two servers have two routes between them, one for each of NATS's accounts. If a route is closed in
 the midst of its handshake, NATS may register it all the same, and then turns every later one away
 as a duplicate until either server is restarted. So each store sends a probe on each account several
 times a second. Say that store2 last heard store5 at these times:
 
-    ledger  100.0      system  100.1      bus  91.3
+    system  100.1      bus  91.3
 
 Then store5 runs, and the bus's route to it is gone. A probe also says whom its sender has heard, so
-a store that runs is missed even if all three routes to it are gone.
+a store that runs is missed even if both routes to it are gone.
 """
 
 import math
@@ -16,10 +16,8 @@ from collections.abc import Collection
 
 from msgspec import Struct
 
-from winnow.farm.config import QUORUM
-
 PROBE = "route-probe"
-ACCOUNTS = ("ledger", "system", "bus")
+ACCOUNTS = ("system", "bus")
 # A route counts as gone once it is this far behind the latest sign that its peer runs.
 LAG_S = 1.5
 # A peer that nobody has heard for this long has stopped, and no route to it is wanted.
@@ -68,40 +66,26 @@ class Routes:
             if self._ran_at_s[peer] - self._heard_at_s.get((peer, account), -math.inf) > LAG_S
         ]
 
-    def may_carry_the_bus(self, now_s: float) -> bool:
+    def may_carry_the_bus(self, in_touch: Collection[str], now_s: float) -> bool:
         """Whether coordinators and workers should stay with this store.
 
-        Of two stores between which the bus is cut, the later one sends its nodes elsewhere. So all
-        the nodes hear each other, even while no server can be restarted.
+        Its server must hear those of most stores that are `in_touch`. Of two stores between which
+        the bus is cut, the later one sends its nodes elsewhere. So all the nodes hear each other.
         """
+        joined = {self._name, *self.running(now_s)}
+        apart = set(in_touch) - joined
+        if apart and (len(apart), min(joined)) > (len(joined), min(apart)):
+            return False
         missing = self.missing(now_s)
         return not any(peer < self._name for peer, account in missing if account == "bus")
 
-    def is_the_one_to_restart(self, confirmed: Collection[str], now_s: float) -> bool:
-        """Whether this store should restart its server, given which stores have just committed.
-
-        Only one does so at a time, and only if three others commit, since it needs them to return.
-        """
+    def is_the_one_to_restart(self, now_s: float) -> bool:
+        """Whether this store should restart its server. Only one does so at a time."""
         lacking = {peer: self._lacking.get(peer, 0) for peer in self.running(now_s)}
         lacking[self._name] = len(self.missing(now_s))
-        spare = [
-            (count, name)
-            for name, count in lacking.items()
-            if count and len(set(confirmed) - {name}) >= QUORUM
-        ]
-        return bool(spare) and max(spare)[1] == self._name
+        count, name = max((count, name) for name, count in lacking.items())
+        return count > 0 and name == self._name
 
     def running(self, now_s: float) -> list[str]:
         """The other stores that anyone has lately heard."""
         return sorted(peer for peer, at_s in self._ran_at_s.items() if now_s - at_s < GONE_S)
-
-
-class Patience:
-    """How long a store bears a missing route before it restarts its server.
-
-    It outlives the restart, and doubles with each one that does not help, as when a firewall is to
-    blame.
-    """
-
-    def __init__(self) -> None:
-        self.seconds = FIRST_PATIENCE_S

@@ -17,34 +17,43 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from winnow.farm.config import StoreConfig, load_config
+from winnow.farm.config import StoreAddress, StoreConfig, load_config
 from winnow.farm.launcher import server
-from winnow.farm.launcher.addresses import StoreAddresses
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
+from winnow.farm.launcher.bus_server import BusServer
+from winnow.farm.launcher.convener import keep_convening
+from winnow.farm.launcher.disk import Disk, free_bytes
 from winnow.farm.launcher.epochs import Fence, Start
-from winnow.farm.launcher.run import ADDRESSES_EVERY_S
-from winnow.farm.launcher.voter import Voter, free_bytes
-from winnow.farm.launcher.watchdog import Watchdog, pulse
+from winnow.farm.launcher.follower import LeaderOrder
+from winnow.farm.launcher.greeter import Hello
+from winnow.farm.launcher.place import StorePlace
+from winnow.farm.launcher.voter import Voter
+from winnow.farm.launcher.watchdog import Watchdog
 from winnow.farm.operate.ports import require_free
 from winnow.farm.service import tls_context, until_signalled
 from winnow.farm.store.calls import (
+    OTHER_RELEASE,
     PROTOCOL,
+    PROTOCOL_HEADER,
     SILENCE_S,
     STATUS_OF,
+    STORE_HEADER,
     Caller,
     Epoch,
     LedgerCall,
     Report,
     frames_in,
 )
-from winnow.farm.store.interface import MAX_APPEND_BYTES, StoreError
+from winnow.farm.store.interface import MAX_APPEND_BYTES, StoreError, UnavailableError
+from winnow.farm.store.members import Members
 from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
 
 Body = TypeVar("Body")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
-_NO_LEAVE = "it takes no uploads, since too few of the first five answer it at their `ledger_port`"
+# An order has decided batches and a proposed one, each of which may run over by one call.
+MAX_BODY_BYTES = 16 * MAX_APPEND_BYTES
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
@@ -60,85 +69,77 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     os.umask(0o077)
     async with contextlib.AsyncExitStack() as stack:
         caller = await stack.enter_async_context(contextlib.aclosing(Caller(config.access)))
-        is_voter = address in config.access.voters
-        addresses = StoreAddresses(address, caller, folder / "addresses.json", config_path)
-        await addresses.save()  # before anything else is on an empty disk
-        voter = Voter(config, addresses, folder, caller) if is_voter else None
+        place = StorePlace(address, caller, folder)
         blobs = BlobSupervisor(config.access, config_path, name, folder)
-        application = _application(config, addresses, folder, blobs, voter)
+        # The blob server of a store that has gone back in time has gone back with it.
+        voter = Voter(place, Disk(folder, config.access.farm_id), caller, blobs.restart)
+        bus = BusServer(config, place, caller, voter.greeter)
+
+        def report() -> Report:
+            complaint = blobs.complaint() or (bus.complaint() if place.is_a_voter else "")
+            own = Report(
+                name,
+                "serving" if bus.has_ever_answered or not place.is_a_voter else "catching-up",
+                complaint or blobs.warning(),
+                free_bytes(folder),
+                config.reserve_bytes,
+                in_touch=True,
+                is_whole=not complaint,
+                takes_blobs=blobs.stock is not None and not blobs.stock.is_jammed,
+                unix_s=time.time(),
+                protocol=PROTOCOL,
+                identity=address.identity,
+                members=caller.members,
+            )
+            return voter.describe(own) if place.is_a_voter or place.objection else own
+
+        application = ledger_application(place, caller, voter, report)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         tls = tls_context(config.identity)
         await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
-        if voter is None:
-            duties = [_keep_pulsing(), _keep_checking_its_place(addresses, caller)]
-        else:
-            duties = [voter.run(), voter.keep_checking_its_place()]
-        await keep_running(blobs.keep_running(addresses), blobs.keep_asking(), *duties)
+        await keep_running(
+            place.run(),
+            voter.run(),
+            keep_convening(voter, place, caller),
+            bus.run(),
+            blobs.keep_running(place.may_serve),
+            blobs.keep_asking(),
+        )
 
 
-async def _keep_checking_its_place(addresses: StoreAddresses, caller: Caller) -> None:
-    """It is for a store that holds only files, which can be replaced like any other."""
-    while True:
-        await addresses.judge(await caller.reports(caller.access.voters))
-        await addresses.save()
-        await asyncio.sleep(ADDRESSES_EVERY_S)
-
-
-async def _keep_pulsing() -> None:
-    """Tells the watchdog once a second that this store is alive, so that it is not killed as stuck.
-
-    It is for a store that holds only files. One that holds the replicated log reports its progress
-    as it works on that.
-    """
-    while True:
-        pulse()
-        await asyncio.sleep(1)
-
-
-def _application(
-    config: StoreConfig,
-    addresses: StoreAddresses,
-    folder: Path,
-    blobs: BlobSupervisor,
-    voter: Voter | None,
+def ledger_application(
+    place: StorePlace, caller: Caller, voter: Voter, report: Callable[[], Report]
 ) -> web.Application:
-    address = addresses.own
-    expected = f"Bearer {config.access.ledger_secret}".encode()
+    address = place.own
+    expected = f"Bearer {caller.access.ledger_secret}".encode()
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         given = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(given, expected):
             return web.Response(status=401, text=f"{address.name} does not know that secret")
+        is_same_protocol = request.headers.get(PROTOCOL_HEADER) == str(PROTOCOL)
         try:
+            if request.path == "/report":
+                # Anyone gets a report, since it tells the caller what it is out of step with.
+                if is_same_protocol:
+                    caller.learn(await _body(request, Members))
+            elif not is_same_protocol:
+                raise UnavailableError(f"{address.name} will not do: {OTHER_RELEASE}")
+            elif request.headers.get(STORE_HEADER) != address.identity or place.objection:
+                raise UnavailableError(f"another machine is {address.name}")
             return await handler(request)
         except StoreError as error:
             return web.Response(status=STATUS_OF.get(type(error), 500), text=str(error))
 
-    async def report(_: web.Request) -> web.Response:
-        has_leave = config.bucket is not None or time.monotonic() < addresses.sure_until_s
-        complaint = blobs.complaint() or ("" if has_leave else _NO_LEAVE)
-        own = Report(
-            address.name,
-            "serving",
-            complaint or blobs.warning(),
-            free_bytes(folder),
-            config.reserve_bytes,
-            in_touch=True,
-            is_whole=not complaint,
-            takes_blobs=has_leave and blobs.stock is not None and not blobs.stock.is_jammed,
-            unix_s=time.time(),
-            protocol=PROTOCOL,
-        )
-        own = addresses.describe(own)
-        return _answer(voter.describe(own) if voter else own)
+    async def give_report(_: web.Request) -> web.Response:
+        return _answer(report())
 
-    application = web.Application(middlewares=[guard], client_max_size=2 * MAX_APPEND_BYTES)
-    application.router.add_post("/report", report)
-    if voter is not None:
-        application.add_routes(_routes_of(voter))
+    application = web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
+    application.router.add_post("/report", give_report)
+    application.add_routes(_routes_of(voter))
     return application
 
 
@@ -147,12 +148,15 @@ def _routes_of(voter: Voter) -> web.RouteTableDef:
 
     steps: dict[str, tuple[type, Callable[[Any], Awaitable[object]]]] = {
         "call": (LedgerCall, voter.call),
+        "order": (LeaderOrder, voter.obey),
+        "hello": (Hello, voter.greeter.answer),
+        "admit": (StoreAddress, voter.admit),
         "fence": (Fence, voter.fence),
         "reserve": (Epoch, voter.reserve),
         "start": (Start, voter.start),
     }
 
-    @routes.post("/{step:call|fence|reserve|start}")
+    @routes.post("/{step:call|order|hello|admit|fence|reserve|start}")
     async def take_step(request: web.Request) -> web.Response:
         kind, step = steps[request.match_info["step"]]
         return _answer(await step(await _body(request, kind)) or True)

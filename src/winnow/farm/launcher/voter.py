@@ -1,41 +1,45 @@
-"""Decides when one of the five stores that hold the replicated log may vote on writes.
+"""Decides when one of the stores that hold the ledger may vote on writes.
 
 A store that starts cannot know whether its disk is the one that it had. It never tries to. It may
 begin to vote in two ways, and in both it first catches up with a copy that is known to lack
 nothing:
 
-- It rejoins the stores that are running. Three others commit a fresh write while its own server is
-  down, so they hold all that it ever acknowledged, and every election from then on includes one of
-  them.
-- It is there when the stores make a cold start together (see `epochs`).
+- It returns to a running epoch. A quorum commits a fresh batch without it, so they hold all that it
+  ever acknowledged.
+- It is there when a new epoch is started (see epochs.py).
 """
 
 import asyncio
 import contextlib
 import logging
 import random
-import shutil
-import signal
 import sqlite3
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
-from pathlib import Path
 
-from msgspec import Struct, structs
+from msgspec import structs
 
-from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
-from winnow.farm.launcher import epochs
-from winnow.farm.launcher.addresses import StoreAddresses
-from winnow.farm.launcher.copy import Copy, send
+from winnow.farm.config import StoreAddress
+from winnow.farm.launcher.copy import DamagedCopyError, send
+from winnow.farm.launcher.disk import Disk, DiskChangedError
 from winnow.farm.launcher.epochs import Fence, Fenced, Start
-from winnow.farm.launcher.replica import MisledError
-from winnow.farm.launcher.routes import Patience
-from winnow.farm.launcher.run import ADDRESSES_EVERY_S, LeaveError, ServerRun
-from winnow.farm.launcher.watchdog import in_a_thread, pulse
+from winnow.farm.launcher.follower import (
+    DivergedError,
+    Follower,
+    FollowerReceipt,
+    LeaderOrder,
+    LeftBehindError,
+)
+from winnow.farm.launcher.greeter import Greeter
+from winnow.farm.launcher.leader import Leader
+from winnow.farm.launcher.place import StorePlace
+from winnow.farm.launcher.quorum import obstacle
+from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.launcher.witnesses import WentBackError
 from winnow.farm.store.calls import (
     OTHER_RELEASE,
+    Batch,
     Caller,
     Epoch,
     Head,
@@ -46,136 +50,112 @@ from winnow.farm.store.calls import (
     UnfitError,
 )
 from winnow.farm.store.interface import StoreError, UnavailableError
-from winnow.farm.tasks import start_watched, stop
-from winnow.trace.errors import BadInputError
+from winnow.farm.tasks import never_ending, start_watched, stop
 
 LOOK_EVERY_S = 0.2
 RETURN_S = 4.0
 # After each step of starting an epoch, a store waits this long for the next before it tries to
-# return to a running epoch by itself.
-FENCE_S = 5.0
-# With all five there, a cluster that commits nothing for this long is replaced by a new one. An
-# election takes 4 to 9 s, and may have to be repeated.
-STALL_S = 20.0
-# Without all five, three that are in touch with each other replace theirs after this long. It is
-# shorter, since writes must resume within 30 s of the loss of two machines.
-MAJORITY_STALL_S = 15.0
-# A store with less free room than this does not begin to vote, since it would only fail again.
-LEAST_FREE_BYTES = 16 * 2**20
+# return to a running epoch by itself, or lets another store start one.
+FENCE_S = 3.0
 
-_CHECKING = "it is checking its disk"
 _STARTING = "a new epoch is being started"
-_FULL = "its disk is full"
 
 logger = logging.getLogger(__name__)
 
 
-class _Unfitness(Struct, frozen=True):
-    """Why a store cannot write its copy of the ledger, and what it could read of that."""
-
-    reason: str
-    head: Head | None = None
-    reserved: Epoch = Epoch()
-    is_unread: bool = False
-
-
 class Voter:
-    """Decides when a store may safely vote on writes to the replicated log, and runs NATS then."""
+    """One store's part in the ledger: it leads an epoch, follows its leader, or waits."""
 
     def __init__(
-        self, config: StoreConfig, addresses: StoreAddresses, folder: Path, caller: Caller
+        self, place: StorePlace, disk: Disk, caller: Caller, on_going_back: Callable[[], None]
     ) -> None:
-        self._config = config
-        self._address = addresses.own
-        self._folder = folder
+        self.copy = disk.copy
+        self.greeter = Greeter(place.own, caller)
+        self.role: Leader | Follower | None = None
+        self._name = place.own.name
+        self._place = place
+        self._disk = disk
         self._caller = caller
-        self._voters = config.access.voters
-        self.copy = Copy(folder / "ledger" / f"farm-{config.access.farm_id}.sqlite")
-        if set(self.copy.path.parent.glob("farm-*.sqlite")) - {self.copy.path}:
-            raise BadInputError(f"{folder} holds the ledger of another farm")
+        self._on_going_back = on_going_back
         self._life: asyncio.Task[None] | None = None
-        self._run: ServerRun | None = None
-        self._waiting_for = _CHECKING
-        self._unfitness: _Unfitness | None = None
+        self._waiting_for = "it is checking its disk"
+        self._has_served = False  # since it last had to catch up
+        self._held: Batch | None = None  # when it last stopped leading or following
         self._fence: Fence | None = None
         self._fenced_until_s = 0.0
         self._step = asyncio.Lock()
-        self._addresses = addresses
-        self._new_run = partial(
-            ServerRun, config, self._addresses, self.copy, caller, patience=Patience()
-        )
 
     async def run(self) -> None:
-        self._life = start_watched(self._live())
+        self._life = self._life or start_watched(self._live())
         try:
-            await self._keep_convening()
+            await self.greeter.run()
         finally:
             await stop(self._life)
             self.copy.close()
 
-    async def keep_checking_its_place(self) -> None:
-        """Asks the others while the ledger is not running, which may be for want of a good disk."""
-        others = [store for store in self._voters if store != self._address]
-        while True:
-            if self._run is None or not self._addresses.is_judged:
-                await self._addresses.judge(await self._caller.reports(others))
-            await asyncio.sleep(ADDRESSES_EVERY_S)
-
     def describe(self, report: Report) -> Report:
-        """Adds to the store's health report the state of its replicated log, or why it may not yet
-        vote.
-        """
+        """Adds the state of the store's ledger to its report, or why it may not vote."""
+        role, is_sure = self.role, self.greeter.is_sure
         is_fenced = self._step.locked() or time.monotonic() < self._fenced_until_s
-        report = structs.replace(report, head=self.copy.head, is_fenced=is_fenced)
-        if not report.detail and (names := self.copy.set_aside_names()):
-            detail = f"SET ASIDE: ledger/{names[-1]} has writes that the other stores lack"
-            report = structs.replace(report, detail=detail)
-        if self._run is not None:
-            return self._run.describe(report)
-        waiting = {"state": "waiting", "detail": self._waiting_for}
-        if unfit := self._unfitness:
-            waiting["detail"] = unfit.reason
-            report = structs.replace(
-                report, head=unfit.head, is_unfit=True, is_unread=unfit.is_unread
-            )
-        return structs.replace(report, **waiting, in_touch=False, is_whole=False)
+        is_confirmed = role is not None and role.is_confirmed
+        complaint = ""
+        if role is None:
+            complaint = self._disk.complaint or self._waiting_for
+        elif not self.greeter.has_a_quorum:
+            complaint = f"it is in touch with fewer than {self._caller.members.quorum} stores"
+        elif not (is_confirmed and self._has_served):
+            complaint = "it has not just compared its copy with those of a quorum"
+        return structs.replace(
+            self._disk.describe(structs.replace(report, detail=complaint or report.detail)),
+            state=(report.state if self._has_served else "catching-up") if is_sure else "waiting",
+            in_touch=self.greeter.has_a_quorum,
+            is_confirmed=is_confirmed,
+            is_whole=report.is_whole and not complaint,
+            is_fenced=is_fenced,
+            leads=is_confirmed and isinstance(role, Leader),
+            leader=role.leader if role else "",
+            is_sure=is_sure,
+            hears=self.greeter.in_touch,
+        )
 
     async def call(self, call: LedgerCall) -> Reply:
-        run, head = self._run, self.copy.head
-        if run is None or run.replica is None or head is None:
-            raise UnavailableError(f"{self._address.name} is waiting: {self._waiting_for}")
-        if call.decree is not None and call.decree < head.epoch.decree:
+        if self.role is None:
+            raise UnavailableError(f"{self._name} is waiting: {self._waiting_for}")
+        if call.decree is not None and call.decree < self.role.epoch.decree:
             raise ReplacedError("the ledger was replaced at an operator's word, or by a restore")
-        return await run.replica.call(list(call.requests))
+        return await self.role.call(call)
+
+    async def obey(self, order: LeaderOrder) -> FollowerReceipt:
+        if not isinstance(self.role, Follower):
+            raise UnavailableError(f"{self._name} follows no leader")
+        return self.role.obey(order)
+
+    async def admit(self, store: StoreAddress) -> Reply:
+        if not isinstance(self.role, Leader):
+            raise UnavailableError(f"{self._name} does not lead")
+        self._require_listed(store)
+        return await self.role.admit(store)
 
     async def fence(self, fence: Fence) -> Fenced:
-        name = self._address.name
-        if objection := self._addresses.objection:
-            raise UnavailableError(f"{name} takes no part, since {objection}")
-        if fence.running_in is not None:
-            if self._run is None or not self._run.is_unbroken_in(fence.running_in):
-                raise UnavailableError(f"{name} is no longer running in that epoch")
-        elif not fence.is_decreed:
-            first = self._voters[0].name  # no other store starts an epoch of all five
-            if not (fence.heeds_addresses or self._addresses.may_be_of_an_earlier_release(first)):
-                raise UnavailableError(f"{name} lists another machine as {first}")
-            report = self.describe(Report(name, "waiting"))
-            if report.is_confirmed or report.is_fenced:
-                raise UnavailableError(f"{name} has no need of a new epoch")
+        self._caller.learn(fence.members)
+        members = self._caller.members
+        if members.voters_identities != fence.members.voters_identities:
+            raise UnavailableError(f"{self._name} knows of a later list of stores")
+        if fence.convener is not None:
+            self._require_listed(fence.convener)
+            if self.describe(Report(self._name, "waiting")).is_fenced:
+                raise UnavailableError(f"another store is starting an epoch with {self._name}")
         async with self._between_lives():
             self._fence = fence
-            # A copy that has been in use until now was checked all along.
-            if fence.running_in is None:
-                await self._open_the_copy()
-            elif self.copy.head is None:
-                raise UnavailableError(f"{name} is no longer running in that epoch")
-            hears = tuple(await self._caller.reports(self._voters)) if fence.is_decreed else ()
-            if unfit := self._unfitness:
-                return Fenced(unfit.head, unfit.reserved, hears, time.time(), True, unfit.is_unread)
-            return Fenced(self.copy.head, self.copy.reserved(), hears, time.time())
+            if not await self._disk.make_ready():
+                self._doubt()
+            reaches = len(await self._caller.reports(members.voters)) if fence.is_decreed else 0
+            report = self.describe(Report(self._name, "waiting", unix_s=time.time()))
+            return Fenced(report, self._disk.reserved(), reaches, self._held)
 
     async def reserve(self, epoch: Epoch) -> None:
         async with self._between_lives(epoch):
+            await self._place.save()
             self.copy.reserve(epoch)
 
     async def adopt(self, epoch: Epoch, frames: AsyncIterator[bytes]) -> None:
@@ -186,194 +166,202 @@ class Voter:
                 async for _ in frames:  # since the sender reads the answer only at the end
                     pulse()
                 raise
+            if self._fence is not None and self._fence.is_decreed:
+                self._held = None
 
     async def start(self, start: Start) -> None:
         async with self._between_lives(start.epoch):
-            self._fence = None  # so that a repeated request cannot start the server again
-            logger.info("starting epoch %d with %s", start.epoch.number, ", ".join(start.founders))
-            self._run = self._new_run(start.founders)
+            assert self._fence is not None
+            # The fence is forgotten, so that a repeated request cannot start the epoch again.
+            listed, self._fence, self._held = self._fence.members, None, None
+            if self.copy.head is None or self.copy.head.epoch != start.epoch:
+                raise UnavailableError(f"{self._name} has not got the copy of that epoch")
+            members = self._caller.members
+            if members.voters_identities != listed.voters_identities:
+                raise UnavailableError(f"{self._name} knows of a later list of stores")
+            logger.info("starting epoch %d under %s", start.epoch.number, start.leader)
+            if self._name not in start.sure or not self.greeter.is_sure:
+                self._has_served = False
+                self.greeter.become_sure(start.epoch, 0)
+            if start.leader == self._name:
+                logger.info("leads epoch %d", start.epoch.number)
+                self.role = Leader(members, self.copy, self._caller, self.greeter, start.unfinished)
+            else:
+                self.role = Follower(start.leader, self.copy, self._caller, self.greeter)
+
+    def _require_listed(self, store: StoreAddress) -> None:
+        if not self._caller.members.lists(store):
+            raise UnavailableError(_lists_another(self._name, store.name))
 
     @contextlib.asynccontextmanager
     async def _between_lives(self, epoch: Epoch | None = None) -> AsyncIterator[None]:
-        """Keeps the store from voting during one step of a cold start, and lets it go on
-        afterwards.
+        """Keeps the store from voting during one step of starting an epoch.
 
-        If `epoch` is given, the step is refused unless the store was told to stop voting by that
-        same attempt at a cold start.
+        If `epoch` is given, the step is refused unless the store was fenced by that same try.
         """
         async with self._step:
             if epoch is not None and (self._fence is None or self._fence.token != epoch.token):
-                raise UnavailableError(f"{self._address.name} is not fenced for that epoch")
-            assert self._life is not None
-            await stop(self._life)
+                raise UnavailableError(f"{self._name} is not fenced for that epoch")
+            if self._life is not None:
+                await stop(self._life)
             pulse()
-            self._run = None
+            self._leave_the_role()
             self._wait_for(_STARTING)
             try:
-                if epoch is not None and (unfit := self._unfitness):
-                    raise UnfitError(f"{self._address.name} cannot do it: {unfit.reason}")
+                if epoch is not None and self._disk.complaint:
+                    raise UnfitError(f"{self._name} cannot do it: {self._disk.complaint}")
                 yield
             except (sqlite3.Error, OSError) as error:
-                raise UnfitError(f"{self._address.name} cannot do it: {error!r}") from error
+                raise UnfitError(f"{self._name} cannot do it: {error!r}") from error
             finally:
                 self._fenced_until_s = time.monotonic() + FENCE_S
                 self._life = start_watched(self._live())
 
+    def _leave_the_role(self) -> None:
+        if self.role is not None:
+            self._held, self.role = self.role.held, None
+
+    def _doubt(self) -> None:
+        self.greeter.doubt()
+        # The batch that it held is dropped, in case that is what has made it fail.
+        self._has_served, self._held = False, None
+
     async def _live(self) -> None:
-        """Rejoins the running stores, votes on writes until something fails, and then
-        begins again.
-        """
-        if self._run is None:
+        """Returns to the running epoch, votes until something fails, and then begins again."""
+        if self.role is None:
             await asyncio.sleep(self._fenced_until_s - time.monotonic())
         while True:
             try:
-                self._run = self._run or await self._return()
-                await self._run.run(self._folder / "nats")
-            except* WentBackError as reasons:
-                # Its blob server has gone back too, so the watchdog must start everything afresh.
-                self._wait_for(f"it may have gone back in time: {_first(reasons)}")
-                signal.raise_signal(signal.SIGTERM)
-            except* (LeaveError, MisledError) as reasons:
-                self._wait_for(str(_first(reasons)))
-            except* Exception as errors:
-                # Whatever went wrong, it is safe to return as after a restart, which begins by
-                # checking the disk.
-                logger.exception("the ledger has failed here")
-                self._wait_for(f"it has failed: {_first(errors)!r}")
-            self._run = None
-            await in_a_thread(self.copy.close)
-            await asyncio.sleep(LOOK_EVERY_S)
+                self.role = role = self.role or await self._return()
+                async with asyncio.TaskGroup() as tasks:
+                    for duty in (role.run(), self._disk.keep_scrubbing(), self._watch(role)):
+                        tasks.create_task(never_ending(duty))
+            except Exception as error:
+                self._leave_the_role()
+                await self._recover_from(_first(error))
 
-    async def _return(self) -> ServerRun:
+    async def _recover_from(self, error: BaseException) -> None:
+        if isinstance(error, LeftBehindError):
+            self._has_served = False
+            self._wait_for(str(error))
+            return
+        self._doubt()
+        if isinstance(error, WentBackError):
+            self._wait_for(f"it may have gone back in time: {error}")
+            self._on_going_back()
+            return
+        if isinstance(error, DivergedError | DamagedCopyError):
+            self._wait_for("its copy of the ledger is damaged")
+            await self._disk.quarantine(error)
+        elif isinstance(error, DiskChangedError):
+            self._wait_for(str(error))
+        else:
+            logger.error("the ledger has failed here", exc_info=error)
+            self._wait_for(f"it has failed: {error!r}")
+        # Whatever went wrong, it is safe to return as after a restart, by checking the disk first.
+        await self._disk.close()
+        await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _watch(self, role: Leader | Follower) -> None:
+        """Raises once the store can no longer take part in this epoch."""
+        while True:
+            if not self.greeter.is_sure:
+                raise self.greeter.went_back or WentBackError("it is in doubt")
+            if self._place.objection:
+                raise LeftBehindError(self._place.objection)
+            for name, report in self._place.reports.items():
+                if report.is_confirmed and report.head and report.head.epoch > role.epoch:
+                    raise LeftBehindError(f"{name} has gone on in a later epoch")
+            if not self._has_served and role.is_confirmed and self.greeter.has_met_all:
+                self._has_served = True
+                logger.info("caught up, and serving")
+            await asyncio.sleep(LOOK_EVERY_S / 2)
+
+    async def _return(self) -> Follower:
         """Waits until other stores are committing, and then catches up with one of them."""
         while True:
             pulse()
-            if self._is_full() or not await self.copy.is_in_place():
-                await self._open_the_copy()
-            if self._unfitness is not None:
-                self._wait_for(self._unfitness.reason)
-                await asyncio.sleep(1)
-                while self._is_full() and self._unfitness.head is not None:
-                    pulse()
-                    await asyncio.sleep(LOOK_EVERY_S)
-                continue
-            reports = await self._caller.reports(self._voters)
-            confirmed = [each for each in self._voters if _is_confirmed(reports, each)]
-            if objection := await self._addresses.judge(reports):
-                self._wait_for(objection)
-            elif not confirmed:
-                self._wait_for(self._why_it_waits(reports))
-            else:
-                self._fence = None
+            if not self._place.is_a_voter:
+                self._doubt()
+                self._wait_for(self._place.objection or "it holds only blobs")
+            elif not await self._disk.make_ready(may_check_again=False):
+                self._doubt()
+            if self._disk.complaint:
+                self._wait_for(self._disk.complaint)
+                await self._disk.wait_for_room()
+            elif self._place.is_a_voter:
                 try:
-                    await self._catch_up_with(random.choice(confirmed))
-                    return self._new_run(founders=())
+                    return await self._catch_up(await self._find_the_leader())
                 except StoreError as error:
-                    self._wait_for(f"it cannot return yet: {error}")
+                    self._wait_for(str(error))
             await asyncio.sleep(LOOK_EVERY_S)
 
-    def _is_full(self) -> bool:
-        return free_bytes(self._folder) < LEAST_FREE_BYTES
-
-    async def _open_the_copy(self) -> None:
-        """Opens the store's copy of the ledger, or else finds out what can be known without."""
-        reason = _FULL
-        if not self._is_full():
-            try:
-                await self.copy.open()
-            except (sqlite3.Error, OSError) as error:
-                reason = f"it cannot open its ledger: {error}"
-            else:
-                self._unfitness = None
-                return
-        await in_a_thread(self.copy.close)
+    async def _find_the_leader(self) -> StoreAddress:
+        """Does not wait for silent stores, since this one is missing from the quorum meanwhile."""
+        reports = {}
+        askings = [
+            asyncio.create_task(self._caller.report(it)) for it in self._caller.members.voters
+        ]
         try:
-            self._unfitness = _Unfitness(reason, *await self.copy.peek())
-        except (sqlite3.Error, OSError):
-            self._unfitness = _Unfitness(reason, is_unread=True)
+            for asking in asyncio.as_completed(askings):
+                if (report := await asking) is not None:
+                    reports[report.name] = report
+                    if report.leads:
+                        return self._caller.members.named(report.name)
+        finally:
+            for each in askings:
+                each.cancel()
+        raise UnavailableError(self._why_it_waits(dict(sorted(reports.items()))))
 
-    async def _catch_up_with(self, source: StoreAddress) -> None:
-        fresh = await self._caller.ask(source, "call", LedgerCall(), Reply, RETURN_S)
+    async def _catch_up(self, leader: StoreAddress) -> Follower:
+        fresh = (await self._caller.ask(leader, "admit", self._place.own, Reply, RETURN_S)).head
+        self._fence = self._held = None
+        source = await self._source_of(fresh, leader)
         self._wait_for(f"it is fetching the ledger from {source.name}")
-        take = partial(self.copy.take, epoch=fresh.head.epoch, at_least=fresh.head.version)
+        self.copy.sequence = 0  # Each epoch counts its batches afresh.
+        take = partial(self.copy.take, epoch=fresh.epoch, at_least=fresh.version)
+        await self._place.save()
         await send(partial(self._caller.snapshot, source), self.copy.head, take)
+        if not self.greeter.is_sure:
+            self._has_served = False
+            self.greeter.become_sure(fresh.epoch, self.copy.sequence)
+        return Follower(leader.name, self.copy, self._caller, self.greeter)
+
+    async def _source_of(self, fresh: Head, leader: StoreAddress) -> StoreAddress:
+        """Picks a store that has got that far. The leader always has, but it is the busiest."""
+        names = [name for name, each in self._place.reports.items() if each.is_confirmed]
+        source = self._caller.members.named(random.choice(names)) if names else leader
+        report = await self._caller.report(source)
+        head = report.head if report else None
+        return (
+            source
+            if head and head.epoch == fresh.epoch and head.version >= fresh.version
+            else leader
+        )
 
     def _why_it_waits(self, reports: Mapping[str, Report]) -> str:
         if others := [name for name, each in reports.items() if each.detail == OTHER_RELEASE]:
             return f"{others[0]} will not do: {OTHER_RELEASE}"
-        if epochs.has_voting_quorum(reports):
-            return f"it may not vote until {QUORUM} other stores have committed a fresh write"
-        # A store that is still checking its disk has no head yet, and must not be reported as
-        # damaged. It checks again when it is fenced.
-        if any(each.is_fenced and each.head is None for each in reports.values()):
+        for name, report in reports.items():
+            if report.is_confirmed and not report.members.lists(self._place.own):
+                return _lists_another(name, self._name)
+            if report.is_confirmed:
+                return f"it cannot reach {report.leader}, which leads the others"
+        if any(each.is_fenced for each in reports.values()):
             return _STARTING
-        checked = {
-            name: each for name, each in reports.items() if each.head or each.detail != _CHECKING
-        }
-        if reason := epochs.obstacle_among([store.name for store in self._voters], checked):
+        if reason := obstacle(self._caller.members, reports):
             return f"{reason} (see docs/operations.md, When the farm waits)"
-        return f"{self._voters[0].name} is about to start a new epoch"
+        return "a new epoch is about to start"
 
     def _wait_for(self, reason: str) -> None:
         if reason != self._waiting_for:
             logger.info("waiting: %s", reason)
         self._waiting_for = reason
 
-    async def _keep_convening(self) -> None:
-        """Starts a new epoch whenever no store can commit, and this one is the first of those that
-        may start it.
-        """
-        stalled: list[str] = []
-        stalled_since_s = time.monotonic()
-        while True:
-            await asyncio.sleep(LOOK_EVERY_S)
-            is_well = self._run is not None and self._run.is_confirmed
-            may_convene = self._run is not None or self._address == self._voters[0]
-            reports = (
-                await self._caller.reports(self._voters) if may_convene and not is_well else {}
-            )
-            before, (stalled, patience_s) = stalled, self._who_is_stalled(reports)
-            if stalled != before:
-                stalled_since_s = time.monotonic()
-            is_due = time.monotonic() - stalled_since_s >= patience_s
-            if is_due and stalled[:1] == [self._address.name]:
-                is_in_touch = self._run is not None and self._run.is_in_touch
-                if not await self._addresses.judge(reports, is_in_touch):
-                    await self._convene(stalled, reports[self._address.name].head)
-                stalled = []
 
-    def _who_is_stalled(self, reports: Mapping[str, Report]) -> tuple[list[str], float]:
-        """The stores that may start a new epoch, and how long they must first have been so."""
-        names = [store.name for store in self._voters]
-        if any(each.is_confirmed or each.is_fenced for each in reports.values()):
-            return [], 0.0
-        if epochs.obstacle_among(names, reports):
-            return epochs.stalled_majority(reports), MAJORITY_STALL_S
-        # An unfit store waits whatever the others do, so it says nothing about their chances.
-        is_anyone_waiting = any(
-            each.state == "waiting" and not each.is_unfit for each in reports.values()
-        )
-        is_hopeless = is_anyone_waiting and not epochs.has_voting_quorum(reports)
-        return names, 0.0 if is_hopeless else STALL_S
-
-    async def _convene(self, names: list[str], head: Head | None) -> None:
-        stores = [store for store in self._voters if store.name in names]
-        running_in = head.epoch if head and len(stores) < len(self._voters) else None
-        try:
-            started = await epochs.start_epoch(self._caller, stores, False, running_in=running_in)
-            logger.info("epoch %d starts from %s", started.epoch.number, started.source)
-        except StoreError as error:
-            logger.warning("no epoch could be started: %s", error)
-
-
-def free_bytes(folder: Path) -> int:
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    return shutil.disk_usage(folder).free
+def _lists_another(lister: str, name: str) -> str:
+    return f"{lister} lists another machine as {name} (see docs/operations.md, Replacing a machine)"
 
 
 def _first(error: BaseException) -> BaseException:
     return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
-
-
-def _is_confirmed(reports: Mapping[str, Report], store: StoreAddress) -> bool:
-    return store.name in reports and reports[store.name].is_confirmed

@@ -13,16 +13,17 @@ in one of these ways:
 
 A peer that has restarted, or has long been out of touch, is a *stranger*, whose clock proves
 nothing. So a store takes up with a stranger only while three peers answer it. A write that it has
-forgotten is on two of the other four stores, and one of those is then among the three.
+forgotten is missing from two other stores at most, so one that has it is among the three.
 
 Two stores count as in touch only once each has answered a recent greeting of the other, and neither
 is a stranger to the other. So a store that has gone back has read the evidence before anyone relies
 on it.
+
+Six voters need none of this to bear one revert of any length (see quorum.py). It lets them bear two
+long ones at once, or one beside a bad disk, and it is all the protection that five voters have.
 """
 
 from msgspec import Struct
-
-from winnow.farm.config import QUORUM, REPLICAS
 
 # A peer counts as in touch only if it has heard a greeting that we sent within this time. If this
 # machine stands still for longer, it may have been reverted meanwhile.
@@ -34,8 +35,10 @@ SLACK_S = 1.0
 DRIFT = 0.01
 # After this long out of touch, the drift could hide a leap of over a second.
 STRANGER_AFTER_S = SLACK_S / DRIFT
-# How long a store that meets only strangers waits for a third peer, before it assumes the worst.
-AMONG_STRANGERS_S = 2 * LAPSE_S
+PEERS_FOR_A_STRANGER = 3
+
+# The decree and number of the epoch in which a store caught up, and how far that had got.
+Run = tuple[int, int, int]
 
 
 class WentBackError(Exception):
@@ -43,11 +46,9 @@ class WentBackError(Exception):
 
 
 class Stamp(Struct, frozen=True, order=True, array_like=True):
-    """When a store sent a heartbeat: in which run of its NATS server, and at what time on its
-    clock.
-    """
+    """When a store sent a heartbeat: in which of its runs, and at what time on its clock."""
 
-    run: int  # how far the stream had got when the store returned, which is further each time
+    run: Run
     clock_s: float  # monotonic
 
 
@@ -59,18 +60,10 @@ class Greeting(Struct, frozen=True, array_like=True):
     """
 
     stamp: Stamp
-    is_sure: bool  # False while a store of an earlier release doubts whether it has gone back
     echoes: dict[str, Stamp]  # each peer's last greeting
     memories: dict[str, Stamp]  # the last from each peer that showed it to be in touch
-    acquaintances: frozenset[str] | None = None  # the peers that are no strangers to it
-    age_s: float = 0.0  # of its run
-
-
-class Founding(Struct, frozen=True):
-    """When a store was told to start an epoch, by its own clock, and how many stores were."""
-
-    at_s: float
-    founders: int
+    acquaintances: frozenset[str]  # the peers that are no strangers to it
+    age_s: float  # of its run
 
 
 class Witnesses:
@@ -79,11 +72,10 @@ class Witnesses:
     It remembers the heartbeats that this store has sent and heard. It does no I/O.
     """
 
-    def __init__(self, name: str, run: int, now_s: float, founding: Founding | None = None) -> None:
+    def __init__(self, name: str, run: Run, now_s: float) -> None:
         self._name = name
         self._run = run
-        self._founding = founding or Founding(now_s, REPLICAS)
-        self._greeted_at_s = self._ticked_at_s = now_s
+        self._began_at_s = self._greeted_at_s = self._ticked_at_s = now_s
         self._standstill_s = 0.0
         self._echoes: dict[str, Stamp] = {}
         self._memories: dict[str, Stamp] = {}
@@ -91,7 +83,6 @@ class Witnesses:
         self._exchanges: dict[str, tuple[Stamp, Stamp]] = {}
         self._acquaintances: set[str] = set()
         self._met_at_s: dict[str, float] = {}  # when each peer last came as a stranger
-        self._among_strangers_since_s: float | None = None
 
     def tick(self, now_s: float) -> None:
         """Notes that this machine runs. Any thread may call it, so that a store that only waits for
@@ -101,21 +92,16 @@ class Witnesses:
             self._standstill_s = gap_s
         self._ticked_at_s = max(self._ticked_at_s, now_s)
 
-    def has_stood_still(self, now_s: float) -> bool:
-        self.tick(now_s)
-        return bool(self._standstill_s)
-
     def greet(self, now_s: float) -> Greeting:
         """Makes this store's next heartbeat, or raises WentBackError."""
-        self._refuse_a_standstill(now_s)
+        self.refuse_a_standstill(now_s)
         self._greeted_at_s = now_s
         return Greeting(
             stamp=Stamp(self._run, now_s),
-            is_sure=True,
             echoes=dict(self._echoes),
             memories=dict(self._memories),
             acquaintances=frozenset(self._acquaintances),
-            age_s=now_s - self._founding.at_s,
+            age_s=now_s - self._began_at_s,
         )
 
     def hear(self, peer: str, greeting: Greeting, now_s: float) -> bool:
@@ -124,7 +110,7 @@ class Witnesses:
         Raises WentBackError if this store may have been reverted to an earlier state, as a restored
         VM is.
         """
-        self._refuse_a_standstill(now_s)
+        self.refuse_a_standstill(now_s)
         if self._remembers_more(peer, greeting):
             raise WentBackError(f"{peer} remembers more of it than it does itself")
         if (leap_s := self._leap_s(peer, greeting.stamp, now_s)) > SLACK_S:
@@ -136,20 +122,19 @@ class Witnesses:
         echo = greeting.echoes.get(self._name)
         if echo is None or echo.run != self._run or now_s - echo.clock_s > LAPSE_S:
             return False
-        if peer not in self._exchanges and self._has_founded_it_with_us(greeting, now_s):
+        if peer not in self._exchanges and self._has_begun_with_us(greeting, now_s):
             self._acquaintances.add(peer)
         self._exchanges[peer] = (greeting.stamp, echo)
-        if len(self._peers_that_answered(self._met_at_s[peer])) >= QUORUM:
+        if len(self._peers_that_answered(self._met_at_s[peer])) >= PEERS_FOR_A_STRANGER:
             self._acquaintances.add(peer)
-        self._refuse_to_stay_among_strangers(now_s)
-        knows_us = greeting.acquaintances is None or self._name in greeting.acquaintances
-        if peer not in self._acquaintances or not knows_us or not greeting.is_sure:
+        if peer not in self._acquaintances or self._name not in greeting.acquaintances:
             return False
         self._memories[peer] = max(greeting.stamp, self._memories.get(peer, greeting.stamp))
         return True
 
-    def _refuse_a_standstill(self, now_s: float) -> None:
-        if self.has_stood_still(now_s):
+    def refuse_a_standstill(self, now_s: float) -> None:
+        self.tick(now_s)
+        if self._standstill_s:
             raise WentBackError(f"it stood still for {self._standstill_s:.0f} s")
 
     def _remembers_more(self, peer: str, greeting: Greeting) -> bool:
@@ -178,27 +163,15 @@ class Witnesses:
         theirs, ours = self._exchanges[peer]
         return theirs.run != stamp.run or now_s - ours.clock_s > STRANGER_AFTER_S
 
-    def _has_founded_it_with_us(self, greeting: Greeting, now_s: float) -> bool:
+    def _has_begun_with_us(self, greeting: Greeting, now_s: float) -> bool:
         """Whether a peer that we meet for the first time needs nobody to vouch for us.
 
-        Founders start together, so one whose run is no older than ours shows that we have lost no
-        time. And if there are only three, nothing was ever committed unless they all had met.
+        Stores that caught up at the same point began together, so one whose run is no older than
+        ours shows that we have lost no time.
         """
-        if self._run or greeting.stamp.run:
-            return False
-        oldest_s = min(now_s - self._founding.at_s + LAPSE_S, STRANGER_AFTER_S)
-        return self._founding.founders == QUORUM or greeting.age_s < oldest_s
+        oldest_s = min(now_s - self._began_at_s + LAPSE_S, STRANGER_AFTER_S)
+        return greeting.stamp.run == self._run and greeting.age_s < oldest_s
 
     def _peers_that_answered(self, since_s: float) -> set[str]:
         """The peers that have answered a greeting that we sent at that time or later."""
         return {peer for peer, (_, ours) in self._exchanges.items() if ours.clock_s >= since_s}
-
-    def _refuse_to_stay_among_strangers(self, now_s: float) -> None:
-        """Nobody relies on this store meanwhile, but its NATS server votes all the same."""
-        peers = self._peers_that_answered(now_s - LAPSE_S)
-        if not len(peers & self._acquaintances) < QUORUM - 1 <= len(peers):
-            self._among_strangers_since_s = None
-        elif self._among_strangers_since_s is None:
-            self._among_strangers_since_s = now_s
-        elif now_s - self._among_strangers_since_s > AMONG_STRANGERS_S:
-            raise WentBackError(f"it meets only {' and '.join(sorted(peers))}, who cannot tell")

@@ -16,7 +16,7 @@ import msgspec
 
 from winnow.farm.config import Access
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send
-from winnow.farm.launcher.epochs import most_advanced
+from winnow.farm.launcher.quorum import most_advanced
 from winnow.farm.machines.keys import REVOKED_LOG
 from winnow.farm.store.calls import Caller, Read, Write
 from winnow.farm.store.interface import EMPTY, StoreError

@@ -1,4 +1,4 @@
-"""Messages between coordinators and workers, through any one of the first five stores."""
+"""Messages between coordinators and workers, through any one of the voting stores."""
 
 import asyncio
 import contextlib
@@ -23,7 +23,7 @@ BEACON_EVERY_S = 0.5
 SILENCE_S = 2.5
 
 MAX_UNSENT_BYTES = 16 * 2**20
-# A node soon gives up a store that is slow to let it in, and tries the next. If all five were too
+# A node soon gives up a store that is slow to let it in, and tries the next. If all were too
 # slow, it waits this long for each, or an overloaded farm would never let it in at all.
 LOGIN_S = 5
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
 from typing import Literal, TypeVar
 
 import aiohttp
@@ -13,6 +13,8 @@ from msgspec import Struct
 
 from winnow.farm.config import Access, StoreAddress, host_and_port
 from winnow.farm.store.interface import StoreError, UnavailableError, UnknownOutcomeError
+from winnow.farm.store.members import Members
+from winnow.farm.tasks import AnyCoroutine, never_ending
 
 REPORT_S = 1.5
 # A process that was itself held up for this long while it waited for reports may have missed some,
@@ -24,7 +26,9 @@ SILENCE_S = 10.0
 
 # Raise this for any change after which old and new stores cannot work together, such as one to what
 # they say to each other. A farm must then be stopped for its upgrade, and `winnow stores` says so.
-PROTOCOL = 2
+PROTOCOL = 3
+# Every call carries the protocol, and the identity of the machine for which it is meant.
+PROTOCOL_HEADER, STORE_HEADER = "Winnow-Protocol", "Winnow-Store"
 OTHER_RELEASE = (
     "it runs a release of Winnow that cannot work with this one, so every node must stop before"
     " any is upgraded (see docs/operations.md, Upgrading)"
@@ -35,7 +39,7 @@ Answered = TypeVar("Answered")
 
 
 class Epoch(Struct, frozen=True, order=True):
-    """One life of the stores' NATS cluster, from a cold start until it loses its quorum for good.
+    """A period in which one store leads a fixed list of voters (see launcher/epochs.py).
 
     Epochs are ordered by their fields, and a copy of the replicated log from a later epoch always
     wins.
@@ -45,7 +49,8 @@ class Epoch(Struct, frozen=True, order=True):
     # Both may drop writes, so this outranks the other fields.
     decree: int = 0
     number: int = 0
-    token: str = ""  # random; names the attempt that started it, and its NATS cluster
+    token: str = ""  # random; names the attempt that started it
+    voter_count: int = 5
 
 
 class Head(Struct, frozen=True):
@@ -89,13 +94,22 @@ class Answer(Struct, frozen=True):
 class LedgerCall(Struct, frozen=True):
     """Writes and reads of the replicated log that a store is to commit together.
 
-    A call with no requests still needs three stores, so it proves that there is a quorum.
+    A call with no requests is committed all the same, so it proves that there is a quorum.
     """
 
     # The decree of the epoch that last answered this caller. The call is refused if there has been
     # a later one, since what the caller remembers may be gone.
     decree: int | None = None
     requests: tuple[Write | Read, ...] = ()
+    is_passed_on: bool = False  # by a follower to its leader
+
+
+class Batch(Struct, frozen=True, array_like=True):
+    """The calls that an epoch's leader commits together."""
+
+    sequence: int  # its place in the epoch, from 1
+    key: str  # tells it from any other that is proposed for that place
+    calls: bytes  # the requests of each call, encoded
 
 
 class Reply(Struct, frozen=True):
@@ -109,26 +123,27 @@ class Report(Struct, frozen=True):
     """A store's answer when it is asked how it is."""
 
     name: str
-    state: Literal["waiting", "catching-up", "serving"]  # while waiting, its NATS is not running
+    state: Literal["waiting", "catching-up", "serving"]  # while waiting, it is in doubt
     detail: str = ""
     free_bytes: int = 0
     reserve_bytes: int = 0
     head: Head | None = None  # None if its copy is damaged, or not yet checked
     in_touch: bool = False  # it hears enough other stores for a quorum
-    is_confirmed: bool = False  # just now, two others had the same content at the same point
+    is_confirmed: bool = False  # just now, a quorum had the same content at the same point
     is_whole: bool = False  # it is confirmed, and has all its blobs
     is_fenced: bool = False  # someone is starting an epoch
     leads: bool = False
     takes_blobs: bool = False  # its blob server takes uploads, and any bucket answers
     unix_s: float | None = None  # by its own clock
-    protocol: int = 1  # the first releases did not say
+    protocol: int = 0
     is_unfit: bool = False  # it cannot write its copy, so it has no vote
-    is_unread: bool = False  # nor can it read it, though the copy may be sound
-    # See launcher/addresses.py. Earlier releases do not say.
-    listed: tuple[StoreAddress, ...] = ()  # the stores of its configuration
-    retired: frozenset[StoreAddress] = frozenset()  # those that it used to list
-    instance: str = ""  # random, and new with each start
-    stays_out: bool = False  # another machine has its place
+    is_unread: bool = False  # it has not been able to read it, though the copy may be sound
+    identity: str = ""  # of the machine that answers
+    members: Members = Members()  # as far as it knows
+    leader: str = ""  # of the epoch in which it takes part
+    is_sure: bool = False  # see launcher/quorum.py
+    hears: frozenset[str] = frozenset()  # the voters that it is in touch with
+    write_s: float = 0.0  # how long its disk has lately taken for a write to the ledger
 
     @property
     def nearly_full(self) -> bool:
@@ -176,16 +191,36 @@ class Caller:
     """An HTTP client for the port on which stores serve the farm's replicated log."""
 
     def __init__(self, access: Access) -> None:
+        # These two follow what the stores report, so they may be ahead of the configuration.
         self.access = access
+        self.members = Members.of(access)
         trust = ssl.create_default_context(cadata=access.authority) if access.authority else True
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=trust),
-            headers={"Authorization": f"Bearer {access.ledger_secret}"},
+            headers={
+                "Authorization": f"Bearer {access.ledger_secret}",
+                PROTOCOL_HEADER: str(PROTOCOL),
+            },
             timeout=aiohttp.ClientTimeout(sock_connect=SILENCE_S),
         )
 
     async def aclose(self) -> None:
         await self._session.close()
+
+    def learn(self, members: Members) -> None:
+        if members != self.members:
+            self.members = self.members.merged_with(members)
+            self.access = self.members.applied_to(self.access)
+
+    async def for_each_store(self, duty: Callable[[str], AnyCoroutine]) -> None:
+        """Runs `duty` with the name of each store, and of any that is added, until cancelled."""
+        names: set[str] = set()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for name in {store.name for store in self.members.stores} - names:
+                    names.add(name)
+                    tasks.create_task(never_ending(duty(name)))
+                await asyncio.sleep(0.25)
 
     async def ask(
         self, store: StoreAddress, path: str, body: object, kind: type[Answered], within_s: float
@@ -200,28 +235,33 @@ class Caller:
                 return msgspec.msgpack.decode(await response.read(), type=kind)
 
     async def report(self, store: StoreAddress) -> Report | None:
-        """Asks a store how it is. Gives None if it does not answer.
+        """Asks a store how it is, and exchanges lists of the farm's stores with it.
 
-        A store whose release cannot work with this one is reported as waiting, with that as the
-        reason.
+        Gives None if it does not answer, or if the machine that answers has been replaced. A store
+        of another protocol is reported as waiting, with that as the reason.
         """
-        with contextlib.suppress(StoreError):
-            report = await self.ask(store, "report", None, Report, REPORT_S)
-            stranger = Report(store.name, "waiting", OTHER_RELEASE, report.free_bytes)
-            return report if report.protocol == PROTOCOL else stranger
-        return None
+        try:
+            report = await self.ask(store, "report", self.members, Report, REPORT_S)
+        except StoreError:
+            return None
+        if report.protocol != PROTOCOL:
+            return Report(store.name, "waiting", OTHER_RELEASE, report.free_bytes, is_unread=True)
+        self.learn(report.members)
+        return report if report.identity == self.members.named(store.name).identity else None
 
     async def reports(self, stores: Sequence[StoreAddress]) -> dict[str, Report]:
         """Asks these stores how they are, and gives the reports of those that answer, by name.
 
         A pause of this process is not taken for their silence. It asks all of them again then,
-        since the reports from before the pause are out of date.
+        since the reports from before the pause are out of date. It also asks again if it has learnt
+        that a silent store was replaced.
         """
         for _ in range(MOST_ASKINGS):
             held_up = asyncio.create_task(_until_held_up())
             try:
                 reports = await asyncio.gather(*map(self.report, stores))
-                if None not in reports or not held_up.done():
+                asked, stores = list(stores), [self.members.named(each.name) for each in stores]
+                if None not in reports or (asked == stores and not held_up.done()):
                     break
             finally:
                 held_up.cancel()
@@ -245,7 +285,9 @@ class Caller:
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         scheme = "https" if self.access.authority else "http"
         url = f"{scheme}://{host_and_port(store.host, store.ledger_port)}/{path}"
-        async with self._session.post(url, data=data) as response:
+        async with self._session.post(
+            url, data=data, headers={STORE_HEADER: store.identity}
+        ) as response:
             if not response.ok:
                 kinds = {status: kind for kind, status in STATUS_OF.items()}
                 raise kinds.get(response.status, UnknownOutcomeError)(await response.text())

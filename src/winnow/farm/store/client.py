@@ -16,7 +16,7 @@ from winnow.farm.store.monitor import StoreMonitor
 from winnow.farm.store.restores import read_bases
 from winnow.farm.tasks import keep_running, start_watched, stop
 
-# NATS waits 4 to 9 s for a silent leader before it elects another.
+# The stores replace a silent leader within a few seconds, but may need a second try.
 ELECTION_S = 12.0
 
 

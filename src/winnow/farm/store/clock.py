@@ -1,4 +1,4 @@
-"""The farm's time: the median of the clocks of the five stores that hold the replicated log.
+"""The farm's time: the median of the clocks of the stores that hold the ledger.
 
 Every time that a coordinator writes down or acts on comes from here, and never from its own wall
 clock. Say that the stores' clocks read 12:00, 12:00, 12:01, 12:01 and a year later. The farm's time
@@ -10,8 +10,7 @@ import asyncio
 import statistics
 import time
 
-from winnow.farm.config import QUORUM
-
+LEAST_CLOCKS = 3
 # Less than this is the drift of a machine without NTP, and not worth telling the operator of.
 NOTABLE_ERROR_S = 60.0
 
@@ -31,7 +30,7 @@ class FarmClock:
         """
         least_s, most_s = unix_s - answered_s, unix_s - asked_s
         self._offsets_s[store] = min(max(self._offsets_s.get(store, least_s), least_s), most_s)
-        if len(self._offsets_s) >= QUORUM:
+        if len(self._offsets_s) >= LEAST_CLOCKS:
             self.is_set.set()
 
     def unix_s(self) -> float:

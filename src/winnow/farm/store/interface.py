@@ -2,7 +2,7 @@
 named by their hash (blobs), and messaging (the bus).
 
 Every call ends within a few seconds for each piece that it moves, with an answer or a StoreError. A
-write that returns has been synced on three of five stores. Damaged data is reported as damaged, and
+write that returns has been synced on three stores or more. Damaged data is reported as damaged, and
 never as absent.
 """
 

@@ -1,11 +1,12 @@
-"""A coordinator's client for the ledger, the log that the five stores replicate.
+"""A coordinator's client for the ledger, the log that the stores replicate.
 
-Any store takes a call, and answers once three have synced it and reached the same answer (see
-`launcher.replica`). One call is under way at a time, and carries every request that was waiting. A
+Any store takes a call, which is answered once a quorum has synced it and reached the same answer
+(see `launcher.leader`). One call is under way at a time, with every request that was waiting. A
 request can be sent again through another store, since a write is known by its id.
 """
 
 import asyncio
+import collections
 import contextlib
 import random
 import time
@@ -66,7 +67,7 @@ class ReplicatedLedger:
         self._waiting: list[_PendingRequest] = []
         self._has_waiting = asyncio.Event()
         self._decree: int | None = None
-        self._failed_at_s = {store: -random.random() for store in caller.access.voters}
+        self._failed_at_s = collections.defaultdict[StoreAddress, float](lambda: -random.random())
         self._complaint = "the stores do not answer"
         # After either of these, this client is of no more use. If the ledger was replaced, the
         # coordinator must start again. If a newer release has written to it, it must be upgraded.
@@ -80,7 +81,7 @@ class ReplicatedLedger:
         return self._decree or 0  # a decree is the farm's time when it was made (see epochs.py)
 
     async def barrier(self) -> None:
-        """Returns once three stores have just agreed on the replicated log, which proves a quorum.
+        """Returns once a quorum of the stores has just agreed on the replicated log.
 
         It writes nothing to their disks.
         """
@@ -142,7 +143,7 @@ class ReplicatedLedger:
             if not (batch := self._next_batch()):
                 self._has_waiting.clear()
                 continue
-            store = min(self._failed_at_s, key=self._doubts_about)
+            store = min(self._caller.members.voters, key=self._doubts_about)
             try:
                 await self._send(batch, store, try_s)
                 try_s = FIRST_TRY_S
@@ -153,14 +154,18 @@ class ReplicatedLedger:
                     try_s = min(2 * try_s, LONGEST_TRY_S)
                 await self._pause_or_give_up(batch, error)
 
-    def _doubts_about(self, store: StoreAddress) -> tuple[bool, bool, float]:
+    def _doubts_about(self, store: StoreAddress) -> tuple[bool, bool, bool, float]:
         """Ranks a store for the next call: serving ones first, then waiting ones, then silent ones.
 
         A waiting store refuses at once, while a silent one costs a timeout and leaves the outcome
-        unknown.
+        unknown. The leader goes first unless it has just failed, since the others pass calls on.
         """
         report = self._monitor.reports().get(store.name)
-        return report is None, report is None or not report.is_serving, self._failed_at_s[store]
+        failed_at_s = self._failed_at_s[store]
+        if report is None:
+            return True, True, True, failed_at_s
+        is_preferred = report.leads and time.monotonic() - failed_at_s > LONGEST_TRY_S
+        return False, not report.is_serving, not is_preferred, failed_at_s
 
     def _next_batch(self) -> list[_PendingRequest]:
         self._waiting = [each for each in self._waiting if not each.answer.done()]

@@ -42,6 +42,15 @@ class Members(Struct, frozen=True):
     def quorum(self) -> int:
         return quorum_of(self.voter_count)
 
+    @property
+    def voters_identities(self) -> tuple[str, ...]:
+        return tuple(store.identity for store in self.voters)
+
+    def lists(self, store: StoreAddress) -> bool:
+        """Whether this very machine is a voter, and not another that was given its identity."""
+        place = (store.identity, store.host, store.ledger_port)
+        return any((each.identity, each.host, each.ledger_port) == place for each in self.voters)
+
     def named(self, name: str) -> StoreAddress:
         return {store.name: store for store in self.stores}[name]
 

@@ -13,7 +13,7 @@ import time
 import zlib
 from pathlib import Path
 
-from winnow.farm.config import COPIES, QUORUM, REPLICAS, StoreAddress
+from winnow.farm.config import COPIES
 from winnow.farm.store.calls import Caller, Head, Report
 from winnow.farm.store.clock import FarmClock
 from winnow.farm.store.interface import Health, StoreHealth, UnavailableError
@@ -42,8 +42,7 @@ class StoreMonitor:
                 self._floor = (decree, version)
 
     async def run(self) -> None:
-        stores = self._caller.access.stores
-        await keep_running(self._keep_saving(), *map(self._keep_asking, stores))
+        await keep_running(self._keep_saving(), self._caller.for_each_store(self._keep_asking))
 
     def reports(self) -> dict[str, Report]:
         since_s = time.monotonic() - FRESH_S
@@ -79,12 +78,12 @@ class StoreMonitor:
             return _GONE_BACK
         voters, reports = [store.name for store in self._caller.access.voters], self.reports()
         serving = [name for name in voters if name in reports and reports[name].is_serving]
-        if len(serving) >= QUORUM:
+        if len(serving) >= (quorum := self._caller.access.quorum):
             return None
         absent = ", ".join(name for name in voters if name not in reports)
         return (
-            f"no storage quorum: {len(serving)} of {REPLICAS} stores are serving, and {QUORUM} are"
-            f" needed{f'; waiting for {absent}' if absent else ''}"
+            f"no storage quorum: {len(serving)} of {len(voters)} stores are serving, and {quorum}"
+            f" are needed{f'; waiting for {absent}' if absent else ''}"
         )
 
     def lack_of_room(self) -> str | None:
@@ -92,10 +91,12 @@ class StoreMonitor:
         access, reports = self._caller.access, self.reports()
         voters = [reports[store.name] for store in access.voters if store.name in reports]
         # The ledger may grow into half of the reserve, while other stores take the blobs.
-        needs = [(voters, 0.5)] if access.has_bucket else [(voters, 0.5), ([*reports.values()], 1)]
-        for stores, share in needs:
+        needs = [(voters, 0.5, access.quorum)]
+        if not access.has_bucket:
+            needs.append(([*reports.values()], 1, COPIES))
+        for stores, share, least in needs:
             full = [each for each in stores if each.free_bytes < each.reserve_bytes * share]
-            if full and len(stores) - len(full) < QUORUM:
+            if full and len(stores) - len(full) < least:
                 return (
                     f"the disk of {full[0].name} is nearly full ({full[0].free_bytes // 2**20} MiB"
                     " free): make room, or set a retention"
@@ -108,6 +109,13 @@ class StoreMonitor:
             return None if count else "no store can reach the bucket"
         if count < COPIES:
             return f"no storage quorum: {count} stores can save a trace, and {COPIES} are needed"
+        # A quorum of the voters' blob servers must confirm which machines are the farm's stores.
+        access, reports = self._caller.access, self.reports()
+        count = sum(
+            each.name in reports and reports[each.name].takes_blobs for each in access.voters
+        )
+        if count < access.quorum:
+            return f"no storage quorum: {count} voters take traces, and {access.quorum} are needed"
         return None
 
     def health(self) -> Health:
@@ -124,9 +132,9 @@ class StoreMonitor:
     def _detail_of(self, report: Report) -> str:
         return "; ".join(filter(None, (report.detail, self.clock.complaint_about(report.name))))
 
-    async def _keep_asking(self, store: StoreAddress) -> None:
+    async def _keep_asking(self, name: str) -> None:
         while True:
-            asked_s = time.monotonic()
+            store, asked_s = self._caller.members.named(name), time.monotonic()
             if (report := await self._caller.report(store)) is not None:
                 self._heard[store.name] = (time.monotonic(), report)
                 if report.unix_s is not None and store in self._caller.access.voters:

@@ -1,0 +1,110 @@
+"""The one rule that says which stores may go on without the others. It does no I/O.
+
+An acknowledged write is on a quorum of disks: four of six, or three of five. Some stores may start
+a new epoch if every quorum includes one of them whose disk is sound. A store is *sure* if it has
+run without a break since it caught up. Any other is *in doubt*, and two of those may have bad
+disks. So the rule is
+
+    absent stores + the stores in doubt, but two at most  <  the quorum
+
+    stores that answer    of six voters                 of five voters
+            6             go on
+            5             go on                         go on
+            4             go on if three are sure       go on if three are sure
+            3             wait                          go on if three are sure
+
+Two quorums of six share two stores. So there, four that are sure have each write twice, and one of
+them may have forgotten it without knowing, as a VM does that is reverted with its memory.
+"""
+
+import collections
+import statistics
+from collections.abc import Mapping
+
+from winnow.farm.config import quorum_of
+from winnow.farm.store.calls import Epoch, Head, Report
+from winnow.farm.store.members import Members
+
+BAD_DISKS = 2  # that the farm bears at a time
+# A store that has gone back in time may not know it until it has met others (see witnesses.py).
+WITNESSES = 2
+# A disk counts as slow if a write takes this long, and this many times as long as on most others.
+SLOW_WRITE_S, SLOW_FACTOR = 0.1, 4
+
+
+def count_contacts(name: str, reports: Mapping[str, Report]) -> int:
+    """How many of these stores are in touch with the named one, both ways."""
+    return sum(name in reports[other].hears for other in reports[name].hears & reports.keys())
+
+
+def sure_among(reports: Mapping[str, Report]) -> set[str]:
+    """The stores that are sure of themselves, and in touch with two of the others."""
+    return {
+        name
+        for name, report in reports.items()
+        if report.is_sure and count_contacts(name, reports) >= WITNESSES
+    }
+
+
+def obstacle(members: Members, reports: Mapping[str, Report]) -> str | None:
+    """Why the voters that gave these reports may not start an epoch, or None if they may."""
+    heads = {name: report.head for name, report in reports.items() if not report.is_unread}
+    sure, best = sure_among(reports), most_advanced(heads)
+    voters = [store.name for store in members.voters]
+    # If a sixth voter is being added, the last writes were acknowledged by three of the first five.
+    best_head = heads[best] if best else None
+    former_count = best_head.epoch.voter_count if best_head else len(voters)
+    if reason := _lack_of_proof(voters, heads, sure) or _lack_of_proof(
+        voters[:former_count], heads, sure
+    ):
+        return reason
+    fit = {name: head for name, head in heads.items() if not reports[name].is_unfit}
+    if len(fit) < members.quorum:
+        others = ", ".join(name for name in voters if name not in fit)
+        return f"{members.quorum} stores must be able to write: waiting for {others}"
+    if best is not None and best_head not in fit.values():
+        return f"only a store that cannot write has the last writes: waiting for {best}"
+    return None
+
+
+def _lack_of_proof(
+    voters: list[str], heads: Mapping[str, Head | None], sure: set[str]
+) -> str | None:
+    """Why a write that a quorum of these voters acknowledged may be on none of these disks."""
+    absent = [name for name in voters if name not in heads]
+    in_doubt = [name for name in voters if name in heads and name not in sure]
+    bad = [name for name in in_doubt if heads[name] in (None, Head())]
+    is_new_farm = not absent and all(head and not head.version for head in heads.values())
+    # If more disks are plainly bad than the farm bears, there is no telling how many others are.
+    suspects = len(in_doubt) if len(bad) > BAD_DISKS else min(len(in_doubt), BAD_DISKS)
+    if is_new_farm or len(absent) + suspects < quorum_of(len(voters)):
+        return None
+    if absent:
+        return (
+            "no quorum is running, and too few stores answer to tell which has the last writes:"
+            f" waiting for {', '.join(absent)}"
+        )
+    return (
+        f"the disks of {', '.join(bad)} are empty or damaged, and the others may lack the last"
+        " writes: waiting for an operator"
+    )
+
+
+def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
+    """Names the store whose copy of the ledger is from the latest epoch, with the highest version.
+
+    If several such copies differ in content, it picks the content that most stores have.
+    """
+    held = {name: head for name, head in heads.items() if head is not None}
+    holders = collections.Counter(held.values())
+
+    def rank(name: str) -> tuple[Epoch, int, int]:
+        return held[name].epoch, held[name].version, holders[held[name]]
+
+    return max(held, key=rank, default=None)
+
+
+def has_a_slow_disk(name: str, reports: Mapping[str, Report]) -> bool:
+    """Such a store should not lead, since every answer waits for the leader's disk."""
+    usual_s = statistics.median_high(report.write_s for report in reports.values())
+    return reports[name].write_s > max(SLOW_WRITE_S, SLOW_FACTOR * usual_s)

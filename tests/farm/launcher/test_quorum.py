@@ -1,0 +1,83 @@
+"""The rule that says which stores may start an epoch by themselves."""
+
+import itertools
+
+import pytest
+from msgspec import structs
+
+from winnow.farm.config import StoreAddress
+from winnow.farm.launcher.quorum import obstacle
+from winnow.farm.store.calls import Epoch, Head, Report
+from winnow.farm.store.members import Members
+
+STORES = tuple(StoreAddress(f"store{number}", "a", 1, 2, 3, 4) for number in range(1, 7))
+FIVE, SIX = Members(STORES, 5), Members(STORES, 6)
+
+
+def reports_of(states: str, voter_count: int | None = None) -> dict[str, Report]:
+    """Each store is `s`ure, has `r`estarted, is `e`mpty or `d`amaged, or is absent (`-`)."""
+    sound = Head(Epoch(0, 4, "", voter_count or len(states)), 900, "a")
+    named = {store.name: state for store, state in zip(STORES, states, strict=False)}
+    sure = frozenset(name for name, state in named.items() if state == "s")
+    return {
+        name: Report(
+            name,
+            "waiting",
+            head={"e": Head(), "d": None}.get(state, sound),
+            is_sure=name in sure,
+            hears=sure - {name} if name in sure else frozenset(),
+        )
+        for name, state in named.items()
+        if state != "-"
+    }
+
+
+@pytest.mark.parametrize(
+    ("states", "reason"),
+    [
+        ("rrrr-", "waiting for store5"),
+        ("eee--", "waiting for store4, store5"),
+        ("ssr--", "waiting for store4, store5"),
+        ("ederr", "waiting for an operator"),
+        ("ddddd", "waiting for an operator"),
+        *((states, None) for states in ("edrrr", "eeeee", "sss--", "ssse-")),
+        ("sss---", "waiting for store4, store5, store6"),
+        ("ssrr--", "waiting for store5, store6"),
+        ("eeeee-", "waiting for store6"),
+        ("eeerr-", "waiting for store6"),
+        ("eeerrr", "waiting for an operator"),
+        *((states, None) for states in ("ssss--", "ssse--", "rrrrr-", "edrrr-", "eeeeee")),
+    ],
+)
+def test_an_epoch_starts_unaided_only_if_a_sound_disk_must_have_each_write(
+    states: str, reason: str | None
+) -> None:
+    found = obstacle(FIVE if len(states) == 5 else SIX, reports_of(states))
+    assert found is None if reason is None else reason in str(found)
+
+
+@pytest.mark.parametrize("members", [FIVE, SIX])
+def test_the_rule_allows_just_the_groups_that_meet_every_quorum_despite_two_bad_disks(
+    members: Members,
+) -> None:
+    count = members.voter_count
+    for states in itertools.product("sr-", repeat=count):
+        heard = {at for at, state in enumerate(states) if state != "-"}
+        in_doubt = [at for at in heard if states[at] == "r"]
+        is_safe = len(heard) >= members.quorum and all(
+            heard.intersection(holders).difference(bad)
+            for holders in itertools.combinations(range(count), members.quorum)
+            for bad in itertools.combinations(in_doubt, min(2, len(in_doubt)))
+        )
+        assert (obstacle(members, reports_of("".join(states))) is None) == is_safe
+
+
+def test_a_store_is_not_taken_for_sure_until_two_others_are_in_touch_with_it() -> None:
+    reports = reports_of("sssr--")
+    reports["store1"] = structs.replace(reports["store1"], hears=frozenset({"store2"}))
+    assert obstacle(SIX, reports)
+
+
+def test_a_sixth_voter_is_no_witness_to_what_three_of_five_have_acknowledged() -> None:
+    assert "waiting for store1" in str(obstacle(SIX, reports_of("-rrrre", voter_count=5)))
+    assert obstacle(SIX, reports_of("--ssse", voter_count=5)) is None
