@@ -22,7 +22,7 @@ from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.openflow_types import type_of
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import INVARIANTS, Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 
@@ -96,7 +96,7 @@ def check_up(target: Target, topology: Topology, target_path: Path | None = None
         warnings=summary.warnings,
         violation=None if had_faults else summary.violation,
         violation_after_faults=summary.violation if had_faults else None,
-        unjudged=summary.unjudged,
+        unjudged=summary.unjudged or scenario.why_idle,
         periodic=sorted(profile.periodic),
         logs=summary.log_tails,
         expects_switches=not target.openflow.own_switches,
@@ -112,11 +112,15 @@ class _Scenario:
         self._watch_s = min(max(target.check.grace_s, _LEAST_WATCH_S), _MOST_WATCH_S)
         self.faults_began_at: int | None = None  # a position in the trace
         self.unseen_connections: list[str] = []
+        self.why_idle = ""
 
     def lines(self, testbed: Testbed) -> Iterator[Line]:
         yield Line("settle", wait_s=self._watch_s)
         yield from self._traffic()
         self.unseen_connections = unseen_connections(testbed)
+        # One of the target's own may need harsher faults than these before it has work.
+        for name in sorted({*testbed.idle_invariants} & {*INVARIANTS})[:1]:
+            self.why_idle = f'the topology has no hosts that "{name}" could judge'
         self.faults_began_at = testbed.recording.next_position
         for link in self._topology.links[-1:]:
             yield from (Line("link-down", a=link.a, b=link.b), SETTLE)

@@ -242,3 +242,26 @@ def test_the_locks_stay_hidden_after_the_folder_of_installs_was_emptied(tmp_path
 
     outcome = asyncio.run(story())
     assert isinstance(outcome, Failed) and "it sees: ." in outcome.reason
+
+
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
+def test_a_controller_on_a_worker_can_write_in_its_bundle_but_make_no_namespace(
+    kind: str, tmp_path: Path
+) -> None:
+    (tmp_path / "dist").mkdir()
+    bundle = bundles.pack_bundle(tmp_path / "dist")
+    tries = "for each in user net mount; do unshare --$each touch $each; done"
+    script = f"cd {{bundle}}; touch written; {tries}; echo it has: $(ls).; exit 2"
+
+    async def story() -> Outcome:
+        blobs = MemoryStorage().blobs
+        await blobs.put(bundles.archive_of(bundle))
+        worker = _worker(kind, blobs, tmp_path / "worker")
+        try:
+            target = Target("it", ("sh", "-c", script), bundle=bundle)
+            return await _fuzz(worker, blobs, "job", target, 120)
+        finally:
+            await worker.close()
+
+    assert "it has: written." in str(asyncio.run(story()))
+    assert not list(bundles.unpacked_folder(bundle).iterdir())
