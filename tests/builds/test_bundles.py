@@ -143,17 +143,6 @@ def test_an_editable_install_of_the_working_tree_is_refused(
         _bundle_of(project)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-bundles-links-led-to-a-later-build.md")
-def test_a_path_in_one_of_its_files_freezes_the_code_there_too(tmp_path: Path) -> None:
-    (dist := tmp_path / "project/dist").mkdir(parents=True)
-    (dist / "start").write_text(f"exec python3 {dist.parent}/controller.py")
-    built = set()
-    for code in ("old", "new"):
-        (dist.parent / "controller.py").write_text(code)
-        built.add(_bundle_of(dist.parent))
-    assert len(built) == 2
-
-
 def test_a_change_that_keeps_a_files_size_and_time_makes_another_bundle(tmp_path: Path) -> None:
     (tmp_path / "build").mkdir()
     ids = set()

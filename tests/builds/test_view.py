@@ -1,0 +1,151 @@
+"""A run gets its build as it was frozen, whatever happens to the working tree or on the disk."""
+
+import json
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.toys import LINK_DOWN, all_of, run, toy
+from winnow.builds import bundles
+from winnow.builds.layers import Layer
+from winnow.builds.store import INSTALLS_VARIABLE
+from winnow.builds.trees import ProvidedTree
+from winnow.testbed.errors import ControllerError, StartError
+from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
+from winnow.testbed.processes.installs import install, tree_of
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import StateChange, Trace
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import StatePattern, Target
+from winnow.trace.targets.target_file import load_target
+
+
+@pytest.fixture
+def project(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "in,st:alls"))
+    for name in (".git", "dist", "lib"):
+        (tmp_path / "project" / name).mkdir(parents=True)
+        (tmp_path / "project" / name / "word").write_text("old\n")
+    return tmp_path / "project"
+
+
+@pytest.fixture(params=["allowed", "denied"])
+def with_and_without_namespaces(
+    request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def deny() -> Namespaces:
+        raise NamespacesDeniedError("this system denies user namespaces")
+
+    if request.param == "denied":
+        monkeypatch.setattr(Namespaces, "open", deny)
+
+
+def _target(project: Path, script: str, part: str = "bundle", **env: str) -> Target:
+    """The toy, started by a script in that part of its build. The script's folder is $OWN."""
+    (project / "dist/start").write_text(f'OWN=$(dirname "$0")\n{script}\nexec "$@"')
+    keys, folder = {
+        "bundle": ('bundle = "dist"', "{bundle}"),
+        "files": ('files = ["dist"]', "{here}/dist"),
+        "install": (
+            'install = ["cp", "{here}/dist/start", "{here}/dist/word", "{installed}"]',
+            "{installed}",
+        ),
+    }[part]
+    (project / "toy.py").write_bytes(toy().files[0].content)
+    command = json.dumps(["sh", "-e", f"{folder}/start", *toy().command])
+    (project / "target.toml").write_text(f'name = "toy"\ncommand = {command}\n{keys}')
+    said = (StatePattern("said", r"said (?P<words>.*)"),)
+    return replace(load_target(project), states=said, check=toy().check, env=env)
+
+
+def _said(trace: Trace) -> list[str]:
+    return [dict(each.groups)["words"] for each in all_of(trace, StateChange)]
+
+
+@pytest.mark.parametrize("part", ["bundle", "files", "install"])
+def test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files(project: Path, part: str) -> None:
+    target = _target(project, f"echo said $(cat $OWN/word {project}/*/word)", part)
+    recorded = run(project.parent, target, LINK_DOWN)
+    for name in ("lib", "dist"):
+        (project / name / "word").write_text("new\n")
+    again = run(project.parent, recorded.header.target, LINK_DOWN)
+    assert _said(recorded) == _said(again) == ["old"]
+
+
+def test_a_build_that_needs_its_working_tree_does_not_start_and_is_told_why(project: Path) -> None:
+    with pytest.raises(StartError, match=f"{project} is hidden"):
+        run(project.parent, _target(project, f"cat {project}/lib/word"))
+
+
+@pytest.mark.parametrize("named", ["lib/word", "lib", ".", "target.toml", "yet-to-be-made"])
+def test_a_path_that_the_target_names_is_not_hidden(project: Path, named: str) -> None:
+    target = _target(project, f"echo said $(cat {project}/lib/word)", NAMED=f"{project}/{named}")
+    assert _said(run(project.parent, target, LINK_DOWN)) == ["old"]
+
+
+def test_a_build_is_the_same_in_any_working_tree(project: Path) -> None:
+    build = build_of(_target(project, ""))
+    assert build_of(_target(project.rename(project.with_name("other")), "")) == build
+
+
+@pytest.mark.parametrize("part", ["bundle", "install"])
+def test_what_a_controller_writes_in_its_build_lasts_for_that_run_alone(
+    project: Path, part: str
+) -> None:
+    script = "echo said $(cat $OWN/word) >> $OWN/log; echo more >> $OWN/word"
+    log = "{bundle}/log" if part == "bundle" else "{installed}/log"
+    target = replace(_target(project, script, part), logs=(log,))
+    restart = [{"do": f"controller-{what}", "replica": 0} for what in ("crash", "start")]
+    for _ in range(2):
+        assert _said(run(project.parent, target, *restart)) == ["old", "old more"]
+    (layer,) = tree_of(target).layers
+    assert not (layer.folder / "log").exists() and layer.damaged_files("urgent") == []
+
+
+@pytest.mark.usefixtures("with_and_without_namespaces")
+@pytest.mark.parametrize("part", ["bundle", "install"])
+def test_a_changed_build_is_repaired_before_a_run(project: Path, part: str) -> None:
+    target = _target(project, "echo said $(cat $OWN/word)", part)
+    install(target)
+    (tree_of(target).layers[0].folder / "word").write_text("odd\n")
+    assert _said(run(project.parent, target, LINK_DOWN)) == ["old"]
+
+
+@pytest.mark.usefixtures("with_and_without_namespaces")
+@pytest.mark.parametrize("failure", ["exit 1", 'set -- timeout 3 "$@"'])
+def test_a_failure_that_the_disks_silent_damage_has_caused_is_not_the_builds(
+    project: Path, failure: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Layer, "_statuses", lambda _: "a disk's damage changes no ctime")
+    monkeypatch.setattr(ProvidedTree, "_is_untouched", lambda *_: True)
+    target = _target(project, f"grep -q old $OWN/word || {failure}")
+    install(target)
+    (tree_of(target).layers[0].folder / "word").write_text("odd\n")
+    with pytest.raises(ControllerError, match="has now repaired it") as raised:
+        run(project.parent, target, LINK_DOWN | {"wait": 4})
+    assert raised.value.outcome.ending == "lost"
+    assert run(project.parent, target, LINK_DOWN | {"wait": 4}).summary.violation is None
+
+
+def test_a_repair_writes_through_no_link_that_was_left_in_the_build(project: Path) -> None:
+    (project / "dist/sub").mkdir()
+    (project / "dist/sub/word").write_text("own")
+    install(target := _target(project, ""))
+    folder = tree_of(target).layers[0].folder
+    (folder / "sub").rename(folder / "aside")
+    (folder / "sub").symlink_to(project / "lib")
+    install(target)
+    assert [(it / "word").read_text() for it in (folder / "sub", project / "lib")] == [
+        "own",
+        "old\n",
+    ]
+
+
+def test_a_bundle_whose_archive_is_damaged_is_refused_and_then_packed_again(project: Path) -> None:
+    target = _target(project, "")
+    assert target.bundle
+    bundles.archive_of(target.bundle).write_bytes(b"junk")
+    with pytest.raises(BadInputError, match="is damaged"):
+        install(target)
+    install(_target(project, ""))
