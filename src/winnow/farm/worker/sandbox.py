@@ -19,6 +19,7 @@ from winnow.farm.config import JobLimits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
 from winnow.trace.errors import BadInputError
+from winnow.trace.removal import remove_folder
 
 LEAST_FREE_BYTES = 16 * 2**20
 
@@ -186,7 +187,7 @@ class Sandbox:
                 command, env = self.command(scratch, probe), self.environment(scratch)
                 tried = subprocess.run(command, env=env, cwd="/", capture_output=True, text=True)
             finally:
-                shutil.rmtree(scratch)
+                remove_folder(scratch)
         except (OSError, LookupError) as error:
             return str(error)
         return (tried.stderr.strip() or "it failed").splitlines()[-1] if tried.returncode else None
