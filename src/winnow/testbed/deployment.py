@@ -78,6 +78,7 @@ class Deployment:
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
+        workspace.freeze_build(self.namespaces, options)
         self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
         self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run

@@ -13,6 +13,8 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from winnow.builds.layers import Reading
+from winnow.builds.trees import ProvidedTree
 from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
 from winnow.testbed.declared.inputs import DeclaredInputs
@@ -20,7 +22,7 @@ from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
-from winnow.testbed.processes.installs import install
+from winnow.testbed.processes.installs import install, local_supplies
 from winnow.testbed.recording import Recording
 from winnow.testbed.settling.hangs import find_hang
 from winnow.testbed.settling.settle import (
@@ -78,13 +80,19 @@ _NEVER = 2**31 - 1
 
 class Run:
     def __init__(
-        self, header: Header, testbed: Testbed, writer: TraceWriter | None, quiet_s: float | None
+        self,
+        header: Header,
+        testbed: Testbed,
+        writer: TraceWriter | None,
+        quiet_s: float | None,
+        build: ProvidedTree,
     ) -> None:
         self.header = header
         self.testbed = testbed
         self._declared_inputs = DeclaredInputs(testbed)
         self._unheard = UnheardMoves(testbed)
         self._writer = writer
+        self._build = build
         self._known_quiet_s = quiet_s
         self._burst: list[Line] = []
         self._master_was_cut_off = False
@@ -440,6 +448,8 @@ class Run:
             summary = replace(summary, trouble=self.doubt(was_odd=violation.after_input is None))
         if summary.obstacle:
             summary = replace(summary, obstacle=self._explained(summary.obstacle))
+        if summary.violation or summary.obstacle:
+            self.require_undamaged_build()
         on_verdict(summary)
         if recording.loss:
             raise recording.loss
@@ -447,6 +457,14 @@ class Run:
             output = pack_output(recording.output)
             self._writer.finish(summary, {OUTPUT: output, **(attachments or {})})
         return summary
+
+    def require_undamaged_build(self) -> None:
+        """Loses the run if this machine had damaged its copy of the build."""
+        self.stop()
+        reading: Reading = "if-due" if self.header.made_by == "replay" else "urgent"
+        was_private = self.testbed.workspace.view.is_private
+        if damage := self._build.damage(local_supplies(), reading, was_private=was_private):
+            raise ControllerError(f"the run does not count: {damage}", Reason.TESTBED_FAILED)
 
     def finish_early(self, outcome: RunOutcome) -> bool:
         """Completes the trace of a run that an error has ended, and returns whether it could."""
@@ -491,7 +509,7 @@ def open_run(
     is complete. `quiet_s` is how long the controller must be idle before its work counts as done.
     If it is None, that time is measured during the run.
     """
-    install(header.target)
+    build = install(header.target)
     with ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
@@ -500,11 +518,13 @@ def open_run(
         testbed = Testbed(target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())
-        run = Run(header, testbed, writer, quiet_s)
+        run = Run(header, testbed, writer, quiet_s, build)
         try:
             yield run
         except (InvariantError, ControllerError) as error:
             explained = _explained_error(run, error)
+            if explained.reason.ending != "lost":
+                run.require_undamaged_build()
             explained.is_at_start = not testbed.has_started
             if not (options.keeps_unfinished and run.finish_early(explained.outcome)):
                 raise explained from error
@@ -534,6 +554,7 @@ def _explained_error(run: Run, error: InvariantError | ControllerError) -> Contr
     if taken := next(filter(None, map(testbed.taken_port_of, testbed.supervisor.members)), None):
         trouble = Trouble(Reason.PORT_TAKEN, f"another program has taken the port {taken}")
     warnings += [trouble.detail] if trouble else []
+    warnings += filter(None, [testbed.workspace.view.hint_for(str(error))])
     text = "\n".join([*(f"Warning: {each}" for each in warnings), str(error)])
     return StartError(text, trouble.reason if trouble else error.reason, trouble)
 

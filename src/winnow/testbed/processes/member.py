@@ -55,6 +55,7 @@ class Member:
     placeholders: Mapping[str, str]
     routes: Mapping[str, str]  # tells its reaper which connections to divert to Winnow
     around: Surroundings
+    where_written: Callable[[Path], Path]  # see `BuildView`
     process: Process | None = None  # from the latest start, which may have ended
     is_alive: bool = False
     is_due: bool = False  # it is to start once the processes that it needs are ready
@@ -75,7 +76,8 @@ class Member:
             if state.process in ("", spec.name)
         ]
         self._logs = [
-            LogFile(here / expand(path, placeholders), self._read_logged_line) for path in spec.logs
+            LogFile(self.where_written(here / expand(path, placeholders)), self._read_logged_line)
+            for path in spec.logs
         ]
         for log in self._logs:
             log.pass_over()  # it may have come with the target's files
