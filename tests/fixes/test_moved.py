@@ -69,7 +69,7 @@ class Timed:
         return [*map(self._attempt, orders)]
 
     def _attempt(self, order: ReplayOrder) -> Attempt:
-        plan = stored_plan(parse_trace(order.trace.data))
+        plan = stored_plan(order.trace.decoded)
         wait_s = plan.cues[self._cue].line.wait_s if plan else 0.0
         least_s, most_s = self._old if order.is_control else self._new
         return Attempt("reproduced" if least_s <= wait_s <= most_s else "missed", "")
@@ -152,7 +152,6 @@ def test_the_neighbours_of_a_result_share_one_copy_of_the_controllers_files(
     assert peak_bytes < 50 * len(large.data)
 
 
-@pytest.mark.xfail(reason="each neighbour is sent as a whole trace file", strict=True)
 def test_a_farm_need_not_store_the_controllers_files_once_for_each_neighbour(
     large: FailingTrace,
 ) -> None:

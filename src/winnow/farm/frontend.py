@@ -23,6 +23,7 @@ from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.store import interface as store
+from winnow.farm.store.slim_traces import whole_trace
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.farm.vetting import vet
 from winnow.minimize.certificate import CERTIFICATE
@@ -82,7 +83,12 @@ class Frontend:
 
         `label`, if given, replaces the name that the trace has for its controller's build.
         """
-        cover, trace, build = await _examine(data, self._users_slots)
+        # Only a trace that is merely to be replayed may be slim.
+        whole = data
+        with suppress(store.NoSuchBlobError):  # it is then refused as no trace
+            whole = data if minimize else await whole_trace(data, self._storage.blobs)
+        cover, trace, build = await _examine(whole, self._users_slots)
+        trace = trace if whole is data else hashing.blob_id(data)
         await self.require_bundle(cover.header.target)
         build = replace(build, label=label or build.label)
         job = None

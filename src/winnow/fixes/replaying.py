@@ -21,6 +21,7 @@ from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
+from winnow.trace.slim import cut_files_out
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
@@ -74,7 +75,12 @@ class VariedTrace:
 
     @property
     def data(self) -> bytes:
-        return encode_trace(self.decoded)
+        """It only names the controller's files, if those are large. See trace/slim.py."""
+        return cut_files_out(encode_trace(self.decoded))[0]
+
+    @property
+    def named_files(self) -> bytes:
+        return cut_files_out(encode_trace(self.decoded))[1]
 
 
 Replayable = FailingTrace | VariedTrace

@@ -14,11 +14,12 @@ from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.comparable import comparable_build
-from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder
+from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, VariedTrace
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
 from winnow.trace.sameness import has_only_other_causes
+from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import Target
 
@@ -159,8 +160,14 @@ class FarmReplays:
 
     def _blob_of(self, trace: Replayable) -> str:
         if trace not in self._blobs:
-            self._blobs[trace] = trace.blob or self._client.submit(trace.data, minimize=False).trace
+            self._blobs[trace] = trace.blob or self._send(trace)
         return self._blobs[trace]
+
+    def _send(self, trace: Replayable) -> str:
+        data = trace.data
+        if isinstance(trace, VariedTrace) and (part := files_named_by(data)):
+            self._client.send_once(part, lambda: trace.named_files)
+        return self._client.submit(data, minimize=False).trace
 
     def _run_jobs(self, requests: list[ReplayRequest]) -> list[list[Attempt]]:
         if time.monotonic() > self._deadline_s:

@@ -9,6 +9,7 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -40,6 +41,7 @@ from winnow.farm.store.interface import (
     NoSuchBlobError,
     StoreError,
 )
+from winnow.farm.store.slim_traces import save_slim, whole_trace
 from winnow.farm.vetting import vet
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_handle import (
@@ -209,7 +211,8 @@ class SandboxedPerformer:
             ending = attempt.outcome
         finally:
             self._log.write("end", task.job, replay, time.time(), outcome=ending)
-        return Replayed(attempt, await self._save(answer.file) if answer.file else None)
+        save = partial(save_slim, save=self._save) if replay.is_whole else self._save
+        return Replayed(attempt, await save(answer.file) if answer.file else None)
 
     async def _assemble(self, task: Task, work: Assemble) -> Outcome:
         logs = await self._fetch_logs(work.logs)
@@ -234,7 +237,9 @@ class SandboxedPerformer:
             try:
                 if await self._blobs.size_bytes(audit.file) > MAX_FILE_BYTES:
                     return Audited("its file is larger than any trace")
-                file = await self._blobs.get(audit.file)
+                file = await whole_trace(
+                    await self._blobs.get(audit.file), self._blobs, self._cache.get
+                )
             except (DamagedError, NoSuchBlobError) as error:
                 # The file can be made again, and the other worker may never have saved it.
                 return Audited(str(error))
