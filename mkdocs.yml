@@ -22,6 +22,7 @@ nav:
       - docs/your-controller.md
       - docs/time.md
       - docs/several-processes.md
+      - docs/networks.md
       - docs/policy.md
       - docs/farm.md
       - docs/nights.md

@@ -11,7 +11,7 @@ import statistics
 import tempfile
 from pathlib import Path
 
-from winnow.testbed.processes.diverting import SWITCH_VARIABLE
+from winnow.testbed.channels.choosing import NETWORK_VARIABLE
 from winnow.testbed.recorder import record
 from winnow.trace.events import Message, StateChange
 from winnow.trace.file import read_trace
@@ -45,8 +45,8 @@ print("connect took", statistics.median(times))
 """
 
 
-def measure(is_diverted: bool, waits: bool, out: Path) -> str:
-    os.environ[SWITCH_VARIABLE] = str(int(is_diverted))
+def measure(network: str, waits: bool, out: Path) -> str:
+    os.environ[NETWORK_VARIABLE] = network
     arguments = ("{replica}", "{peer_port}", "{peers}", "yes" * waits, str(CALLS))
     command = ("{python}", "-c", CALLER, *arguments)
     target = Target(
@@ -69,10 +69,9 @@ def measure(is_diverted: bool, waits: bool, out: Path) -> str:
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         for waits in (True, False):
-            for is_diverted in (True, False) * 3:
+            for network in ("private", "shared") * 3:
                 caller = "waits for an answer" if waits else "hangs up at once"
-                way = "diverted" if is_diverted else "looked up"
-                print(f"{caller}, {way}: {measure(is_diverted, waits, Path(folder) / 'run.trace')}")
+                print(f"{caller}, {network}: {measure(network, waits, Path(folder) / 'run.trace')}")
 
 
 if __name__ == "__main__":

@@ -8,15 +8,14 @@ a client cannot tell the members apart, which is why it is no part of replay.
 """
 
 from collections import defaultdict
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.roles import Roles
-from winnow.testbed.channels import proxy
-from winnow.testbed.channels.addresses import Endpoint, ProcessId
-from winnow.testbed.channels.relay import Relay
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.channels.wiring import Incoming
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.run import Run
 from winnow.trace.events import Input, Message, Trace
@@ -42,20 +41,25 @@ def calls_in(trace: Trace) -> dict[tuple[ProcessId, str], list[Call]]:
 
 
 class SteeringReplayer(Replayer):
-    """It changes a module of its process, and takes the members of a store by their numbers."""
+    """It takes the members of a store by their numbers."""
 
     def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:
         calls, testbed = calls_in(self._trace), run.testbed
 
-        def steered(number: int, caller: ProcessId, called: Endpoint, *rest: Any) -> Relay:
-            waiting = calls.get((caller, called.channel), [])
+        wiring, endpoints = testbed.wiring, testbed.addresses.endpoints
+
+        def steered(incoming: Incoming) -> None:
+            called = incoming.endpoint
+            waiting = calls.get((incoming.caller, called.channel), [])
             while waiting and waiting[0].last_input < testbed.inputs:
                 waiting.pop(0)  # the recording had finished with it by now
             if waiting:
-                wanted = ProcessId(waiting.pop(0).server, called.owner.name), called.channel
-                listening = testbed.proxy._listeners
-                called = next((each for each in listening if each[:2] == wanted), called)
-            return Relay(number, caller, called, *rest)
+                server = testbed.machines[waiting.pop(0).server].members[called.owner.name]
+                for each in endpoints if server.is_alive else ():
+                    if (each.owner, each.channel) == (server.id, called.channel):
+                        dial = wiring.dial(server.id, each.real_port)
+                        incoming = incoming._replace(endpoint=each, dial=dial)
+            testbed.proxy.put_through(incoming)
 
-        setattr(proxy, "Relay", steered)  # noqa: B010 (it stands in for a class)
+        wiring.on_call = steered
         return super()._player_for(run, gate, roles, plan)

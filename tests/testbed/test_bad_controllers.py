@@ -213,7 +213,10 @@ def test_a_replica_that_is_paused_as_it_starts_still_gets_its_time(tmp_path: Pat
     assert not run(tmp_path, toy(3), *lines, SETTLE, resume).summary.unjudged
 
 
-def test_a_port_that_another_program_takes_is_not_held_against_the_controller() -> None:
+def test_a_port_that_another_program_takes_is_not_held_against_the_controller(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")  # or else nobody could take it
     with ExitStack() as strangers:
 
         def lines(testbed: Testbed) -> Iterator[Line]:

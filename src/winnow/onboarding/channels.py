@@ -1,18 +1,13 @@
 """Finds out, for `winnow check`, what passes over the connections between a target's processes."""
 
 from collections.abc import Iterator
-from contextlib import suppress
-from pathlib import Path
 
 from msgspec import Struct
 
 from winnow.onboarding.sniffing import as_toml, fits, is_tls, suggest_framing
-from winnow.testbed.channels.owners import sockets_of
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Message, Trace
 from winnow.trace.targets.layout import Layout
-
-_ESTABLISHED = "01"
 
 
 class ChannelReport(Struct, frozen=True):
@@ -36,30 +31,8 @@ def channel_reports(trace: Trace) -> Iterator[ChannelReport]:
 
 
 def unseen_connections(testbed: Testbed) -> list[str]:
-    """Names the pairs of processes that have a direct TCP connection at this moment. Winnow is not
-    in between, so it can neither record nor partition their traffic.
+    """Names the pairs of processes that talk over a port which the target does not declare.
+    Winnow neither records nor partitions that traffic.
     """
-    owners = {
-        inode: member.id
-        for member in testbed.supervisor.members
-        for pid in member.pids()
-        for inode in sockets_of(pid)
-    }
-    ends = {ports: owners[inode] for ports, inode in _tcp_connections() if inode in owners}
-    pairs = {
-        tuple(sorted((owner.name, other.name)))
-        for (near, far), owner in ends.items()
-        if (other := ends.get((far, near), owner)) != owner
-    }
+    pairs = {tuple(sorted(it.name for it in pair)) for pair in testbed.wiring.unrecorded_pairs()}
     return sorted(f"{one} and {other}" for one, other in pairs)
-
-
-def _tcp_connections() -> Iterator[tuple[tuple[str, str], str]]:
-    """Yields the local and remote port, and the inode, of each established TCP connection on this
-    machine. See proc_net(5).
-    """
-    for table in ("/proc/net/tcp", "/proc/net/tcp6"):
-        with suppress(OSError):
-            for row in map(str.split, Path(table).read_text().splitlines()[1:]):
-                if row[3] == _ESTABLISHED:
-                    yield (row[1].partition(":")[2], row[2].partition(":")[2]), row[9]

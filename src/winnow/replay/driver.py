@@ -22,24 +22,12 @@ from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartErr
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options, Way
-from winnow.testbed.run import TALK_OVER_UDP, Run, new_header, open_run
+from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Input, Message, Trace
+from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import orders_timers
 from winnow.trace.targets.target import Target
-
-
-def _inputs_without_effect(trace: Trace) -> frozenset[int]:
-    """The recording's failed commands, and its partitions if they had nothing to cut, or could not
-    cut it all.
-    """
-    failed = frozenset(trace.summary.failed_inputs)
-    has_leaked = any(each.startswith(TALK_OVER_UDP) for each in trace.summary.warnings)
-    if not has_leaked and any(type(each) is Message and each.route for each in trace.records):
-        return failed
-    inputs = (each for each in trace.records if type(each) is Input)
-    return failed | {each.number for each in inputs if each.line.do == "partition"}
 
 
 class Replayer:
@@ -72,7 +60,8 @@ class Replayer:
             )
         if target and target != recorded:
             # If an input's command fails only on this build, that must not pass for a fix.
-            failures = RecordedFailures(_inputs_without_effect(trace), trace.summary.warnings)
+            failed = frozenset(trace.summary.failed_inputs)
+            failures = RecordedFailures(failed, trace.summary.warnings)
             options = replace(options, may_fail=failures)
         self._trace = trace
         self._target = target or recorded

@@ -10,13 +10,10 @@ from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 
 from winnow.fabric.checking.invariants import Checker
-from winnow.testbed.channels.addresses import Addresses, ProcessId
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.channels.choosing import make_wiring
 from winnow.testbed.channels.control import ControlPort
-from winnow.testbed.channels.datagrams import Datagrams
-from winnow.testbed.channels.dialing import Dial
-from winnow.testbed.channels.owners import sockets_of
 from winnow.testbed.channels.poller import Poller
-from winnow.testbed.channels.ports import Ports, sockets_on
 from winnow.testbed.channels.proxy import Proxy, wire_opener
 from winnow.testbed.channels.stand_in import StandIn
 from winnow.testbed.clock.skipping import SkippingClock
@@ -26,7 +23,6 @@ from winnow.testbed.exchange import Exchange
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
-from winnow.testbed.processes import diverting
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
 from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
@@ -99,12 +95,12 @@ class Deployment:
 
     def _build_machines(self, workspace: Workspace) -> None:
         target, options, resources = self.target, self.options, self.resources
-        reserved = resources.enter_context(Ports())
-        self.addresses = addresses = Addresses(
-            self.layout, target.lists, reserved, workspace.folder
+        self.wiring = wiring = make_wiring(
+            self.layout, self.exchange, self.clock, self.namespaces, workspace.folder, resources
         )
+        self.addresses = addresses = wiring.addresses
         ports = (each.front_port for each in addresses.endpoints)
-        self.clock.start(ports, options.real_time, options.orders_timers)
+        self.clock.start(ports, options.real_time, options.orders_timers, wiring.is_private)
         around = Surroundings(
             target,
             options,
@@ -113,7 +109,7 @@ class Deployment:
             self._note_output,
             self.clock,
             self._note_lost_state,
-            self.namespaces.entrance() if self.namespaces else "",
+            wiring,
         )
         self.machines = [
             resources.enter_context(closing(Machine(number, workspace, addresses, around)))
@@ -128,13 +124,14 @@ class Deployment:
             self._note_exit,
         )
         patience_s = min(2 * target.check.grace_s, target.check.startup_s / 2)
-        self.proxy = Proxy(addresses, self.machines, self.exchange, self._has_come_up, patience_s)
-        self.datagrams = Datagrams(addresses, self.supervisor.members, self.exchange)
+        self.proxy = Proxy(wiring, self.machines, self.exchange, self._has_come_up, patience_s)
+        wiring.on_call = self.proxy.put_through
+        wiring.pids_of = lambda process: self.machines[process.machine].members[process.name].pids()
         self.control_ports: list[ControlPort] = []
         for number, replica in enumerate(self.replicas):
             where = f"between a switch and replica {number}"
             opener = wire_opener(self.exchange, target.openflow, replica.main, False, where)
-            listener = Dial(addresses.openflow_ports[number])
+            listener = wiring.dial(replica.main.id, addresses.openflow_ports[number])
             self.control_ports.append(ControlPort(number, listener, self.exchange, opener))
         resources.callback(self.stop)
 
@@ -163,8 +160,6 @@ class Deployment:
                 )
 
     def _note_output(self, process: ProcessId, line: str) -> None:
-        if line.startswith(diverting.COMPLAINT):
-            self.recording.warn(line.removeprefix("winnow: "))
         if self.target.states and is_cut(line):
             self.recording.warn("a log line is over 64 KiB long, and no state in its end was seen")
         text = f"{process.name}: {line}" if self.target.processes else line
@@ -183,12 +178,7 @@ class Deployment:
 
     def taken_port_of(self, member: Member) -> int | None:
         """One of its ports that is held by a program which is no part of the controller."""
-        for port in self.addresses.ports_of(member.id):
-            if inodes := sockets_on(port):
-                pids = (pid for machine in self.machines for pid in machine.pids())
-                if inodes.isdisjoint(each for pid in pids for each in sockets_of(pid)):
-                    return port
-        return None
+        return self.wiring.taken_port_of(member.id)
 
     def _connect(self, member: Member) -> None:
         self.proxy.process_started(member.id)
@@ -288,7 +278,7 @@ class Deployment:
         if not (machine in reachable and self.machines[machine].is_ready):
             return False
         running = {each.id.machine for each in self.supervisor.members if each.is_running}
-        side = conditions.side_of(machine, set(filter(self.proxy.has_taken_part, running)))
+        side = conditions.side_of(machine, set(filter(self.wiring.has_taken_part, running)))
         has_majority = 2 * len(side & reachable) > len(everyone)
         return has_majority and conditions.cut_from(machine) <= everyone - side
 

@@ -3,6 +3,7 @@ policy, which enforces the scenario's order of events, whether to deliver it, ho
 """
 
 from dataclasses import dataclass
+from typing import ClassVar
 
 from winnow.fabric.network import Network
 from winnow.testbed.channels.conditions import Conditions, InTransit
@@ -23,6 +24,7 @@ class Exchange:
     quiet: Quiet
     policy: Policy
     controller: str  # the name of the process that speaks OpenFlow
+    records: ClassVar[bool] = True
 
     def __post_init__(self) -> None:
         self._held: dict[int, tuple[Channel, bytes]] = {}

@@ -98,10 +98,7 @@ def _wipe(testbed: Testbed, machine: Machine, process: str | None) -> None:
 def _change_conditions(testbed: Testbed, line: Line) -> bool:
     conditions = testbed.exchange.conditions
     is_fault = line.do in ("partition", "channel-slow")
-    changed = conditions.impose(line) if is_fault else conditions.lift(line)
-    if changed and line.do in ("partition", "heal"):
-        testbed.datagrams.follow_partitions()
-    return changed
+    return conditions.impose(line) if is_fault else conditions.lift(line)
 
 
 def _reset_channel(testbed: Testbed, switch: int, replica: int) -> bool:

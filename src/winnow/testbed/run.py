@@ -60,10 +60,6 @@ _CRASHED_WHEN_PROBED = (
     "the crash came after the switches had sent the ECHO_REQUEST that looks for a deadlock, which "
     "is not among the trace's events"
 )
-TALK_OVER_UDP = "the controller's processes also talk over UDP"
-_LETS_DATAGRAMS_THROUGH = (
-    f"{TALK_OVER_UDP}, which Winnow cannot cut on this system (see docs/faults.md)"
-)
 _ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
     "`crash` was judged at its end"
@@ -239,7 +235,7 @@ class Run:
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
         if changed and KINDS[line.do].cuts_off and line.replica == master:
-            cuts_traffic = testbed.datagrams.are_in_use or testbed.proxy.is_in_use(line)
+            cuts_traffic = testbed.wiring.is_in_use(line)
             self._master_was_cut_off |= line.do != "partition" or cuts_traffic
         failed_before = len(testbed.failed_commands)
         inputs.finish(testbed, line)
@@ -252,9 +248,6 @@ class Run:
             self._note_failed(number, line, f"the command of input {number} failed", failures)
         else:
             self._failed_inputs.note_worked(line)
-        if line.do == "partition" and changed and testbed.datagrams.have_leaked:
-            recording.warn(_LETS_DATAGRAMS_THROUGH)
-            self._note_failed(number, line, f"the partition of input {number} cannot cut UDP", [])
 
     def _note_failed(self, number: int, line: Line, what: str, warnings: list[str]) -> None:
         if self._failed_inputs.note_failed(number, line, warnings) and not self.obstacle:
@@ -322,6 +315,10 @@ class Run:
         master = testbed.network.leading_replica()
         testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
         testbed.recording.begin_step()
+        missed_calls = "; ".join(testbed.wiring.missed_calls()) if settled.violation else ""
+        slip = obstacle(Reason.INPUT_FAILED, testbed.wiring.why_unfaithful())
+        if doubt := slip or obstacle(Reason.UNCONFIRMED, missed_calls):
+            settled = Settled(None, unjudged=doubt)  # Winnow's network may be to blame
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self._is_late = settled.is_late
         self._was_starved |= settled.was_starved

@@ -349,7 +349,6 @@ class Testbed(Deployment):
         if flushes:
             self.poller.flush()
         self.proxy.tend()
-        self.datagrams.tend()
         if network.real_frames.strays and self._seeks_real_leaks and self._is_fair():
             self._judge_real_leaks()
         network.real_frames.strays.clear()
@@ -404,7 +403,7 @@ class Testbed(Deployment):
         if all(each.is_overdue for each in self.supervisor.unready()):
             return []
         cuts = self.exchange.conditions.narrow_cuts
-        return [it for it in cuts if self.datagrams.may_be_cut_by(it) or self.proxy.is_in_use(it)]
+        return [it for it in cuts if self.wiring.is_in_use(it)]
 
     @property
     def why_absent(self) -> str:

@@ -25,7 +25,6 @@ from winnow.farm.worker.spare import Spare
 from winnow.fuzz.campaign import fuzz
 from winnow.night.book import unpack
 from winnow.night.shift import ShiftCounts
-from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling import settle
 from winnow.trace.events import Summary
@@ -191,20 +190,16 @@ def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replac
     assert isinstance(outcome, Failed) and "it is there" in outcome.reason
 
 
-@pytest.mark.parametrize(
-    "does_listen",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="/proc/net/tcp does not list it"))],
-)
-def test_nor_does_a_start_count_during_which_another_program_takes_the_port(
-    monkeypatch: pytest.MonkeyPatch, does_listen: bool
+def test_in_a_shared_network_a_start_is_lost_if_another_program_takes_the_port(
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
     require_alive, other = settle._require_alive, socket.socket()
 
     def take_the_port(testbed: Any) -> None:
         port, *_ = testbed.addresses.ports_of(testbed.machines[0].main.id)
         other.bind(("127.0.0.1", port))
-        if does_listen:
-            other.listen()
+        other.listen()
         require_alive(testbed)
 
     monkeypatch.setattr(settle, "_require_alive", take_the_port)
@@ -213,56 +208,9 @@ def test_nor_does_a_start_count_during_which_another_program_takes_the_port(
     assert failure.value.outcome.ending == "lost"
 
 
-@pytest.mark.xfail(reason="nothing but the controller's own words tells of that program")
-def test_nor_if_that_program_has_freed_the_port_again_when_winnow_looks(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    require_free_ports, note_exit = Deployment._require_free_ports, Deployment._note_exit
-    other = socket.socket()
-
-    def take_the_port(deployment: Deployment, member: Any) -> None:
-        require_free_ports(deployment, member)
-        other.bind(("127.0.0.1", deployment.addresses.openflow_ports[0]))
-
-    def free_it(deployment: Deployment, member: Any) -> None:
-        other.close()
-        note_exit(deployment, member)
-
-    monkeypatch.setattr(Deployment, "_require_free_ports", take_the_port)
-    monkeypatch.setattr(Deployment, "_note_exit", free_it)
-    with other, pytest.raises(StartError, match="already in use") as failure:
-        fuzz(load_target(toy_target(tmp_path / "toy")), load_topology("ring:4"), 1, 0, None)
-    assert failure.value.outcome.ending == "lost"
-
-
-@pytest.mark.xfail(reason="the switches reach that program, so the start seems to have gone well")
-def test_nor_is_it_a_crash_if_that_program_listens_in_time_for_the_switches(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """The sound controller comes to bind its port only once the switches have connected."""
-    toy, reached = load_target(toy_target(tmp_path / "toy")), tmp_path / "reached"
-    slow = f'until test -e {reached}; do :; done; exec "$@"'
-    target = replace(toy, command=("sh", "-c", slow, "sh", *toy.command))
-    require_free_ports, require_alive = Deployment._require_free_ports, settle._require_alive
-    other = socket.socket()
-
-    def take_the_port(deployment: Deployment, member: Any) -> None:
-        require_free_ports(deployment, member)
-        other.bind(("127.0.0.1", deployment.addresses.openflow_ports[0]))
-        other.listen()
-
-    def let_it_bind(testbed: Any) -> None:
-        require_alive(testbed)
-        reached.touch()
-
-    monkeypatch.setattr(Deployment, "_require_free_ports", take_the_port)
-    monkeypatch.setattr(settle, "_require_alive", let_it_bind)
-    with other, suppress(StartError):
-        assert fuzz(target, load_topology("ring:4"), 1, 0, None).violation is None
-
-
 def test_but_its_own_dying_process_is_no_other_program(monkeypatch: pytest.MonkeyPatch) -> None:
     """A process that is ending shows no descriptors, and may still hold its port."""
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
     listens = (
         "import socket, sys, time; own = socket.create_server(('127.0.0.1', int(sys.argv[1])))"
     )
@@ -272,7 +220,7 @@ def test_but_its_own_dying_process_is_no_other_program(monkeypatch: pytest.Monke
         raise StartError("another replica has exited")
 
     monkeypatch.setattr(settle, "_require_alive", fail_once_it_listens)
-    monkeypatch.setattr("winnow.testbed.deployment.sockets_of", lambda _pid: ())
+    monkeypatch.setattr("winnow.testbed.channels.shared_wiring.sockets_of", lambda _pid: ())
     with pytest.raises(StartError, match="another replica") as failure:
         fuzz(Target("test", command), load_topology("ring:4"), 1, 0, None)
     assert "another program" not in str(failure.value)

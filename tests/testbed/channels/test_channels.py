@@ -145,10 +145,10 @@ def test_a_caller_that_only_writes_gets_an_error_once_the_other_end_has_hung_up(
     assert all(len(connections(trace, *pair)) > 1 for pair in EVERY_PAIR)
 
 
-def test_callers_are_known_where_connections_cannot_be_diverted(
+def test_callers_are_known_where_the_network_is_shared(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setenv("WINNOW_DIVERT", "0")
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
     trace = cut_and_heal(tmp_path, counting(LINES, PORT="{count_port}"), peer=1)
     assert unheard(trace) == {(0, 1), (1, 0)}
     assert len({each.groups for each in changes(trace, "peers")}) == 1
@@ -225,12 +225,19 @@ def test_half_a_partition_elsewhere_may_keep_a_restarted_process_from_getting_re
     assert bool(run(tmp_path, ONLY_ONCE, *lines).summary.unjudged) != is_excused
 
 
-@pytest.mark.parametrize(("port", "is_excused"), [("0", False), ("{count_port}", True)])
-def test_a_socket_for_udp_makes_that_so_only_if_it_is_on_the_channel_that_is_cut(
-    tmp_path: Path, port: str, is_excused: bool
+@pytest.mark.parametrize("is_excused", [False, True], ids=["only a socket", "datagrams"])
+def test_half_a_partition_excuses_a_process_only_if_datagrams_use_the_channel_that_is_cut(
+    tmp_path: Path, is_excused: bool
 ) -> None:
-    binds = f"own = socket.socket(type=socket.SOCK_DGRAM); own.bind(('127.0.0.1', {port}))"
-    program = f"import socket, time; {binds}; print('up', flush=True); time.sleep(3600)"
+    program = f"""if True:
+        import socket, time
+        own = socket.socket(type=socket.SOCK_DGRAM)
+        own.bind(("127.0.0.1", {{count_port}}))
+        for address in "{{count_addresses}}".split(",") * {is_excused}:
+            own.sendto(b"here", ("127.0.0.1", int(address.split(":")[1])))
+        print("up", flush=True)
+        time.sleep(3600)
+    """
     once, counter = ONLY_ONCE.processes
     counter = replace(counter, command=("{python}", "-c", program), ready=once.ready)
     cut = {"do": "partition", "replica": 2, "channel": "count"}

@@ -1,16 +1,15 @@
-"""Datagrams do not pass through Winnow, but a partition stops them all the same."""
+"""Datagrams pass through Winnow, which records, holds and loses them like any other message."""
 
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from tests.testbed.channels.test_plain_tcp import GO, seen, talking
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.replay.driver import Replayer
-from winnow.testbed.channels import datagrams
 from winnow.testbed.options import Options
-from winnow.testbed.processes import diverting
-from winnow.trace.events import StateChange, Trace
+from winnow.trace.events import Fate, Message, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target import StatePattern, Target
 
@@ -34,9 +33,6 @@ OVER_UDP = """
 """
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="no call shows Winnow the socket in time")
-
-
 def over_udp(keeps_tcp: bool = False, **env: str) -> Target:
     target = toy(3, 0.5, 30, **env)
     (file,) = target.files
@@ -52,9 +48,9 @@ def why_unjudged(folder: Path, trace: Trace, build: Target) -> str:
 
 
 @pytest.fixture
-def undiverted(monkeypatch: pytest.MonkeyPatch) -> None:
-    """As on a system that does not let Winnow borrow another process's sockets."""
-    monkeypatch.setenv(diverting.SWITCH_VARIABLE, "0")
+def shared(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As on a system that denies namespaces."""
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
 
 
 def test_a_partition_stops_datagrams_too(tmp_path: Path) -> None:
@@ -135,11 +131,11 @@ def ways_in(trace: Trace, name: str) -> set[str]:
         (ANY_PORT, "::ffff:127.0.0.1"),
         ("os.write(lasting[number].fileno(), data)", "127.0.0.1"),
         ("fresh.connect(address); fresh.send(data)", "127.0.0.1"),
-        pytest.param("fresh.sendto(data, address)", "127.0.0.1", marks=UNSEEN),
-        pytest.param("fresh.sendmsg([data], [], 0, address)", "127.0.0.1", marks=UNSEEN),
+        ("fresh.sendto(data, address)", "127.0.0.1"),
+        ("fresh.sendmsg([data], [], 0, address)", "127.0.0.1"),
     ],
 )
-def test_however_they_are_sent_and_only_until_it_heals(
+def test_a_partition_stops_datagrams_however_they_are_sent_and_only_until_it_heals(
     tmp_path: Path, send: str, host: str
 ) -> None:
     lines = [PARTITION, *phase("cut"), HEAL, *phase("healed")]
@@ -162,21 +158,6 @@ def test_a_narrower_partition_stops_only_its_own(
     lines = [PARTITION | keys, *phase("cut")]
     trace = run(tmp_path, greeting(ANY_PORT), *lines, options=Options(real_time=True))
     assert ways_in(trace, "cut") == EVERY_WAY - lost
-
-
-def test_a_heal_reaches_a_socket_that_the_kernels_table_has_skipped(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """That happens if another program closes a socket while the table is being read."""
-    follow = datagrams.Datagrams.follow_partitions
-
-    def follow_and_go_blind(self: datagrams.Datagrams) -> None:
-        follow(self)
-        monkeypatch.setattr(datagrams, "datagram_sockets", dict)
-
-    monkeypatch.setattr(datagrams.Datagrams, "follow_partitions", follow_and_go_blind)
-    trace = run(tmp_path, greeting(ANY_PORT), PARTITION, HEAL, *phase("healed"))
-    assert ways_in(trace, "healed") == EVERY_WAY
 
 
 def test_no_signal_makes_a_sendto_fail(tmp_path: Path) -> None:
@@ -205,23 +186,84 @@ def test_a_replica_that_restarts_during_a_partition_is_still_cut_off(tmp_path: P
     assert ways_in(trace, "cut") == {"01", "10"}
 
 
-@pytest.mark.xfail(strict=False, reason="a datagram may come before Winnow has found the socket")
-def test_even_in_the_first_moments_of_its_socket(tmp_path: Path) -> None:
+def test_a_partition_holds_even_in_the_first_moments_of_a_socket(tmp_path: Path) -> None:
     crash, start = ({"do": f"controller-{verb}", "replica": 2} for verb in ("crash", "start"))
     lines = [crash, PARTITION | {"replica": 2}, *phase("cut", start, SETTLE)]
     trace = run(tmp_path, greeting("own.sendto(data, address)"), *lines)
     assert ways_in(trace, "cut") == {"01", "10"}
 
 
-@pytest.mark.usefixtures("undiverted")
+# Replica 0 sends three numbers, each from a new socket, and replica 1 answers each.
+ECHO = """
+    def udp():
+        return socket.socket(type=socket.SOCK_DGRAM)
+
+    def answer():
+        own = udp()
+        own.bind(("127.0.0.1", port))
+        while True:
+            data, sender = own.recvfrom(99)
+            own.sendto(data + b" from %d" % sender[1], sender)
+
+    def call():
+        import select
+        askers = [udp() for _ in range(3)]
+        for number, asker in enumerate(askers):
+            asker.connect(("127.0.0.1", port))
+            asker.send(b"number%d" % number)
+            time.sleep(0.1)
+        while True:
+            for asker in select.select(askers, [], [])[0]:
+                number, _, source = asker.recv(99).decode().split()
+                saw(number if int(source) == asker.getsockname()[1] else "another port")
+"""
+FIRST = {"from": 0, "to": 1, "contains": "number0"}
+
+
+def test_a_datagram_and_its_answer_are_recorded_as_messages_of_their_port(tmp_path: Path) -> None:
+    trace = run(tmp_path, talking(ECHO), GO, WAIT, PARTITION)
+    sent = [(it, it.route) for it in all_of(trace, Message) if it.route and b"number0" in it.data]
+    ways = [(~it.source, ~it.dest, route.channel, route.is_reply, it.fate) for it, route in sent]
+    assert ways == [(0, 1, "talk", False, Fate.DELIVERED), (1, 0, "talk", True, Fate.DELIVERED)]
+
+
+@pytest.mark.parametrize(
+    ("lines", "numbers"),
+    [
+        ([GO], "012"),
+        ([{"do": "drop", **FIRST}, GO], "12"),
+        ([{"do": "hold", **FIRST}, GO, {"do": "release", **FIRST, "wait": 0.5}], "120"),
+    ],
+    ids=["with its sender's port", "dropped", "held"],
+)
+def test_one_datagram_is_delivered_dropped_or_held_whatever_the_framing_of_its_port(
+    tmp_path: Path, lines: list[object], numbers: str
+) -> None:
+    answered = seen(tmp_path, ECHO, *lines, WAIT, framing="opaque")
+    assert answered == [f"number{each}" for each in numbers]
+
+
+@pytest.mark.usefixtures("shared")
 @pytest.mark.parametrize("target", [toy(3, 0.5), over_udp(), over_udp(keeps_tcp=True)])
-def test_a_run_says_if_its_partition_lets_datagrams_through(tmp_path: Path, target: Target) -> None:
+def test_in_a_shared_network_a_partition_that_cannot_stop_datagrams_costs_the_verdict(
+    tmp_path: Path, target: Target
+) -> None:
     summary = run(tmp_path, target, PARTITION, LINK_DOWN).summary
-    assert not (summary.violation or summary.unjudged)
-    assert any("UDP" in each for each in summary.warnings) == (target != toy(3, 0.5))
+    assert not summary.violation
+    if target == toy(3, 0.5):
+        assert not (summary.unjudged or summary.warnings)
+    else:
+        assert "UDP" in summary.unjudged and "WINNOW_NETWORK=shared" in summary.unjudged
 
 
-@pytest.mark.usefixtures("undiverted")
+@pytest.mark.usefixtures("shared")
+def test_in_a_shared_network_a_datagram_that_cannot_be_delivered_costs_the_verdict(
+    tmp_path: Path,
+) -> None:
+    assert "could not be delivered" in run(tmp_path, over_udp(), LINK_DOWN).summary.unjudged
+
+
+@pytest.mark.usefixtures("shared")
 def test_a_build_is_not_cleared_because_it_has_moved_out_of_the_partitions_reach(
     tmp_path: Path,
 ) -> None:
@@ -230,20 +272,8 @@ def test_a_build_is_not_cleared_because_it_has_moved_out_of_the_partitions_reach
     assert "UDP" in why_unjudged(tmp_path, trace, over_udp(keeps_tcp=True))
 
 
-def test_where_datagrams_are_stopped_such_a_build_is_judged(tmp_path: Path) -> None:
+def test_a_build_that_has_moved_to_udp_is_judged_where_datagrams_are_stopped(
+    tmp_path: Path,
+) -> None:
     trace = run(tmp_path, toy(3, 0.5), LINK_DOWN, SETTLE, PARTITION)
     assert "UDP" not in why_unjudged(tmp_path, trace, over_udp())
-
-
-@pytest.mark.usefixtures("undiverted")
-def test_and_so_is_one_that_was_always_out_of_reach(tmp_path: Path) -> None:
-    trace = run(tmp_path, over_udp(MODE="crash"), PARTITION, LINK_DOWN)
-    older = replace(trace, summary=replace(trace.summary, failed_inputs=()))
-    assert not any("UDP" in why_unjudged(tmp_path, each, over_udp()) for each in (trace, older))
-
-
-@pytest.mark.usefixtures("undiverted")
-def test_or_was_half_in_reach_when_an_earlier_version_recorded_it(tmp_path: Path) -> None:
-    trace = run(tmp_path, over_udp(keeps_tcp=True, BUILD="old"), LINK_DOWN, SETTLE, PARTITION)
-    older = replace(trace, summary=replace(trace.summary, failed_inputs=()))
-    assert "UDP" not in why_unjudged(tmp_path, older, over_udp(keeps_tcp=True))

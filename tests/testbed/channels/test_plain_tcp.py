@@ -161,7 +161,7 @@ def test_even_from_a_killed_sender_that_is_slow_to_die(
 
     monkeypatch.setattr(Proxy, "tend", let_go_later)
     with holder:
-        holder.bind("")
+        holder.bind(str(tmp_path / "holder"))
         code = f"""
             def answer():
                 connection = listen().accept()[0]
@@ -549,7 +549,6 @@ def test_a_newline_that_follows_its_json_message_shares_its_fate(
     assert lines == ["b'[1]\\n'", "b'[2]\\r\\n'", "b'\\n'"][lost:]
 
 
-@pytest.mark.xfail(strict=False, reason="a signal can end the call before the reaper has taken it")
 def test_no_signal_makes_a_connect_fail_that_does_not_block(tmp_path: Path) -> None:
     code = """
         import errno, signal

@@ -84,7 +84,7 @@ def test_a_select_that_times_out_does_not_overwrite_the_stack(tmp_path: Path) ->
 DATABASE = """
 import os, socket, sys, time
 listener = socket.socket(socket.AF_UNIX)
-listener.bind("\\0" + sys.argv[1])
+listener.bind(sys.argv[1])
 listener.listen()
 if sys.argv[2:] and os.fork():
     os._exit(0)
@@ -107,10 +107,10 @@ AFTER_CONNECTING = {
 
 @pytest.mark.parametrize("way", AFTER_CONNECTING)
 def test_a_service_outside_the_run_gets_real_time_to_answer(way: str, tmp_path: Path) -> None:
-    name = f"database-{os.getpid()}-{way}"
+    name = str(tmp_path / "db")
     code = f"""
         database = socket.socket(socket.AF_UNIX)
-        database.connect("\\0{name}")
+        database.connect("{name}")
         {AFTER_CONNECTING[way]}
         database.settimeout(0.4)
 

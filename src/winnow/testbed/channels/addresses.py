@@ -1,20 +1,23 @@
-"""Chooses the TCP ports of a run, and gives them to the target's commands, as in {openflow_port}.
+"""Chooses the ports of a run, and gives them to the target's commands, as in {openflow_port}.
 
-Each port that a target declares has two numbers on each machine. The process listens on the *real*
-port, and Winnow's proxy listens for it on the *front* port. Callers are told the real port, and
-their calls are diverted to the front one (see processes/diverting.py). On a system that does not
-allow that, callers are told the front port instead.
+A port that Winnow chooses is called at 127.0.0.1, and has another number on each machine. A fixed
+port has the same number everywhere, and is called at its machine's address.
+
+Where processes cannot have networks of their own, Winnow's proxy cannot listen on the same number
+as the process. Callers are then told another one, the *front* port.
 """
 
 from collections.abc import Mapping
-from pathlib import Path
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from winnow.testbed.channels.ports import LOOPBACK, Ports
-from winnow.testbed.processes import diverting
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import PEER_PORT, ChannelSpec
+
+# The name under which a machine's other commands, such as those of its inputs, have their network.
+COMMANDS = "(commands)"
 
 
 class ProcessId(NamedTuple):
@@ -22,44 +25,45 @@ class ProcessId(NamedTuple):
     name: str
 
 
-class Endpoint(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Endpoint:
+    """One port of one process."""
+
     owner: ProcessId
-    channel: str
+    channel: str  # its name in the target, or "" if the target does not declare it
+    host: str  # which callers are told
     real_port: int
     front_port: int
     spec: ChannelSpec
+    is_unique: bool  # no other machine uses this number, so all can call it at 127.0.0.1
+
+    def is_recorded_for(self, caller: ProcessId | None) -> bool:
+        """Whether this caller's messages are recorded and may be faulted, or are only passed on."""
+        return bool(self.channel) and not (caller and caller.name == COMMANDS)
 
 
 class Addresses:
-    def __init__(
-        self, layout: Layout, lists: Mapping[str, str], ports: Ports, folder: Path
-    ) -> None:
-        self._folder = folder
+    def __init__(self, layout: Layout, ports: Ports, has_fronts: bool) -> None:
         self.layout = layout
-        self._lists = lists
-        self.is_diverted = diverting.is_possible()
-        self.openflow_ports = [ports.reserve() for _ in layout.groups]
+        self.unique_ports = ports.reserved
+        self.openflow_ports = [layout.openflow_port or ports.reserve() for _ in layout.groups]
         self._api_ports = [ports.reserve() for _ in layout.groups]
-        self.endpoints = [
-            Endpoint(ProcessId(machine, owner.name), name, ports.reserve(), ports.reserve(), spec)
-            for owner in layout.processes.values()
-            for name, spec in owner.ports.items()
-            for machine in layout.machines_of(owner)
-        ]
-        self._sources = {
-            ProcessId(machine, process.name): f"127.{index}.{machine}.1"
-            for index, process in enumerate(layout.processes.values(), start=1)
-            for machine in layout.machines_of(process)
-        }
-        self.callers = {address: process for process, address in self._sources.items()}
+        self.endpoints: list[Endpoint] = []
+        for name, spec in layout.channels.items():
+            for machine in layout.machines_of(layout.owners[name]):
+                owner = ProcessId(machine, layout.owners[name].name)
+                host = layout.ip_of(machine) if spec.port else LOOPBACK
+                real = spec.port or ports.reserve()
+                front = ports.reserve() if has_fronts else real
+                self.endpoints.append(Endpoint(owner, name, host, real, front, spec, not spec.port))
 
     def placeholders(self, machine: int) -> dict[str, str]:
         values = self._own_placeholders(machine)
         for channel in self.layout.channels:
             ends = (each for each in self.endpoints if each.channel == channel)
-            values[f"{channel}_addresses"] = ",".join(map(self._address_of, ends))
+            values[f"{channel}_addresses"] = ",".join(map(_address_of, ends))
         values["peers"] = values[f"{PEER_PORT}_addresses"]
-        return values | self.filled_lists(self._lists)
+        return values | self.filled_lists(self.layout.target.lists)
 
     def filled_lists(self, lists: Mapping[str, str]) -> dict[str, str]:
         replicas = [number for number, group in enumerate(self.layout.groups) if not group]
@@ -74,11 +78,18 @@ class Addresses:
             "openflow_port": str(self.openflow_ports[machine]),
             "api_port": str(self._api_ports[machine]),
         }
+        if self.layout.uses_addresses:
+            values["machine_ip"] = self.layout.ip_of(machine)
+            values["machine_name"] = self.layout.name_of(machine)
         for endpoint in self.endpoints:
             if endpoint.owner.machine == machine:
                 values[f"{endpoint.channel}_port"] = str(endpoint.real_port)
-                values[f"{endpoint.channel}_address"] = self._address_of(endpoint)
+                values[f"{endpoint.channel}_address"] = _address_of(endpoint)
         return values
+
+    def hosts_of(self, machine: int) -> list[str]:
+        """The addresses at which a process of this machine may be expected to listen."""
+        return [LOOPBACK, self.layout.ip_of(machine)] if self.layout.uses_addresses else [LOOPBACK]
 
     def ports_of(self, process: ProcessId) -> list[int]:
         """The ports on which this process is to listen."""
@@ -87,28 +98,6 @@ class Addresses:
             ports += [self.openflow_ports[process.machine], self._api_ports[process.machine]]
         return ports
 
-    def _address_of(self, endpoint: Endpoint) -> str:
-        return f"{LOOPBACK}:{endpoint.real_port if self.is_diverted else endpoint.front_port}"
 
-    def routes_for(self, caller: ProcessId) -> dict[str, str]:
-        """The environment variables that say which of this process's connections must be diverted
-        to Winnow's proxy. The wrapper that starts the process reads them.
-
-        A process's calls to its own ports are not diverted, since they would cross no network.
-        """
-        others = [each for each in self.endpoints if each.owner != caller]
-        if not (others and self.is_diverted):
-            return {}
-        pairs = (f"{each.real_port}:{each.front_port}" for each in others)
-        return {
-            diverting.ROUTES_VARIABLE: " ".join([self._sources[caller], *pairs]),
-            diverting.RULES_VARIABLE: str(self.rules_file(caller)),
-        }
-
-    def closed_mark(self, endpoint: Endpoint) -> Path:
-        """The file which tells that wrapper that this port may be closed on purpose."""
-        return self._folder / diverting.closed_mark(endpoint.real_port)
-
-    def rules_file(self, process: ProcessId) -> Path:
-        """Where that wrapper reads which datagrams a partition stops (see datagrams.py)."""
-        return self._folder / f"datagrams-{process.machine}-{process.name}.rules"
+def _address_of(endpoint: Endpoint) -> str:
+    return f"{endpoint.host}:{endpoint.front_port}"

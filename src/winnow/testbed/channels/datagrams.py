@@ -1,169 +1,185 @@
-"""Makes a partition stop the UDP datagrams between the target's processes.
+"""Carries the UDP datagrams between the target's processes. Each is one message, which is recorded,
+held or lost like any other.
 
-Datagrams do not pass through the proxy. Instead each process's UDP sockets get a *mark*, which the
-kernel puts in the header of all that they send, and a socket filter, by which it drops what they
-are not to receive:
+Winnow has a *slot*, a UDP socket, in the sender's network for each port of another process. It
+delivers from a slot in the receiver's network that has the sender's address, and makes one if there
+is none. An answer comes back through that slot:
 
-    partition replica 0
-
-    replica 0    marks with 12, and drops what is marked 20 or 28
-    replica 1    marks with 20, and drops what is marked 12
-    replica 2    marks with 28, and drops what is marked 12
-
-Winnow does that to the sockets that it finds while a partition is in force. It also leaves each
-process's rules in a file, so that its reaper can do the same to a new socket as that is
-connected (see processes/diverting.py).
+    replica 0's network                             replica 1's network
+    process :41000  ──>  slot :21001      ...       slot :41000  ──>  process :21001
 """
 
-import os
+import socket
 import struct
-from collections.abc import Iterator
+from collections import OrderedDict
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
-from winnow.testbed.channels.addresses import Addresses, ProcessId
-from winnow.testbed.channels.owners import descriptors_of, is_udp_in
-from winnow.testbed.channels.ports import datagram_sockets
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.channels.dialing import bind_like
+from winnow.testbed.channels.doors import RECEIVE_BUFFER_BYTES
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.isolation.netlink import Address
+from winnow.testbed.isolation.stacks import ANY_HOST, Stack, StackSocket
 from winnow.testbed.policy import Channel
-from winnow.testbed.processes import diverting
-from winnow.testbed.processes.member import Member
 from winnow.trace.events import MessageRoute
-from winnow.trace.scenarios.lines import Line
 
-_LOOK_EVERY_S = 0.1  # for a controller that has not been seen to use UDP
-_MOST_MARKS = 124
-# Classic BPF, as in linux/filter.h. The packet begins with its UDP header.
-_LOAD_BYTE, _LOAD_HALF, _SHIFT_RIGHT, _AND, _JUMP, _IF_EQUAL = 0x30, 0x28, 0x74, 0x54, 0x05, 0x15
-_KEEP, _RECALL, _ANSWER = 0x07, 0x87, 0x06
-_IP_HEADER, _SOURCE_PORT, _DEST_PORT = 0xFFF00000, 0, 2
-_WHOLE_PACKET = 0xFFFFFFFF
-_KEEP_THE_MARK = (
-    (_LOAD_BYTE, 0, 0, _IP_HEADER),
-    (_SHIFT_RIGHT, 0, 0, 4),
-    (_IF_EQUAL, 2, 0, 6),
-    (_LOAD_BYTE, 0, 0, _IP_HEADER + 1),  # IPv4's type of service
-    (_JUMP, 0, 0, 3),
-    (_LOAD_HALF, 0, 0, _IP_HEADER),  # IPv6's traffic class
-    (_SHIFT_RIGHT, 0, 0, 4),
-    (_AND, 0, 0, 0xFF),
-    (_KEEP, 0, 0, 0),
-)
+# A process may send each datagram from a new socket, so only the latest senders are remembered.
+_MOST_SENDERS = 2048
+_READS_AT_ONCE = 256
+_IP_PKTINFO, _IP_RECVTTL = 8, 12
+_PACKET_INFO = struct.Struct("=4x4s4s")  # the source to send from, and the address that was sent to
+_DETAILS_BYTES = socket.CMSG_SPACE(_PACKET_INFO.size) + socket.CMSG_SPACE(4)
 
 
-class _Drop(NamedTuple):
-    """Describes datagrams that are to be dropped. None stands for any value."""
+class PathToPort(NamedTuple):
+    """Where the datagrams that come to a slot are from, and where they go."""
 
-    mark: int | None = None
-    source_port: int | None = None
-    dest_port: int | None = None
+    sender: ProcessId
+    stack: Stack
+    receiver: ProcessId
+    far_stack: Stack
+    port: int  # the receiver's
+
+
+class _Envelope(NamedTuple):
+    source: Address
+    called_host: str
+    time_to_live: bytes  # BFD, for one, accepts only 255
+
+
+@dataclass(eq=False)
+class Slot:
+    way: PathToPort
+    socket: StackSocket
+    channel: str
+    is_reply: bool
+    exchange: Exchange
+    on_datagram: Callable[["Slot", _Envelope, bytes], None]
+    _unsent: list[tuple[bytes, _Envelope, int]] = field(default_factory=list)
+
+    def read(self) -> None:
+        for _ in range(_READS_AT_ONCE):
+            try:
+                data, attached, _, source = self.socket.recvmsg(1 << 16, _DETAILS_BYTES)
+            except OSError:
+                return
+            details = {kind: value for _, kind, value in attached}
+            called_host = socket.inet_ntoa(_PACKET_INFO.unpack(details[_IP_PKTINFO])[1])
+            self.exchange.poller.urgent[self] = None  # it may carry heartbeats
+            self.on_datagram(self, _Envelope(source, called_host, details[socket.IP_TTL]), data)
+
+    def write(self, data: bytes, envelope: _Envelope, port: int) -> None:
+        self._unsent.append((data, envelope, port))
+        poller = self.exchange.poller
+        poller.unflushed[self] = poller.urgent[self] = None
+
+    @property
+    def has_unsent(self) -> bool:
+        return bool(self._unsent)
+
+    def flush(self) -> None:
+        unsent, self._unsent = self._unsent, []
+        for data, (source, called_host, time_to_live), port in unsent:
+            sent_from = _PACKET_INFO.pack(socket.inet_aton(source[0]), b"")
+            details = [
+                (socket.IPPROTO_IP, _IP_PKTINFO, sent_from),
+                (socket.IPPROTO_IP, socket.IP_TTL, time_to_live),
+            ]
+            with suppress(OSError):  # UDP tells nobody that a datagram was lost
+                self.socket.sendmsg([data], details, 0, (called_host, port))
+
+    def close(self) -> None:
+        self.flush()
+        self.exchange.poller.urgent.pop(self, None)
+        self.exchange.poller.forget(self.socket.fileno())
+        self.socket.close()
 
 
 class Datagrams:
-    def __init__(self, addresses: Addresses, members: list[Member], exchange: Exchange) -> None:
-        self._addresses, self._members, self._exchange = addresses, members, exchange
-        self._marks = {each.id: _mark(number) for number, each in enumerate(members)}
-        self._rules: dict[ProcessId, bytes] = {}
-        self._seen: set[str] = set()  # the inodes of the UDP sockets that have been dealt with
-        self._next_look_s = 0.0
-        self.are_in_use = False  # whether a process has been seen with a UDP socket
-        self.have_leaked = False  # whether such a socket was out of reach during a partition
-        self._ports_in_use: set[int | None] = set()  # of the UDP sockets that have been seen
+    def __init__(self, next_number: Callable[[], int], on_use: Callable[[Channel], None]) -> None:
+        """Datagrams between the same two sockets get one number, as a connection does."""
+        self._next_number, self._on_use = next_number, on_use
+        self._slots: dict[PathToPort, Slot] = {}
+        # In both, those that were used longest ago come first.
+        self._reply_slots: OrderedDict[PathToPort, Slot] = OrderedDict()
+        self._channels: OrderedDict[tuple[Slot, _Envelope], Channel] = OrderedDict()
 
-    def may_be_cut_by(self, partition: Line) -> bool:
-        """Whether a process has been seen with a UDP socket to which this partition may apply."""
-        if partition.channel is None:
-            return self.are_in_use
-        ends = (each for each in self._addresses.endpoints if each.channel == partition.channel)
-        return any(each.real_port in self._ports_in_use for each in ends)
-
-    def follow_partitions(self) -> None:
-        """Call it whenever a partition has begun or ended."""
-        self._rules = {each.id: self._rules_for(each.id) for each in self._members}
-        for process, rules in self._rules.items():
-            path = self._addresses.rules_file(process)
-            draft = path.with_suffix(".new")
-            with suppress(OSError):  # the disk is full, which the run's summary will say
-                draft.write_bytes(rules)
-                draft.replace(path)
-        # The kernel's table may skip a row, and after a heal no later look would make up for that.
-        ports = datagram_sockets()
-        self._seen, self._next_look_s = set(ports), self._exchange.poller.real_s + _LOOK_EVERY_S
-        if ports or self.are_in_use:
-            self._apply_rules(ports, looks_at_all=True)
-
-    def tend(self) -> None:
-        """Looks for sockets that are new since the partition began, as after a restart."""
-        if not self._exchange.conditions.is_any_cut:
-            return
-        if self.are_in_use or self._exchange.poller.real_s >= self._next_look_s:
-            self._next_look_s = self._exchange.poller.real_s + _LOOK_EVERY_S
-            ports = datagram_sockets()
-            new = {inode: port for inode, port in ports.items() if inode not in self._seen}
-            self._seen = set(ports)
-            if new:
-                self._apply_rules(new, looks_at_all=False)
-
-    def _apply_rules(self, ports: dict[str, int], looks_at_all: bool) -> None:
-        """`ports` has the port of each UDP socket to deal with, by its inode."""
-        for member in self._members:
-            for pid in member.pids():
-                for descriptor, inode in descriptors_of(pid):
-                    if inode in ports or (looks_at_all and is_udp_in(pid, descriptor)):
-                        self.are_in_use = True
-                        self._ports_in_use.add(ports.get(inode))
-                        is_declared = ports.get(inode) in self._addresses.ports_of(member.id)
-                        if not self._confine(member.id, pid, descriptor) and is_declared:
-                            self.have_leaked = True
-
-    def _confine(self, process: ProcessId, pid: int, descriptor: int) -> bool:
-        if not self._addresses.is_diverted or len(self._members) > _MOST_MARKS:
-            return False
+    def open(self, way: PathToPort, host: str, channel: str, exchange: Exchange) -> None:
+        """Begins to take datagrams for a port. Raises OSError if the sender has that port too."""
+        if earlier := self._reply_slots.pop(way, None):
+            earlier.close()
+        bound = way.stack.make_socket(socket.SOCK_DGRAM)
+        self._slots[way] = self._make_slot(way, bound, channel, False, exchange)
         try:
-            copy = diverting.borrow(pid, descriptor)
-        except OSError as error:
-            return not isinstance(error, PermissionError)  # or else it has just been closed
-        try:
-            return not diverting.is_udp(copy) or diverting.confine(copy, self._rules[process])
-        finally:
-            os.close(copy)
+            bound.bind((host, way.port))
+        except OSError:
+            self.shut(way)
+            raise
 
-    def _rules_for(self, process: ProcessId) -> bytes:
-        return bytes([self._marks[process]]) + _filter_for(list(self._drops_for(process)))
+    def shut(self, way: PathToPort) -> None:
+        self._slots.pop(way).close()
 
-    def _drops_for(self, receiver: ProcessId) -> Iterator[_Drop]:
-        endpoints = self._addresses.endpoints
-        for sender, mark in self._marks.items():
-            if self._is_cut(sender, receiver, ""):
-                yield _Drop(mark)
-            for each in endpoints:
-                if each.owner == sender and self._is_cut(sender, receiver, each.channel):
-                    yield _Drop(source_port=each.real_port)
-                elif each.owner == receiver and self._is_cut(sender, receiver, each.channel):
-                    yield _Drop(mark, dest_port=each.real_port)
+    def ports_in(self, stack: Stack) -> set[int]:
+        """The UDP ports that Winnow itself holds there."""
+        slots = (*self._slots.values(), *self._reply_slots.values())
+        return {each.socket.getsockname()[1] for each in slots if each.way.stack is stack}
 
-    def _is_cut(self, sender: ProcessId, receiver: ProcessId, channel: str) -> bool:
-        route = MessageRoute(channel, sender.name, receiver.name, 0, is_reply=False)
-        way = Channel(~sender.machine, ~receiver.machine, lambda data: None, route=route)
-        return sender != receiver and self._exchange.conditions.is_cut(way)
+    def _make_slot(
+        self,
+        way: PathToPort,
+        unbound: StackSocket,
+        channel: str,
+        is_reply: bool,
+        exchange: Exchange,
+    ) -> Slot:
+        unbound.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, 1)
+        unbound.setsockopt(socket.IPPROTO_IP, _IP_RECVTTL, 1)
+        unbound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        slot = Slot(way, unbound, channel, is_reply, exchange, self._take)
+        exchange.poller.watch(unbound.fileno(), slot.read)
+        return slot
 
+    def _take(self, slot: Slot, envelope: _Envelope, data: bytes) -> None:
+        channel = self._channels.pop((slot, envelope), None) or self._make_channel(slot, envelope)
+        self._channels[slot, envelope] = channel
+        slot.exchange.send(channel, data)
 
-def _mark(number: int) -> int:
-    """The type of service for a process's datagrams. Its code point is odd, and not 1, since the
-    standards use none of those. The two bits for congestion are used only after 31 processes.
-    """
-    more, rest = divmod(number % _MOST_MARKS, 31)
-    return (2 * rest + 3) << 2 | more
+    def _make_channel(self, slot: Slot, envelope: _Envelope) -> Channel:
+        if len(self._channels) >= _MOST_SENDERS:
+            (its_slot, _), oldest = self._channels.popitem(last=False)
+            if not (oldest.held or its_slot.exchange.conditions.is_in_transit(oldest)):
+                its_slot.exchange.close(oldest)
+        sender, receiver = slot.way.sender, slot.way.receiver
+        number = self._next_number()
+        route = MessageRoute(slot.channel, sender.name, receiver.name, number, slot.is_reply)
+        deliver = partial(self._deliver, slot, envelope)
+        channel = Channel(~sender.machine, ~receiver.machine, deliver, route=route)
+        if slot.exchange.records:
+            self._on_use(channel)
+        return channel
 
+    def _deliver(self, entry: Slot, envelope: _Envelope, data: bytes) -> None:
+        way, (source_host, source_port) = entry.way, envelope.source
+        back = PathToPort(way.receiver, way.far_stack, way.sender, way.stack, source_port)
+        if not (slot := self._slots.get(back)):
+            if not (slot := self._reply_slots.pop(back, None)):
+                fresh = back.stack.make_socket(socket.SOCK_DGRAM)
+                slot = self._make_slot(
+                    back, fresh, entry.channel, not entry.is_reply, entry.exchange
+                )
+                # In a process's own namespace, the sender may use any of the loopback addresses.
+                is_inside = back.stack.far_stack is back.stack
+                bind_like(fresh, (ANY_HOST if is_inside else source_host, source_port))
+            self._reply_slots[back] = slot
+            if len(self._reply_slots) > _MOST_SENDERS:
+                self._reply_slots.popitem(last=False)[1].close()
+        slot.write(data, envelope, way.port)
 
-def _filter_for(drops: list[_Drop]) -> bytes:
-    program = list(_KEEP_THE_MARK)
-    loads = ((_RECALL, 0), (_LOAD_HALF, _SOURCE_PORT), (_LOAD_HALF, _DEST_PORT))
-    for drop in drops:
-        tests = [(load, value) for load, value in zip(loads, drop, strict=True) if value]
-        for done, ((code, offset), value) in enumerate(tests, start=1):
-            rest_of_the_rule = 2 * (len(tests) - done) + 1
-            program += [(code, 0, 0, offset), (_IF_EQUAL, 0, rest_of_the_rule, value)]
-        program.append((_ANSWER, 0, 0, 0))
-    program.append((_ANSWER, 0, 0, _WHOLE_PACKET))
-    return b"".join(struct.pack("HBBI", *instruction) for instruction in program)
+    def close(self) -> None:
+        for slots in (self._slots, self._reply_slots):
+            while slots:
+                slots.popitem()[1].close()

@@ -15,10 +15,10 @@ import struct
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from winnow.testbed.channels.core_waits import CoreWaits
-from winnow.testbed.channels.owners import far_unread_bytes
+from winnow.testbed.channels.owners import far_end
 
 _READ_BYTES = 1 << 16
 _SELECT_LIMIT = 1024
@@ -43,6 +43,17 @@ class Stalls(NamedTuple):
         return Stalls(*map(operator.sub, self, earlier))
 
 
+class Buffered(Protocol):
+    """A socket whose writes wait until the loop flushes them."""
+
+    @property
+    def has_unsent(self) -> bool: ...
+
+    def read(self) -> None: ...
+
+    def flush(self) -> None: ...
+
+
 class Poller:
     def __init__(self) -> None:
         self._epoll = select.epoll()
@@ -50,9 +61,9 @@ class Poller:
         self._started_s = time.monotonic()
         self.now_s = 0.0  # the controller's time since the run began, as of the latest `tick`
         self.skipped_s = 0.0  # how much of that time was skipped, and took no real time
-        self.unflushed: dict[Wire, None] = {}
+        self.unflushed: dict[Buffered, None] = {}
         self.unacknowledged: set[Wire] = set()
-        self.urgent: dict[Wire, None] = {}
+        self.urgent: dict[Buffered, None] = {}
         self.stalls = Stalls()
         self._has_carried_heartbeats = False
         self._core_waits = CoreWaits()
@@ -291,7 +302,7 @@ class Wire:
         ending = select.poll()
         ending.register(self._socket, select.POLLRDHUP)
         if not ending.poll(max(timeout_s, 0) * 1000):
-            if not far_unread_bytes(self._socket):
+            if not far_end(self._socket).unread_bytes:
                 return False
             self._note_error(errno.ECONNRESET)
         self.was_reset()
@@ -307,15 +318,15 @@ class Wire:
     @property
     def is_unread(self) -> bool:
         """Whether the other end has yet to read some of what was written."""
-        return self.has_unsent or far_unread_bytes(self._socket) > 0
+        return self.has_unsent or far_end(self._socket).unread_bytes > 0
 
     def has_left_unread(self, first_bytes: int) -> bool:
         """Whether the other end has yet to read some of the first bytes, up to that number."""
-        return self.has_unsent or self.sent_bytes - far_unread_bytes(self._socket) < first_bytes
+        return self.has_unsent or self.sent_bytes - far_end(self._socket).unread_bytes < first_bytes
 
     @property
     def was_never_read(self) -> bool:
-        return 0 < self.sent_bytes <= far_unread_bytes(self._socket)
+        return 0 < self.sent_bytes <= far_end(self._socket).unread_bytes
 
     def end_writing(self, *, is_whole: bool = True) -> None:
         with suppress(OSError):

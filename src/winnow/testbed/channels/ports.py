@@ -7,7 +7,7 @@ that claim when the run ends, however it ends.
 
 import secrets
 import socket
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
 from pathlib import Path
@@ -19,9 +19,10 @@ LOOPBACK = "127.0.0.1"
 _PORTS = range(20000, 65536)  # a farm on this machine listens on lower ports
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
-_INODE_COLUMN = 9  # of /proc/net/tcp
+_INODE_COLUMN, _ESTABLISHED = 9, "01"  # in /proc/net/tcp
 
 
+@cache
 def ephemeral_ports() -> range:
     """The range of ports that Linux gives to outgoing connections."""
     try:
@@ -43,21 +44,42 @@ def _usable_ports() -> Sequence[int]:
 class Ports(ExitStack):
     """The ports that one run has reserved. Closing it frees them."""
 
+    def __init__(self, fixed: Collection[int] = ()) -> None:
+        """It keeps clear of the `fixed` ports, which the target has chosen itself."""
+        super().__init__()
+        self._fixed = fixed
+        self.reserved: set[int] = set()
+
     def reserve(self) -> int:
         for _ in range(_TRIES):
             port = secrets.choice(_usable_ports())
+            if port in self._fixed:
+                continue
             with suppress(OSError), ExitStack() as claim, socket.socket() as probe:
                 claim.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0winnow-port-{port}")
                 probe.bind(("", port))
                 self.push(claim.pop_all())
+                self.reserved.add(port)
                 return port
         raise StartError(f"no port is free from {_PORTS[0]} to {_PORTS[-1]}")
 
 
-def datagram_sockets() -> dict[str, int]:
-    """The port of each UDP socket on this machine, by its inode."""
-    rows = _rows_of("udp", "udp6")
-    return {row[_INODE_COLUMN]: int(row[1].partition(":")[2], 16) for row in rows}
+def udp_ports() -> set[int]:
+    """The ports of the UDP sockets in the machine's own network."""
+    return {_port_in(row[1]) for row in _rows_of("udp", "udp6")}
+
+
+def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:
+    """Yields the local and remote port, and the inode, of each established TCP connection in the
+    machine's own network. See proc_net(5).
+    """
+    for row in _rows_of("tcp", "tcp6"):
+        if row[3] == _ESTABLISHED:
+            yield (_port_in(row[1]), _port_in(row[2])), row[_INODE_COLUMN]
+
+
+def _port_in(address: str) -> int:
+    return int(address.partition(":")[2], 16)
 
 
 def _rows_of(*tables: str) -> list[list[str]]:

@@ -1,30 +1,25 @@
 """The proxy through which the target's processes talk to each other, so that Winnow can record and
-disturb their messages. It listens on behalf of each port that the target declares.
+disturb their messages. Their calls reach it by the run's wiring (see wiring.py).
 
 While a process is down, calls to it are refused, as its own port would refuse them. While it is
-starting, a caller waits, and is put through once the process listens. But a process may keep a port
-closed, as a standby does. So once it has started, its ports are *marked*: a caller's reaper looks
-whether anyone listens, and refuses the call if not. If a port has been seen to stay closed, all of
-that name keep their marks through restarts too. A call that waits already can only be reset, which
-no closed port does, so that is put off for long.
+starting, its ports are *awaited*: a caller waits, and is put through once the process listens. But
+a process may keep a port closed, as a standby does. So once it has started, a call is refused
+unless it listens. If a port has been seen to stay closed, none of that name is awaited after a
+restart either. A call that waits already can only be reset, which no closed port does, so that is
+put off for long.
 """
 
-import socket
 from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
-from itertools import count
 
-from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
+from winnow.testbed.channels.addresses import Endpoint, ProcessId
 from winnow.testbed.channels.conditions import affects
 from winnow.testbed.channels.hang_ups import HangUp
-from winnow.testbed.channels.owners import far_inode, sockets_of
 from winnow.testbed.channels.poller import OpenWire, Wire
-from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.channels.relay import Relay
+from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.processes.diverting import is_closed
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
 from winnow.trace.scenarios.lines import Line
@@ -66,7 +61,7 @@ def wire_opener(
 
 @dataclass(eq=False)
 class Proxy:
-    addresses: Addresses
+    wiring: ProcessWiring
     machines: list[Machine]
     exchange: Exchange
     has_started: Callable[[ProcessId], bool]
@@ -74,36 +69,28 @@ class Proxy:
 
     def __post_init__(self) -> None:
         self._poller, self._warn = self.exchange.poller, self.exchange.recording.warn
-        self._listeners: dict[Endpoint, socket.socket] = {}
+        self._endpoints = self.wiring.addresses.endpoints
         self._relays: list[Relay] = []
         self._hang_ups: list[HangUp] = []
-        # Each caller's latest connection to each port.
-        self._latest: dict[tuple[ProcessId, Endpoint], Relay] = {}
-        self._numbers = count()
         self._is_starting_up = True
-        self._restarting: set[Endpoint] = set()  # which have lost their marks for the time being
+        self._starting: set[ProcessId] = set()
         self._may_stay_closed: set[str] = set()  # the names of such ports
         # Reading a key takes a millisecond, which not every connection should pay.
         self._wire_opener = cache(self._make_wire_opener)
 
     def process_started(self, process: ProcessId) -> None:
-        for endpoint in self.addresses.endpoints:
-            if endpoint.owner == process:
-                if not (self._is_starting_up or endpoint.channel in self._may_stay_closed):
-                    self.addresses.closed_mark(endpoint).unlink(missing_ok=True)
-                    self._restarting.add(endpoint)
-                address = (LOOPBACK, endpoint.front_port)
-                listener = socket.create_server(address, backlog=_MAX_RELAYS)
-                listener.setblocking(False)
-                self._listeners[endpoint] = listener
-                self._poller.watch(listener.fileno(), partial(self._accept, endpoint))
+        if not self._is_starting_up:
+            self._starting.add(process)
+            for endpoint in self._endpoints_of(process):
+                self.wiring.set_awaited(endpoint, endpoint.channel not in self._may_stay_closed)
+        self.wiring.set_alive(process, True)
+
+    def _endpoints_of(self, process: ProcessId) -> list[Endpoint]:
+        return [each for each in self._endpoints if each.owner == process]
 
     def process_ended(self, process: ProcessId, longest_s: float) -> None:
         """Its peers are told once its sockets have closed, or else after `longest_s`."""
-        for endpoint in [each for each in self._listeners if each.owner == process]:
-            listener = self._listeners.pop(endpoint)
-            self._poller.forget(listener.fileno())
-            listener.close()
+        self.wiring.set_alive(process, False)
         for in_vain in [each for each in self._hang_ups if each.peer == process]:
             in_vain.abandon()
             self._hang_ups.remove(in_vain)
@@ -125,20 +112,15 @@ class Proxy:
 
     def reset(self, line: Line) -> bool:
         """Resets the connections that a `channel-reset` names. Returns False if there were none."""
-        relays = [each for each in self._relays if each.is_open and affects(line, each.request)]
+        recorded = (each for each in self._relays if each.is_open and each.exchange.records)
+        relays = [each for each in recorded if affects(line, each.request)]
         for relay in relays:
             relay.reset()
         return bool(relays)
 
-    def is_in_use(self, line: Line) -> bool:
-        """Whether this partition would cut any traffic that the controller really has: that is,
-        whether it applies to any connection that its processes have made so far in the run.
-        """
-        ways = (way for relay in self._latest.values() for way in (relay.request, relay.reply))
-        return any(affects(line, way) for way in ways)
-
     def complaints(self) -> list[str]:
-        return sorted({relay.complaint for relay in self._relays} - {""})
+        complaints = {relay.complaint for relay in self._relays} - {""}
+        return [*sorted(complaints), *self.wiring.missed_calls()]
 
     @property
     def awaits_a_death(self) -> bool:
@@ -147,8 +129,9 @@ class Proxy:
 
     def tend(self) -> None:
         self._hang_ups = [each for each in self._hang_ups if each.tend(self._poller.real_s)]
-        for endpoint in [each for each in self._restarting if self.has_started(each.owner)]:
-            self._mark(endpoint)
+        self.wiring.tend()
+        for process in [each for each in self._starting if self.has_started(each)]:
+            self._note_ready(process)
         for relay in self._waiting_calls():
             self._give_up_in_time(relay)
         if not all([relay.tend() for relay in self._relays]):  # noqa: C419 (each must be tended)
@@ -172,59 +155,44 @@ class Proxy:
             relay.reset()
 
     def note_started(self, patience_s: float) -> None:
-        """Marks every port, now that the start-up has ended."""
+        """The start-up has ended, so no port is awaited any more."""
         self._is_starting_up, self.patience_s = False, patience_s
-        for each in self.addresses.endpoints:
-            self._mark(each)
-            if is_closed(each.real_port) and not is_closed(each.front_port):
-                self._note_closed(each.channel)
+        for process in self.wiring.processes:
+            self._note_ready(process)
+        for each in filter(self.wiring.is_closed, self._endpoints):
+            self._note_closed(each.channel)
+
+    def _note_ready(self, process: ProcessId) -> None:
+        self._starting.discard(process)
+        self.wiring.note_ready(process)
+        for endpoint in self._endpoints_of(process):
+            self.wiring.set_awaited(endpoint, False)
 
     def _note_closed(self, channel: str) -> None:
         self._may_stay_closed.add(channel)
-        for endpoint in self.addresses.endpoints:
+        for endpoint in self._endpoints:
             if endpoint.channel == channel:
-                self._mark(endpoint)
+                self.wiring.set_awaited(endpoint, False)
 
-    def _mark(self, endpoint: Endpoint) -> None:
-        self._restarting.discard(endpoint)
-        with suppress(OSError):  # the disk is full, which the run's summary will say
-            self.addresses.closed_mark(endpoint).touch()
-
-    def has_taken_part(self, machine: int) -> bool:
-        """Whether this machine has a port, or has called one."""
-        owners = (each.owner for each in self.addresses.endpoints)
-        return any(it.machine == machine for it in (*owners, *(one for one, _ in self._latest)))
-
-    def _accept(self, endpoint: Endpoint) -> None:
-        try:
-            connection, (source, _) = self._listeners[endpoint].accept()
-        except OSError:
-            return
+    def put_through(self, incoming: Incoming) -> None:
+        call, caller, endpoint, dial, may_wait = incoming
         if len(self._relays) >= _MAX_RELAYS:
             self._warn(f"the replicas keep over {_MAX_RELAYS} connections to each other")
-            connection.close()
+            call.connection.close()
             return
-        connection.setblocking(False)
-        caller = self.addresses.callers.get(source) or self._look_up(connection, endpoint)
         # To each end, Winnow stands in for the other.
         as_callee = self._wire_opener(endpoint, endpoint.owner, True)
         openers = (as_callee, self._wire_opener(endpoint, caller, False))
-        relay = Relay(next(self._numbers), caller, endpoint, connection, openers, self.exchange)
+        exchange = self.wiring.exchange_for(caller, endpoint)
+        if not exchange.records:  # then its bytes are passed on as they come, encrypted or not
+            endpoint = replace(endpoint, spec=ChannelSpec())
+            openers = (partial(Wire, self._poller, is_urgent=True),) * 2
+        number = next(self.wiring.numbers) if exchange.records else 0
+        relay = Relay(number, caller, endpoint, call.connection, openers, exchange, dial, may_wait)
         self._relays.append(relay)
-        self._latest[caller, endpoint] = relay
+        for channel in (relay.request, relay.reply) if exchange.records else ():
+            self.wiring.note_use(channel)
         relay.tend()
-
-    def _look_up(self, connection: socket.socket, endpoint: Endpoint) -> ProcessId:
-        inode = far_inode(connection)
-        for machine in self.machines if inode else ():
-            for member in machine.members.values():
-                if any(str(inode) in sockets_of(pid) for pid in member.pids()):
-                    return member.id
-        self._warn(
-            f'some callers of port "{endpoint.channel}" could not be told, so no partition applied '
-            "to them (see docs/several-processes.md)"
-        )
-        return ProcessId(endpoint.owner.machine, "")
 
     def _make_wire_opener(self, called: Endpoint, shown: ProcessId, is_server: bool) -> OpenWire:
         machine, where = self.machines[shown.machine], f'on port "{called.channel}"'

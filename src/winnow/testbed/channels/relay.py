@@ -122,11 +122,12 @@ class Relay:
     accepted: socket.socket  # the caller's connection to the proxy
     wire_openers: tuple[OpenWire, OpenWire]  # for the caller's side, and for the other
     exchange: Exchange
+    _dial: Dial
+    may_wait: bool  # for the called process to listen, if it does not yet
     is_open: bool = True
 
     def __post_init__(self) -> None:
         self.ends, spec = (self.caller, self.called.owner), self.called.spec
-        self._dial = Dial(self.called.real_port)
         self._wires: list[Wire] = []  # to the caller and to the callee, once that has answered
         self.refused_at_idle_s: float | None = None  # since when nobody has listened for it
         is_json = spec.framing == "json"
@@ -179,7 +180,9 @@ class Relay:
         there, back = self._flows
         if not self._wires:
             self._connect()
-            return True
+            if self.is_refused and not self.may_wait:
+                self.reset()
+            return self.is_open
         caller, callee = self._wires
         caller.hold_back(callee.is_backed_up)
         callee.hold_back(caller.is_backed_up)

@@ -6,7 +6,7 @@ verifies no certificate, since it knows whom it has dialled. The target's own ch
 """
 
 import ssl
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -20,14 +20,14 @@ from winnow.trace.targets.processes import TlsKeys
 _READ_BYTES = 1 << 16
 
 
-def make_keys(folder: Path) -> dict[str, str]:
+def make_keys(folder: Path, hosts: Sequence[str]) -> dict[str, str]:
     """Makes a new certificate authority, and one certificate from it for all to use. Returns the
     paths of the files, which a target file refers to as {tls_ca}, {tls_cert} and {tls_key}.
     """
     import trustme  # it takes 50 ms, which a target without TLS should not pay
 
     authority = trustme.CA()
-    certificate = authority.issue_cert(LOOPBACK, "localhost", common_name="winnow")
+    certificate = authority.issue_cert(LOOPBACK, "localhost", *hosts, common_name="winnow")
     blobs = {
         "tls_ca": authority.cert_pem,
         "tls_cert": certificate.cert_chain_pems[0],

@@ -33,7 +33,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 # The layouts of `struct request` and `struct answer` in native/main.c.
 _REQUEST = struct.Struct("=iiiiqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
-_ANSWER = struct.Struct("=qq200s")
+_ANSWER = struct.Struct("=qqq200s")
 _TIMES_OF_PACKETS = "asks for the times of packets"  # as native/threads.c says it
 
 
@@ -50,6 +50,7 @@ class SkippingClock:
         self._socket, self._far_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.obstacle = ""  # why time is not skipped, though it was asked for
         self.waited_s = 0.0  # by the timekeeper, for a core; known once it is closed
+        self.closed_listeners = 0  # this grows before any time is skipped after a port has closed
         self._is_real_time = False
         # The timekeeper makes this file if a process reads /proc/uptime. See native/uptime.c.
         self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
@@ -57,7 +58,11 @@ class SkippingClock:
         self.speeds: dict[Hashable, float] = {}  # of the owners whose clocks are fast or slow
 
     def start(
-        self, winnows_ports: Iterable[int] = (), real_time: bool = False, sets_speeds: bool = False
+        self,
+        winnows_ports: Iterable[int] = (),
+        real_time: bool = False,
+        sets_speeds: bool = False,
+        has_private_networks: bool = False,
     ) -> None:
         """Starts the timekeeper, the program that skips the controller's idle time. It is not
         started if it would neither skip time nor change any clock's speed.
@@ -68,11 +73,18 @@ class SkippingClock:
         self._is_real_time = real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
         if self._is_real_time and not sets_speeds:
             return
-        epoll = self._poller.fileno()
+        epoll, networks = self._poller.fileno(), "private" if has_private_networks else "shared"
         try:
             with self._far_end:
                 self._timekeeper = subprocess.Popen(
-                    [TIMEKEEPER, "serve", str(epoll), self._uptime, *map(str, winnows_ports)],
+                    [
+                        TIMEKEEPER,
+                        "serve",
+                        str(epoll),
+                        self._uptime,
+                        networks,
+                        *map(str, winnows_ports),
+                    ],
                     stdin=self._far_end.fileno(),
                     stdout=subprocess.DEVNULL,
                     pass_fds=[epoll],
@@ -166,7 +178,8 @@ class SkippingClock:
 
     def _read_answer(self) -> bool:
         try:
-            lead_ns, is_yes, obstacle = _ANSWER.unpack(self._socket.recv(_ANSWER.size))
+            answer = self._socket.recv(_ANSWER.size)
+            lead_ns, is_yes, self.closed_listeners, obstacle = _ANSWER.unpack(answer)
         except (OSError, struct.error):
             self._complain()
         self._poller.skipped_s = lead_ns / 1e9

@@ -23,9 +23,9 @@ class Machine:
             if spec.name == layout.controller:
                 spec = replace(spec, logs=spec.logs + around.target.logs)
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
-            routes = addresses.routes_for(process := ProcessId(number, spec.name))
+            process = ProcessId(number, spec.name)
             self.members[spec.name] = Member(
-                process, spec, shared | own, routes, around, workspace.view.where_written
+                process, spec, shared | own, around, workspace.view.where_written
             )
         # On a replica, this is the process that speaks OpenFlow. Commands get its placeholders.
         self.main = self.members.get(layout.controller) or next(iter(self.members.values()))

@@ -9,8 +9,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.channels.addresses import COMMANDS, ProcessId
 from winnow.testbed.channels.poller import Poller
+from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
 from winnow.testbed.processes.log_files import LinePattern, LogFile
@@ -31,7 +32,7 @@ class Surroundings(NamedTuple):
     on_output: Callable[[ProcessId, str], None]
     clock: SkippingClock
     on_lost_state: Callable[[ProcessId, str], None]
-    entrance: str
+    wiring: ProcessWiring
 
 
 class CommandContext(NamedTuple):
@@ -53,7 +54,6 @@ class Member:
     id: ProcessId
     spec: ProcessSpec
     placeholders: Mapping[str, str]
-    routes: Mapping[str, str]  # tells its reaper which connections to divert to Winnow
     around: Surroundings
     where_written: Callable[[Path], Path]  # see `BuildView`
     process: Process | None = None  # from the latest start, which may have ended
@@ -81,7 +81,9 @@ class Member:
         ]
         for log in self._logs:
             log.pass_over()  # it may have come with the target's files
-        self.readiness = ReadinessProbe(spec.ready, placeholders, self.run)
+        port = spec.ready.port
+        dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
+        self.readiness = ReadinessProbe(spec.ready, dial, self.run)
 
     def __str__(self) -> str:
         replica = f"replica {self.id.machine}"
@@ -132,12 +134,12 @@ class Member:
         """Starts a command with this process's environment, and its values for variables such as
         {replica}, unless it is given another `context`.
 
-        `is_own` says that the command starts the process itself. Its connections are then diverted
-        through Winnow, and its output is searched for state changes.
+        `is_own` says that the command starts the process itself. It then runs in the process's
+        network, and its output is searched for state changes.
         """
         context, added = context or self._context, self.around.options.env
         # A state change that sat in an output buffer would be seen late, or never.
-        env = {"PYTHONUNBUFFERED": "1", **os.environ, **(self.routes if is_own else {})}
+        env = {"PYTHONUNBUFFERED": "1", **os.environ}
         env |= {**self._seeds, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
@@ -146,7 +148,9 @@ class Member:
         words = [expand(word, values) for word in written]
         on_line = self._read_line if is_own else lambda line: None
         poller, clock = self.around.poller, self.around.clock
-        entrance = self.around.entrance
+        entrance = self.around.wiring.entrance(
+            self.id if is_own else self.id._replace(name=COMMANDS)
+        )
         return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance)
 
     def start(self) -> None:

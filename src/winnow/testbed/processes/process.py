@@ -56,7 +56,7 @@ class Process:
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()
         self._output, writing_end = os.pipe()
-        # The reaper is traced too, since no time may be skipped while it starts or diverts.
+        # The reaper is traced too, since no time may be skipped while it starts.
         launcher = clock.launcher
         with reapers_end, open(writing_end, "wb") as output:  # noqa: PTH123
             self._reaper = subprocess.Popen(

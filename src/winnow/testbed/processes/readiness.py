@@ -3,7 +3,7 @@ line in its log, a port that accepts connections, or a command that succeeds.
 """
 
 import shlex
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from winnow.testbed.channels.dialing import Dial
@@ -19,12 +19,10 @@ _RUN_EVERY_S = 0.1
 @dataclass(eq=False)
 class ReadinessProbe:
     tests: Readiness
-    placeholders: Mapping[str, str]
+    _dial: Dial | None  # to the port that `tests` names
     run: Callable[[Sequence[str]], Process]
 
     def __post_init__(self) -> None:
-        port = self.tests.port
-        self._dial = Dial(int(self.placeholders[f"{port}_port"])) if port else None
         self._command: Process | None = None
         self._pattern = LinePattern(self.tests.log)
         self._next_try_s = 0.0

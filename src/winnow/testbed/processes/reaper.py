@@ -3,8 +3,9 @@
 This file is run as a program, and uses only the standard library. Its standard input is a socket to
 Winnow. It writes one byte there once the command has been started, and the command's exit status at
 the end. When the socket closes, because Winnow closed it or was killed, it kills every descendant.
-It adopts orphans, so a process cannot escape by leaving its group or its parent. While the command
-runs, it diverts the command's connections through Winnow; see diverting.py.
+It adopts orphans, so a process cannot escape by leaving its group or its parent.
+
+It is also the one place where a command enters the run's namespaces and gives up its rights.
 """
 
 import ctypes
@@ -15,8 +16,6 @@ import sys
 TYPE_CHECKING = False  # importing `typing` would slow every start down
 if TYPE_CHECKING:
     import signal
-
-    from winnow.testbed.processes.diverting import Diverter
 else:
     import _signal as signal  # the same without the enums, which take a fifth of a start
 
@@ -115,26 +114,12 @@ def _become(command: list[str], libc: ctypes.CDLL) -> None:
     os._exit(_CANNOT_RUN)
 
 
-def _make_diverter() -> "Diverter | None":
-    if not os.environ.get("WINNOW_ROUTES"):
-        return None
-    # The module is imported by its path, since a Python started with -S sees no installed package.
-    sys.path.append(__file__.rpartition("/")[0])
-    routes, rules_file = os.environ.pop("WINNOW_ROUTES"), os.environ.pop("WINNOW_DATAGRAM_RULES")
-    diverter: Diverter = __import__("diverting").Diverter(routes, rules_file)
-    return diverter
-
-
-def _wait_for(child: int, wakeups: int, diverter: "Diverter | None") -> int | None:
+def _wait_for(child: int, wakeups: int) -> int | None:
     """Waits for the command to end, and returns its exit status, or None if Winnow closed the
     socket first.
     """
-    calls = [diverter.descriptor] if diverter else []
     while True:
-        readable, _, _ = select.select([_LIFELINE, wakeups, *calls], [], [])
-        if diverter and readable == calls:
-            diverter.serve()
-            continue
+        readable, _, _ = select.select([_LIFELINE, wakeups], [], [])
         if _LIFELINE in readable or signal.SIGTERM in os.read(wakeups, 512):
             return None
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
@@ -165,12 +150,11 @@ def main(command: list[str]) -> None:
     signal.set_wakeup_fd(waker)
     for number in (signal.SIGCHLD, signal.SIGTERM):
         signal.signal(number, lambda *_: None)
-    diverter = _make_diverter()
     child = os.fork()
     if child == 0:
         _become(command, libc)
     _tell(b" ")
-    status = _wait_for(child, wakeups, diverter)
+    status = _wait_for(child, wakeups)
     if status is None:
         # Kill the whole process group too, in case this kernel does not list children in /proc.
         send_signal([-child, child], signal.SIGKILL)

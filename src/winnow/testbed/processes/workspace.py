@@ -25,6 +25,7 @@ from winnow.testbed.processes.own_imports import OwnImports
 from winnow.testbed.processes.recorded_folder import RecordedFolder
 from winnow.trace.errors import BadInputError
 from winnow.trace.removal import locked, remove_folder
+from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
 from winnow.trace.topologies.topology import Topology
@@ -65,7 +66,7 @@ class Workspace:
         if uses_own_keys(target):
             from winnow.testbed.channels.tls import make_keys
 
-            self._keys = make_keys(self.folder)
+            self._keys = make_keys(self.folder, Layout(target).hosts)
 
     def freeze_build(self, namespace: MountNamespace | None, options: Options) -> None:
         """Arranges what the run's commands see of the build. Call it before the first starts."""

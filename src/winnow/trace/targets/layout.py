@@ -2,10 +2,16 @@
 port.
 """
 
+from functools import cached_property
+
 from msgspec.structs import replace
 
+from winnow.trace.targets.placeholders import placeholders_in, texts_in
 from winnow.trace.targets.processes import CONTROLLER, PEER_PORT, ChannelSpec, ProcessSpec
 from winnow.trace.targets.target import Target
+
+SUBNET = "10.199.0"  # machine 0 has the first address in it
+ADDRESS_PLACEHOLDERS = ("machine_ip", "machine_name")
 
 
 class Layout:
@@ -14,6 +20,7 @@ class Layout:
     """
 
     def __init__(self, target: Target) -> None:
+        self.target = target
         processes = list(target.processes)
         if target.command:
             processes.append(ProcessSpec(CONTROLLER, target.command))
@@ -36,6 +43,27 @@ class Layout:
         self.groups = [""] * target.replicas
         for group, count in target.machines.items():
             self.groups += [group] * count
+        self.openflow_port = target.openflow.port
+        self.fixed_ports = {self.openflow_port, *(it.port for it in self.channels.values())} - {0}
+
+    @cached_property
+    def uses_addresses(self) -> bool:
+        """Whether its machines need addresses of their own, which take longer to set up."""
+        names = (name for _, text in texts_in(self.target) for name in placeholders_in(text))
+        return bool(self.fixed_ports) or any(name in ADDRESS_PLACEHOLDERS for name in names)
+
+    @property
+    def hosts(self) -> list[str]:
+        """The addresses and names of all its machines, if they have any."""
+        machines = range(len(self.groups)) if self.uses_addresses else ()
+        return [host for each in machines for host in (self.ip_of(each), self.name_of(each))]
+
+    def ip_of(self, machine: int) -> str:
+        return f"{SUBNET}.{machine + 1}"
+
+    def name_of(self, machine: int) -> str:
+        """The machine's host name, such as replica0 or chassis3."""
+        return f"{(self.groups[machine] or 'replica').replace('_', '-')[:60]}{machine}"
 
     def processes_on(self, machine: int) -> list[ProcessSpec]:
         return [each for each in self.processes.values() if each.on == self.groups[machine]]

@@ -2,13 +2,12 @@
 
 from winnow.trace.flaws import FlawError, Keys, check_choice, claim_name, suggestion
 from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
-from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.layout import ADDRESS_PLACEHOLDERS, Layout, machine_count
 from winnow.trace.targets.placeholders import PLACEHOLDERS, placeholders_in, texts_in
 from winnow.trace.targets.processes import CONTROLLER, ChannelSpec, ProcessSpec
 from winnow.trace.targets.target import Target
 
-# Each process calls from a loopback address that holds its machine's number and its own, in a byte
-# each, so neither may pass 255.
+# The machines' addresses differ only in their last byte.
 MAX_MACHINES = 250
 MAX_PROCESSES = 32
 MAX_PORTS = 16  # of one process
@@ -25,7 +24,9 @@ def own_placeholders(target: Target) -> list[str]:
 
 
 def _port_placeholders(layout: Layout) -> list[str]:
-    return [f"{port}_{end}" for port in layout.channels for end in ("port", "address", "addresses")]
+    ends = ("port", "address", "addresses")
+    names = [f"{port}_{end}" for port in layout.channels for end in ends]
+    return [*names, *ADDRESS_PLACEHOLDERS] if layout.uses_addresses else names
 
 
 def check_processes(target: Target) -> None:
@@ -51,6 +52,7 @@ def check_processes(target: Target) -> None:
     layout = Layout(target)
     for index, process in enumerate(target.processes):
         _check_process(process, layout, ("process", index))
+    _check_fixed_ports(target, layout)
     taken = {*PLACEHOLDERS, *_port_placeholders(layout)}
     for name in target.lists:
         claim_name(name, taken, ("lists", name))
@@ -65,9 +67,23 @@ def _check_channel(channel: ChannelSpec, keys: Keys) -> None:
         raise FlawError(keys, 'only `framing = "length"` has an offset, a width and so on')
 
 
+def _check_fixed_ports(target: Target, layout: Layout) -> None:
+    users = {("", layout.openflow_port): "openflow"}
+    places = {
+        port: ("process", at, "ports", port)
+        for at, it in enumerate(target.processes)
+        for port in it.ports
+    }
+    for name, channel in layout.channels.items():
+        first = users.setdefault((layout.owners[name].on, channel.port), name)
+        if channel.port and first != name:
+            why = f'port {channel.port} is that of "{first}" on the same machine (use another)'
+            raise FlawError(places.get(name, ("peers",)), why)
+
+
 def _check_list(text: str, layout: Layout, keys: Keys) -> None:
     ports = [port for port, owner in layout.owners.items() if not owner.on]
-    allowed = ["replica", "openflow_port", "api_port"]
+    allowed = ["replica", "openflow_port", "api_port", *ADDRESS_PLACEHOLDERS]
     allowed += [f"{port}_{suffix}" for port in ports for suffix in ("port", "address")]
     for name in placeholders_in(text):
         if name not in allowed:

@@ -19,6 +19,7 @@ from winnow.trace.flaws import limited
 
 Command = Annotated[tuple[str, ...], limited("is empty (list the program first)", min_length=1)]
 _Bytes = Annotated[int, limited("is no count of bytes (use 0 or more)", ge=0)]
+_Port = Annotated[int, limited("is no port (use 1 to 65535)", ge=0, le=65535)]
 
 # To add a framing, see testbed/framing/splitters.py.
 Framing = Literal["lines", "u32", "length", "json", "http1", "http2", "opaque"]
@@ -65,6 +66,7 @@ class ChannelSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     # port would fail the handshake. Turn it on if the port speaks TLS. The gain was not measured,
     # and the journal has no entry on it.
     tls: bool | TlsKeys = False
+    port: _Port = 0  # its number on every machine. By default Winnow chooses one for each
 
     @property
     def is_lossy(self) -> bool:
@@ -84,6 +86,7 @@ class OpenFlowSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_default
     # the tables of such switches. Turn it on, with `--topology none`, if the target starts its
     # switches itself. See journal/ovn.md.
     own_switches: bool = False
+    port: _Port = 0  # on which every replica listens. By default Winnow chooses one for each
 
 
 class Readiness(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

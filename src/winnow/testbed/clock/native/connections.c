@@ -27,6 +27,8 @@ static struct made_socket {
     int descriptor;
     ino_t inode; /* the descriptor may be closed, and its number used again */
     int64_t outside_since_ns;
+    enum { UNSEEN, LISTENER, OTHER } kind;
+    int pace, port; /* of a listener */
 } *sockets;
 static int socket_count;
 /* An epoll that is never waited on. The kernel takes a socket out of it once the last descriptor
@@ -36,20 +38,24 @@ static int open_sockets = -1;
 static bool is_own_port[1 << 16]; /* the run's own processes are bound to it */
 bool is_winnows_port[1 << 16];    /* Winnow answers there for one of them */
 
+bool has_private_networks;        /* then no IP connection can lead outside */
+/* Winnow refuses calls to a closed port, and must learn of one before any more time passes. */
+int64_t closed_listeners;
+
 static ino_t inode_of(int copy)
 {
     struct stat details;
     return fstat(copy, &details) ? 0 : details.st_ino;
 }
 
-void note_socket(pid_t process, int descriptor)
+void note_socket(pid_t process, int pace, int descriptor)
 {
     if (*why_not_skipping)
         return;
     if (open_sockets < 0)
         open_sockets = epoll_create1(EPOLL_CLOEXEC);
     int copy = borrow_descriptor(process, descriptor);
-    struct made_socket made = {process, descriptor, inode_of(copy), NEVER};
+    struct made_socket made = {process, descriptor, inode_of(copy), NEVER, UNSEEN, pace};
     epoll_ctl(open_sockets, EPOLL_CTL_ADD, copy, &(struct epoll_event){0, {.u64 = made.inode}});
     close(copy);
     sockets = realloc(sockets, ++socket_count * sizeof *sockets);
@@ -146,8 +152,23 @@ static bool is_on_this_machine(const union address *own, const union address *pe
            !memcmp(host, &own->v6.sin6_addr, sizeof *host);
 }
 
-static enum verdict judge(int copy)
+/* In its own network a process listens on the very port that is Winnow's in the others'. */
+static bool is_for_winnow(const struct made_socket *caller, int port)
 {
+    for (struct made_socket *each = sockets; each < sockets + socket_count; each++)
+        if (each->kind == LISTENER && each->pace == caller->pace && each->port == port)
+            return false;
+    return is_winnows_port[port];
+}
+
+static enum verdict judge(struct made_socket *made, int copy)
+{
+    if (made->kind == LISTENER && option(copy, SO_ACCEPTCONN) > 0)
+        return TO_BE_WATCHED;
+    /* One that has come and gone unseen may have been a listener too. */
+    if (made->kind == LISTENER || (made->kind == UNSEEN && copy < 0))
+        closed_listeners += has_private_networks;
+    made->kind = OTHER;
     int family = option(copy, SO_DOMAIN);
     if (family != AF_INET && family != AF_INET6)
         return family == AF_UNIX ? judge_local(copy) : OF_NO_CONCERN;
@@ -156,37 +177,43 @@ static enum verdict judge(int copy)
     getsockname(copy, (struct sockaddr *)&own, &size);
     /* Unlike getpeername, this also answers while the connection is still being made. */
     if (getsockopt(copy, SOL_SOCKET, SO_PEERNAME, &peer, &size)) {
-        is_own_port[ntohs(own.v4.sin_port)] = true;
-        return option(copy, SO_ACCEPTCONN) ? OF_NO_CONCERN : TO_BE_WATCHED;
+        made->port = ntohs(own.v4.sin_port);
+        made->kind = option(copy, SO_ACCEPTCONN) ? LISTENER : OTHER;
+        is_own_port[made->port] = true;
+        return TO_BE_WATCHED;
     }
     int port = ntohs(peer.v4.sin_port);
-    if (!is_on_this_machine(&own, &peer) || !(is_winnows_port[port] || is_own_port[port]))
-        return OUTSIDE;
-    if (is_winnows_port[port])
+    if (!is_on_this_machine(&own, &peer))
+        return has_private_networks ? OF_NO_CONCERN : OUTSIDE;
+    if (is_for_winnow(made, port))
         return OF_NO_CONCERN;
+    if (!has_private_networks && !is_own_port[port])
+        return OUTSIDE;
     setsockopt(copy, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
     setsockopt(copy, IPPROTO_TCP, TCP_QUICKACK, &(int){1}, sizeof(int));
     return TO_BE_WATCHED;
 }
 
-/* All threads are asleep. A caller that is judged before its listener is found to be outside, and
- * rightly judged at the next look. */
+/* All threads are asleep. The sockets are judged in the order in which they were made, so that a
+ * listener is mostly known before its callers are. */
 bool is_connected_outside(void)
 {
     bool is_connected = false;
-    for (int at = socket_count - 1; at >= 0; at--) {
-        int copy = borrow_socket(&sockets[at]);
-        enum verdict verdict = copy < 0 ? OF_NO_CONCERN : judge(copy);
+    int kept = 0;
+    for (struct made_socket *made = sockets; made < sockets + socket_count; made++) {
+        int copy = borrow_socket(made);
+        enum verdict verdict = judge(made, copy);
         close(copy);
         is_connected |= verdict == OUTSIDE;
         if (verdict != OUTSIDE)
-            sockets[at].outside_since_ns = NEVER;
-        else if (now_ns() - LASTING_NS > sockets[at].outside_since_ns)
-            stop_skipping(sockets[at].process, "is connected to a program outside the run");
+            made->outside_since_ns = NEVER;
+        else if (now_ns() - LASTING_NS > made->outside_since_ns)
+            stop_skipping(made->process, "is connected to a program outside the run");
         else
-            sockets[at].outside_since_ns = earlier(sockets[at].outside_since_ns, now_ns());
-        if (verdict == OF_NO_CONCERN)
-            sockets[at] = sockets[--socket_count];
+            made->outside_since_ns = earlier(made->outside_since_ns, now_ns());
+        if (verdict != OF_NO_CONCERN)
+            sockets[kept++] = *made;
     }
+    socket_count = kept;
     return is_connected;
 }

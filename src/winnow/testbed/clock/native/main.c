@@ -1,6 +1,7 @@
 /* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
  *
- *     timekeeper serve EPOLL FILE PORT... standard input is a socket to Winnow, whose these are
+ *     timekeeper serve EPOLL UPTIME_FILE private|shared PORT...
+ *                                         standard input is a socket to Winnow, whose these are
  *     timekeeper launch PID COMMAND...    becomes the command, traced by the timekeeper PID
  *     timekeeper pace PID COMMAND...      the same, for a run in which nothing will be skipped
  *
@@ -34,6 +35,7 @@ struct request {
 struct answer {
     int64_t lead_ns;
     int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
+    int64_t closed_listeners;
     char why_not_skipping[sizeof why_not_skipping];
 };
 
@@ -129,10 +131,13 @@ static bool pass_time(struct request request)
             next_ns = earlier(next_ns, find_socket_waits());
         if (is_over || request.kind == WAIT_FOR_SLEEP)
             return true;
+        int64_t closed_before = closed_listeners;
         if (request.kind != SKIP || is_connected_outside() || *why_not_skipping) {
             look_at_ns = end_ns;
             continue;
         }
+        if (closed_listeners != closed_before)
+            return true;
         if (!mark_file_time()) {
             look_at_ns = now_ns() + LONGEST_LOOK_NS;
             continue;
@@ -197,6 +202,7 @@ static int serve(void)
         else
             answer.is_yes = pass_time(request);
         answer.lead_ns = *lead_ns;
+        answer.closed_listeners = closed_listeners;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
     }
     return 0;
@@ -204,10 +210,11 @@ static int serve(void)
 
 int main(int count, char **words)
 {
-    if (count >= 4 && !strcmp(words[1], "serve")) {
+    if (count >= 5 && !strcmp(words[1], "serve")) {
         winnows = atoi(words[2]);
         uptime_path = words[3];
-        for (int at = 4; at < count; at++)
+        has_private_networks = !strcmp(words[4], "private");
+        for (int at = 5; at < count; at++)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
         return serve();
     }

@@ -109,7 +109,7 @@ static void see_result(struct thread *thread)
         (long)call.rax < 0)
         return;
     if (call.orig_rax == SYS_socket)
-        note_socket(thread->process, call.rax);
+        note_socket(thread->process, thread->pace, call.rax);
     else if (!finish_file_call(thread, &call))
         add_lead_to_uptime(thread, &call);
 }

@@ -168,7 +168,9 @@ bool finish_open(struct thread *thread, registers *call);
 
 /* connections.c */
 extern bool is_winnows_port[1 << 16];
-void note_socket(pid_t process, int descriptor);
+extern bool has_private_networks;
+extern int64_t closed_listeners;
+void note_socket(pid_t process, int pace, int descriptor);
 bool is_connected_outside(void);
 
 /* socket_timeouts.c */

@@ -1,0 +1,55 @@
+"""Chooses between private networks and the shared one, and sets the chosen wiring up."""
+
+import os
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from winnow.testbed.channels.addresses import Addresses
+from winnow.testbed.channels.ports import Ports
+from winnow.testbed.channels.private_wiring import PrivateWiring
+from winnow.testbed.channels.shared_wiring import SharedWiring
+from winnow.testbed.channels.wiring import ProcessWiring
+from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.exchange import Exchange
+from winnow.testbed.isolation.namespaces import (
+    HOW_TO_ALLOW,
+    Namespaces,
+    testbed_failure,
+    why_denied,
+)
+from winnow.testbed.isolation.networks import Networks
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.layout import Layout
+
+# With "shared", the processes use the machine's network, and so can reach programs outside the run.
+# It is off because fixed ports and UDP do not work then. See journal/a-network-for-each-process.md.
+NETWORK_VARIABLE = "WINNOW_NETWORK"
+
+
+def make_wiring(
+    layout: Layout,
+    exchange: Exchange,
+    clock: SkippingClock,
+    namespaces: Namespaces | None,
+    folder: Path,
+    resources: ExitStack,
+) -> ProcessWiring:
+    wanted = os.environ.get(NETWORK_VARIABLE) or "private"
+    if wanted not in ("private", "shared"):
+        raise BadInputError(f'{NETWORK_VARIABLE} is "{wanted}" (use "private" or "shared")')
+    ports = resources.enter_context(Ports(layout.fixed_ports))
+    if namespaces is None or wanted == "shared":
+        addresses = Addresses(layout, ports, has_fronts=True)
+        why = (
+            f"{NETWORK_VARIABLE}=shared is set" if namespaces else f"{why_denied()}. {HOW_TO_ALLOW}"
+        )
+        entrance = namespaces.entrance() if namespaces else ""
+        return resources.enter_context(closing(SharedWiring(addresses, exchange, entrance, why)))
+    networks = resources.enter_context(Networks(namespaces, layout, folder))
+    wiring = PrivateWiring(Addresses(layout, ports, has_fronts=False), exchange, networks, clock)
+    resources.callback(wiring.close)
+    try:
+        wiring.connect_all()
+    except OSError as error:
+        raise testbed_failure(f"the processes' networks cannot be joined: {error}") from error
+    return wiring

@@ -1,0 +1,301 @@
+"""Joins the private networks of a run: in each, Winnow listens for the ports of all the others.
+
+Say that each of two replicas has a `store` on a port that Winnow chose, and `bgp` on the fixed port
+179. The controller of replica 0 then finds these doors (see doors.py and isolation/networks.py):
+
+    inside     *:21000   *:21001      the stores of replicas 0 and 1
+               *:179                  bgp of its own machine
+    outside    10.199.0.2:21001       the store of replica 1
+               10.199.0.2:179         bgp of replica 1
+
+Winnow puts each call through on the same side of the called process's network, from and to the
+addresses that the caller used.
+
+A port that the target does not declare gets its doors once Winnow has found a process listening on
+it. They are for its own machine and for commands, and what passes them is not recorded.
+"""
+
+import socket
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+
+from winnow.testbed.channels.addresses import COMMANDS, Addresses, Endpoint, ProcessId
+from winnow.testbed.channels.datagrams import Datagrams, PathToPort
+from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.channels.doors import AcceptedCall, Bell, Door, DoorState, Ring
+from winnow.testbed.channels.ports import LOOPBACK, ephemeral_ports
+from winnow.testbed.channels.wiring import Incoming, ProcessWiring
+from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.exchange import Exchange
+from winnow.testbed.isolation.netlink import Address
+from winnow.testbed.isolation.networks import Networks, ProcessNetwork
+from winnow.testbed.isolation.stacks import ANY_HOST, MACHINES_STACK, Stack
+from winnow.trace.targets.processes import ChannelSpec
+
+_TCP, _UDP = socket.IPPROTO_TCP, socket.IPPROTO_UDP
+# In real time, Winnow sees this late that a process has closed a port. A call in between is reset,
+# as if the port had been closed just after the call.
+_LOOK_EVERY_S = 0.01
+_MOST_MISSED_CALLS = 20
+
+
+@dataclass(eq=False)
+class _Port:
+    """An endpoint, and the doors and slots that lead to it."""
+
+    endpoint: Endpoint
+    protocols: tuple[int, ...]
+    host: str  # at which it was last called, and so is expected to listen
+    state: DoorState = "shut"  # of the doors at which no call may wait
+    doors: list[Door] = field(default_factory=list)
+    ways: list[PathToPort] = field(default_factory=list)
+
+
+class PrivateWiring(ProcessWiring):
+    is_private = True
+
+    def __init__(
+        self, addresses: Addresses, exchange: Exchange, networks: Networks, clock: SkippingClock
+    ) -> None:
+        super().__init__(addresses, exchange)
+        self._make_network, self._clock = networks.make, clock
+        self._networks: dict[ProcessId, ProcessNetwork] = {}
+        self._bells: dict[Stack, tuple[ProcessId, Bell]] = {}
+        self._doors: dict[tuple[Stack, str, int], Door] = {}
+        self._datagrams = Datagrams(partial(next, self.numbers), self.note_use)
+        self._ports = {each: _Port(each, (_TCP, _UDP), each.host) for each in addresses.endpoints}
+        # For each process, its undeclared ports, by their protocol and number.
+        self._found: dict[ProcessId, dict[tuple[int, int], _Port]] = defaultdict(dict)
+        self._alive: set[ProcessId] = set()
+        self._next_look_s, self._closings = 0.0, 0
+        self._unrecorded: set[tuple[ProcessId, ProcessId]] = set()
+        # Both by a machine and a number: the undeclared ports that it has had, and has called.
+        self._once_found: set[tuple[int, int]] = set()
+        self._missed: dict[tuple[int | None, int], str] = {}
+
+    def connect_all(self) -> None:
+        for process in self.processes:
+            self._add_network(process)
+        for port in self._ports.values():
+            for caller in self.processes:
+                self._add_doors(port, caller)
+
+    def _add_network(self, process: ProcessId) -> None:
+        network = self._networks[process] = self._make_network(process.machine)
+        for stack in network.stacks:
+            bell = Bell(stack)
+            self._bells[stack] = process, bell
+            self.poller.watch(bell.fileno(), partial(self._answer_bell, stack))
+
+    def _add_doors(self, port: _Port, caller: ProcessId) -> None:
+        endpoint, owner = port.endpoint, port.endpoint.owner
+        near, far = self._networks[caller], self._networks[owner]
+        is_beside = caller.machine == owner.machine
+        if caller != owner and (is_beside or endpoint.is_unique):
+            self._add_door(
+                port, PathToPort(caller, near.inside, owner, far.inside, endpoint.real_port)
+            )
+        is_public = endpoint.channel or endpoint.is_unique or caller.name == COMMANDS
+        if near.outside and far.outside and is_public and not is_beside:
+            way = PathToPort(caller, near.outside, owner, far.outside, endpoint.real_port)
+            self._add_door(port, way, self.addresses.layout.ip_of(owner.machine))
+
+    def _add_door(self, port: _Port, way: PathToPort, host: str = ANY_HOST) -> None:
+        endpoint, caller = port.endpoint, way.sender
+        # The caller may have an undeclared port of the same number, which then comes first.
+        with suppress(*() if endpoint.channel else (OSError,)):
+            if _TCP in port.protocols:
+                stacks = way.stack, host, way.far_stack
+                door = Door(endpoint, caller, *stacks, self.poller, self._take_call)
+                port.doors.append(door)
+                self._doors[way.stack, host, way.port] = door
+                self._update(door)
+            if _UDP in port.protocols:
+                exchange = self.exchange_for(caller, endpoint)
+                self._datagrams.open(way, host, endpoint.channel, exchange)
+                port.ways.append(way)
+
+    def entrance(self, process: ProcessId) -> str:
+        if process not in self._networks:  # most machines never run a command
+            self._add_network(process)
+            for port in self._ports.values():
+                self._add_doors(port, process)
+        for other in self._alive:
+            if other.machine == process.machine:
+                self._find_undeclared(other)
+        return self._networks[process].entrance
+
+    def dial(self, process: ProcessId, port: int) -> Dial:
+        return Dial(self._networks[process].inside, self.addresses.hosts_of(process.machine), port)
+
+    def _take_call(self, door: Door, call: AcceptedCall) -> None:
+        endpoint, caller = door.endpoint, door.caller
+        assert caller
+        self._ports[endpoint].host = call.called_host
+        if not endpoint.channel and caller.name != COMMANDS:
+            self._unrecorded.add((caller, endpoint.owner))
+        dial = Dial(door.far_stack, [call.called_host], endpoint.real_port, call.source)
+        self.on_call(Incoming(call, caller, endpoint, dial, self._may_wait(door)))
+
+    def _may_wait(self, door: Door) -> bool:
+        return door.endpoint in self.awaited and door.endpoint.is_recorded_for(door.caller)
+
+    # Keeping each door as open or closed as its real port is.
+
+    def set_alive(self, process: ProcessId, is_alive: bool) -> None:
+        (self._alive.add if is_alive else self._alive.discard)(process)
+        for port in self._found.pop(process, {}).values():
+            self._remove(port)
+        for port in [each for each in self._ports.values() if each.endpoint.owner == process]:
+            self._look_at(port)
+
+    def set_awaited(self, endpoint: Endpoint, is_awaited: bool) -> None:
+        if is_awaited != (endpoint in self.awaited):
+            port = self._ports[endpoint]
+            self._look_at(port)
+            super().set_awaited(endpoint, is_awaited)
+            for door in port.doors:
+                self._update(door)
+
+    def is_closed(self, endpoint: Endpoint) -> bool:
+        return self._ports[endpoint].state != "open"
+
+    def tend(self) -> None:
+        real_s, closings = self.poller.real_s, self._clock.closed_listeners
+        if real_s >= self._next_look_s or closings != self._closings:
+            self._closings = closings
+            for port in [each for each in self._ports.values() if each.doors]:
+                self._look_at(port)
+            # With hundreds of ports, the looks must still take only a small share of the time.
+            self._next_look_s = real_s + max(_LOOK_EVERY_S, 100 * (self.poller.real_s - real_s))
+
+    def _look_at(self, port: _Port) -> None:
+        endpoint = port.endpoint
+        state: DoorState = "shut"
+        if endpoint.owner in self._alive:
+            inside = self._networks[endpoint.owner].inside
+            state = "open" if inside.has_listener((port.host, endpoint.real_port)) else "guarded"
+        if state != port.state:
+            has_closed, port.state = port.state == "open", state
+            for door in list(port.doors):
+                self._update(door)
+            if has_closed and not endpoint.channel:
+                self._find_undeclared(endpoint.owner)  # another process may want that port now
+
+    def _update(self, door: Door) -> None:
+        if not (port := self._ports.get(door.endpoint)):
+            return
+        was_guarded = door.state == "guarded"
+        door.set_state("open" if port.state == "guarded" and self._may_wait(door) else port.state)
+        if was_guarded and door.state != "guarded":
+            self._answer_bell(door.stack, unguarded=door)
+
+    def _answer_bell(self, stack: Stack, unguarded: Door | None = None) -> None:
+        """Answers the calls that a door has kept out. `unguarded` did so until just now."""
+        caller, bell = self._bells[stack]
+        rings = [(ring, self._door_for(stack, ring)) for ring in bell.rings()]
+        kept_out = [
+            (it, at) for it, at in rings if at and (at is unguarded or at.state == "guarded")
+        ]
+        for ring, door in kept_out:
+            if port := self._ports.get(door.endpoint):
+                port.host = ring.called[0]
+                self._look_at(port)
+            (bell.refuse if door.state == "guarded" else bell.repeat)(ring)
+        for called in {ring.called for ring, door in rings if not door}:
+            self._follow_stray(caller, stack, called)
+
+    def _door_for(self, stack: Stack, ring: Ring) -> Door | None:
+        host, number = ring.called
+        return self._doors.get((stack, ANY_HOST, number)) or self._doors.get((stack, host, number))
+
+    # The ports that the target does not declare.
+
+    def note_ready(self, process: ProcessId) -> None:
+        if process in self._alive:
+            self._find_undeclared(process)
+
+    def _find_undeclared(self, owner: ProcessId) -> None:
+        """Gives doors to the ports that this process has opened, and takes away the others'."""
+        inside, known = self._networks[owner].inside, self._found[owner]
+        ports = self._ports.values()
+        declared = {it.real_port for it in self.addresses.endpoints if it.owner == owner}
+        doors = {it.endpoint.real_port for it in ports for at in it.doors if at.stack is inside}
+        tcp = inside.waiting_ports(_TCP) - declared - doors
+        udp = inside.waiting_ports(_UDP) - declared - self._datagrams.ports_in(inside)
+        # A UDP socket that only sends cannot be told from a server, except by its port.
+        found = {(_TCP, it) for it in tcp} | {
+            (_UDP, it) for it in udp if it not in ephemeral_ports()
+        }
+        for gone in known.keys() - found:
+            self._remove(known.pop(gone))
+        for protocol, number in found - known.keys():
+            is_unique = number in self.addresses.unique_ports
+            endpoint = Endpoint(owner, "", LOOPBACK, number, number, ChannelSpec(), is_unique)
+            port = _Port(endpoint, (protocol,), LOOPBACK)
+            self._ports[endpoint] = known[protocol, number] = port
+            self._once_found.add((owner.machine, number))
+            self._look_at(port)
+            for caller in self._networks:
+                self._add_doors(port, caller)
+
+    def _remove(self, port: _Port) -> None:
+        del self._ports[port.endpoint]
+        while port.doors:
+            door = port.doors.pop()
+            self._doors.pop((door.stack, door.host, port.endpoint.real_port), None)
+            door.close()
+        while port.ways:
+            self._datagrams.shut(port.ways.pop())
+
+    def _listens(self, process: ProcessId, address: Address) -> bool:
+        inside = self._networks[process].inside
+        return (inside, ANY_HOST, address[1]) not in self._doors and inside.has_listener(address)
+
+    def _follow_stray(self, caller: ProcessId, stack: Stack, called: Address) -> None:
+        """Looks into a call for which there was no door. Unless it was to the caller itself, it was
+        refused, and that was wrong if somebody listens at that address in another network.
+        """
+        if self._listens(caller, called):
+            return
+        number = called[1]
+        listeners = sorted(each for each in self._alive if self._listens(each, called))
+        for each in listeners:
+            self._find_undeclared(each)
+        what = f'"{caller.name}" called port {number}'
+        if (stack, ANY_HOST, number) in self._doors or (stack, *called) in self._doors:
+            return  # it will get through if it tries again, as after any call that came too soon
+        if len(self._missed) >= _MOST_MISSED_CALLS:
+            return
+        # A call to its own machine may yet prove to be for a process there that was not up.
+        key = (caller.machine if stack is self._networks[caller].inside else None, number)
+        if listeners:
+            self._missed[key] = (
+                f'{what}, on which "{listeners[0].name}" of another machine listens, and was '
+                "refused (list that port under the process's `ports`)"
+            )
+        elif MACHINES_STACK.has_listener(called) and called[0].startswith("127."):
+            self._missed[key] = (
+                f"{what}, on which a program outside the run listens, and was refused (make that "
+                "a process of the target, or set WINNOW_NETWORK=shared)"
+            )
+
+    def missed_calls(self) -> list[str]:
+        for process in self._alive if self._missed.keys() - self._once_found else ():
+            self._find_undeclared(process)
+        return sorted({text for key, text in self._missed.items() if key not in self._once_found})
+
+    def unrecorded_pairs(self) -> Iterator[tuple[ProcessId, ProcessId]]:
+        return iter(self._unrecorded)
+
+    def close(self) -> None:
+        self._alive.clear()
+        for port in list(self._ports.values()):
+            self._remove(port)
+        self._datagrams.close()
+        for _, bell in self._bells.values():
+            self.poller.forget(bell.fileno())
+            bell.close()

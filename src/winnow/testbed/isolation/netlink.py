@@ -1,0 +1,112 @@
+"""The few netlink messages by which Winnow sets a network up, and asks what its sockets are doing.
+
+They are sent on sockets that the keeper has made, since Winnow itself is in another namespace. A
+library would open its own, and `ip` would cost a process for each step. See rtnetlink(7) and
+sock_diag(7).
+"""
+
+import os
+import socket
+import struct
+from typing import NamedTuple
+
+SOCK_DIAG = 4
+LOOPBACK_INDEX = 1
+
+Address = tuple[str, int]
+
+_HEADER = struct.Struct("=IHH8x")  # length, type and flags
+_REQUEST, _ACKNOWLEDGE, _DUMP, _CREATE = 0x1, 0x4, 0x300, 0x400
+_ERROR, _DONE = 2, 3
+_NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20, 24, 20
+_NAME, _LINK_INFO, _NAMESPACE, _KIND, _DATA, _PEER = 3, 18, 28, 1, 2, 1
+_LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
+_UP = 1
+_LOCAL_TABLE, _STATIC, _SCOPE_LINK, _SCOPE_HOST, _UNICAST, _LOCAL = 255, 4, 253, 254, 1, 2
+_ANY_STATE, _ANY_COOKIE = 0xFFFFFFFF, b"\xff" * 8
+# The state of a socket that waits for callers: TCP_LISTEN, and for UDP, TCP_CLOSE.
+_WAITING_STATES = {socket.IPPROTO_TCP: 1 << 10, socket.IPPROTO_UDP: 1 << 7}
+
+
+class SocketDetails(NamedTuple):
+    unread_bytes: int
+    inode: int
+
+
+def _ask(kernel: socket.socket, kind: int, flags: int, body: bytes) -> list[bytes]:
+    """Sends one request, and returns the bodies of the answers. The kernel answers at once."""
+    kernel.send(_HEADER.pack(_HEADER.size + len(body), kind, _REQUEST | flags) + body)
+    answers: list[bytes] = []
+    while True:
+        data, at = kernel.recv(1 << 15), 0
+        while at < len(data):
+            length, kind, _ = _HEADER.unpack_from(data, at)
+            if kind in (_ERROR, _DONE):
+                if code := -struct.unpack_from("=i", data, at + _HEADER.size)[0]:
+                    raise OSError(code, os.strerror(code))
+                return answers
+            answers.append(data[at + _HEADER.size : at + length])
+            at += length + -length % 4
+        if not flags:
+            return answers
+
+
+def _attribute(kind: int, value: bytes | int) -> bytes:
+    data = struct.pack("=I", value) if isinstance(value, int) else value
+    return struct.pack("=HH", 4 + len(data), kind) + data + bytes(-len(data) % 4)
+
+
+def _link(index: int, flags: int = 0) -> bytes:
+    return struct.pack("=4xiII", index, flags, flags)
+
+
+def bring_up(kernel: socket.socket, index: int) -> None:
+    _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, _link(index, _UP))
+
+
+def await_carrier(kernel: socket.socket, index: int) -> None:
+    """The kernel notices a little later that a link's other end is up, unless it is asked."""
+    _ask(kernel, _GET_LINK, 0, _link(index))
+
+
+def add_cable(kernel: socket.socket, index: int, name: str, far_namespace: int) -> None:
+    """Makes a veth pair. Both ends get this index and name, each in its own namespace."""
+    end = _link(index) + _attribute(_NAME, name.encode() + b"\0")
+    peer = _attribute(_PEER, end + _attribute(_NAMESPACE, far_namespace))
+    details = _attribute(_KIND, b"veth") + _attribute(_DATA, peer)
+    _ask(kernel, _NEW_LINK, _ACKNOWLEDGE | _CREATE, end + _attribute(_LINK_INFO, details))
+
+
+def add_address(kernel: socket.socket, index: int, host: str, prefix_bits: int) -> None:
+    head = struct.pack("=BB2xI", socket.AF_INET, prefix_bits, index)
+    address = _attribute(_LOCAL_ADDRESS, socket.inet_aton(host))
+    _ask(kernel, _NEW_ADDRESS, _ACKNOWLEDGE | _CREATE, head + address)
+
+
+def add_route(kernel: socket.socket, index: int, host: str, prefix_bits: int, is_own: bool) -> None:
+    """Says that these addresses are the namespace's own, or else that they lie beyond this link."""
+    scope, kind = (_SCOPE_HOST, _LOCAL) if is_own else (_SCOPE_LINK, _UNICAST)
+    head = struct.pack("=BB2x4B4x", socket.AF_INET, prefix_bits, _LOCAL_TABLE, _STATIC, scope, kind)
+    where = _attribute(_DESTINATION, socket.inet_aton(host)) + _attribute(_INTERFACE, index)
+    _ask(kernel, _NEW_ROUTE, _ACKNOWLEDGE | _CREATE, head + where)
+
+
+def find_socket(kernel: socket.socket, own: Address, peer: Address) -> SocketDetails:
+    """The TCP socket that would get a packet from `peer` to `own`. That is the listener if there is
+    no such connection. Raises FileNotFoundError if there is none.
+    """
+    query = struct.pack("=BB2xI", socket.AF_INET, socket.IPPROTO_TCP, _ANY_STATE)
+    hosts = socket.inet_aton(own[0]), socket.inet_aton(peer[0])
+    query += struct.pack(">HH16s16s4x", own[1], peer[1], *hosts) + _ANY_COOKIE
+    (answer,) = _ask(kernel, _SOCKETS_BY_FAMILY, 0, query)
+    return SocketDetails(*struct.unpack_from("=56xI8xI", answer))
+
+
+def waiting_ports(kernel: socket.socket, protocol: int) -> set[int]:
+    """The ports on which some socket of this protocol waits for callers."""
+    ports = set()
+    for family in (socket.AF_INET, socket.AF_INET6):
+        query = struct.pack("=BB2xI48x", family, protocol, _WAITING_STATES[protocol])
+        answers = _ask(kernel, _SOCKETS_BY_FAMILY, _DUMP, query)
+        ports |= {int.from_bytes(each[4:6]) for each in answers}
+    return ports
