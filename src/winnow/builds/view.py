@@ -73,6 +73,8 @@ class BuildView:
         namespace = self._namespace
         if not (namespace and os.path.isdir(working_tree)):  # noqa: PTH112 - it may be unreadable
             return
+        if real_path(working_tree) != working_tree:  # it is another machine's path
+            return
         paths = (
             path
             for each in set(needed)
@@ -82,6 +84,10 @@ class BuildView:
         kept = {working_tree.joinpath(*each.parts[:1]) for each in inside}
         if working_tree in kept or not all(map(os.path.isdir, kept)):
             return
+        with suppress(OSError):  # the run then goes on as it would with no namespace
+            self._show_only(namespace, working_tree, kept)
+
+    def _show_only(self, namespace: MountNamespace, working_tree: Path, kept: set[Path]) -> None:
         stand_in = self._runs_folder / "working-tree"
         stand_in.mkdir()
         namespace.mount("tmpfs", stand_in, "tmpfs", 0, "mode=755")

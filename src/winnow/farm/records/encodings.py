@@ -13,13 +13,29 @@ from winnow.trace.hashing import blob_id
 
 
 async def holds_the_same(blobs: Blobs, earlier: str, wanted: str, shape: type) -> bool:
-    """Whether the blob `earlier` would have the id `wanted`, if this release had encoded it."""
+    """Whether the blobs differ only in their encoding, or in where their target was read from."""
 
-    def id_now(data: bytes) -> str:
-        return blob_id(msgspec.msgpack.encode(msgspec.msgpack.decode(data, type=shape)))
+    async def id_now(blob: str) -> str:
+        return await asyncio.to_thread(_id_of_content, await blobs.get(blob), shape)
 
     if earlier == wanted:
         return True
     with suppress(NoSuchBlobError, DamagedError, msgspec.DecodeError):
-        return await asyncio.to_thread(id_now, await blobs.get(earlier)) == wanted
+        return bool(wanted) and await id_now(earlier) == await id_now(wanted)
     return False
+
+
+def _id_of_content(data: bytes, shape: type) -> str:
+    record: object = msgspec.msgpack.decode(data, type=shape)
+    return blob_id(msgspec.msgpack.encode(_without_working_tree(record)))
+
+
+def _without_working_tree(value: object) -> object:
+    if not isinstance(value, msgspec.Struct):
+        return value
+    fields = msgspec.structs.asdict(value).items()
+    return {
+        name: _without_working_tree(each)
+        for name, each in fields
+        if name != "working_tree" and each is not msgspec.UNSET
+    }
