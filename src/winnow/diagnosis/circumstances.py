@@ -37,11 +37,23 @@ def circumstances_of(
     found = {effect for burst in bursts for effect in _effects_in(chronicle, burst)}
     if any(takeover in burst for burst in bursts for takeover in chronicle.takeovers):
         found.add("takeover")
+    for step in _changes_beside(chronicle, bursts, news) if news else ():
+        found.add("same-thing-changing" if step in history else "other-thing-changing")
+    return frozenset(found)
+
+
+def is_a_quick_return(chronicle: Chronicle, news: Step) -> bool:
+    """Whether the only change beside this one is the failure that it ends, as in a reboot."""
+    beside = _changes_beside(chronicle, [chronicle.burst_around(news.position)], news)
+    changes = [(each.line.do, subject_of(each.line)) for each in beside]
+    return changes == [(FAILURE_OF.get(news.line.do), subject_of(news.line))]
+
+
+def _changes_beside(chronicle: Chronicle, bursts: Sequence[range], news: Step) -> Iterator[Step]:
     for step in chronicle.changes:
         is_near = step is not news and any(step.position in burst for burst in bursts)
-        if news and is_near and not chronicle.has_rested(*sorted((step.position, news.position))):
-            found.add("same-thing-changing" if step in history else "other-thing-changing")
-    return frozenset(found)
+        if is_near and not chronicle.has_rested(*sorted((step.position, news.position))):
+            yield step
 
 
 def all_effects_in(chronicle: Chronicle) -> frozenset[Circumstance]:

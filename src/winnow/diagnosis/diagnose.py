@@ -24,7 +24,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from winnow.diagnosis.chronicle import Chronicle, Step
-from winnow.diagnosis.circumstances import all_effects_in, circumstances_of
+from winnow.diagnosis.circumstances import all_effects_in, circumstances_of, is_a_quick_return
 from winnow.diagnosis.record import FIRST_GUESS, Circumstance, Course, Diagnosis
 from winnow.diagnosis.route import onset_of
 from winnow.diagnosis.stack import stack_of
@@ -32,7 +32,6 @@ from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import exact_kind_of, touched_by
 from winnow.trace.scenarios.openflow_types import full_type_of
-from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Witness
 
 _DEAD = ("dead-link", "dead-switch")
@@ -67,13 +66,16 @@ def diagnose(trace: Trace) -> Diagnosis | None:
     news = harm.news
     moments = [step.position for step in (news, *history[-1:]) if step]
     moments.append(len(trace.records) - 1 if harm.onset is None else harm.onset)
-    is_crash = violation.invariant in AT_ONCE  # nothing shows which change caused a crash
+    # Nothing shows which change caused a crash, or a line in the log.
+    is_crash = violation.invariant == "crash" or witness.kind in ("uncaught", "forbidden-line")
     found = circumstances_of(chronicle, moments, None if is_crash else news, history)
     # A write may be a timer's that fell into the answer by chance, unless a race explains it.
     is_race = harm.course == "answered-wrongly" and "same-thing-changing" in found
     last_own = news if news in history else next(reversed(history), None)
     said, is_at_once = _said_of(chronicle, subject, last_own) if subject else (None, None)
     processes = {step.line.process for step in chronicle.steps}
+    # A certificate repeats the diagnoses of its logs, so those of older ones must not change.
+    may_add = trace.header.follows_real_frames
     return Diagnosis(
         invariant=violation.invariant,
         harm=manner_of(witness) if subject else witness.place or witness.kind,
@@ -90,6 +92,7 @@ def diagnose(trace: Trace) -> Diagnosis | None:
         said=said,
         is_said_at_once=is_at_once,
         stack=tuple(stack_of(trace)),
+        is_a_quick_return=bool(news and may_add and is_a_quick_return(chronicle, news)),
     )
 
 

@@ -75,6 +75,8 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     # had finished.
     is_amid_writes: bool = False
     stack: tuple[str, ...] = ()  # of a crash, the innermost frame last
+    # The other change among its circumstances is only the failure that the news has ended.
+    is_a_quick_return: bool = False
 
     @property
     def timing(self) -> str:

@@ -67,6 +67,8 @@ def sentence_of(diagnosis: Diagnosis) -> str:
     """
     is_implied = diagnosis.news.startswith("switch") and diagnosis.invariant not in AT_ONCE
     found = [each for each in _CIRCUMSTANCES if each in diagnosis.circumstances]
+    if diagnosis.is_a_quick_return and "other-thing-changing" in found:
+        found.remove("other-thing-changing")
     telling = (each for each in found if each != "reconnection" or not is_implied)
     when = next((_CIRCUMSTANCES[each] for each in telling), "")
     is_hurried = when == _CIRCUMSTANCES["same-thing-changing"]

@@ -609,6 +609,11 @@ class Testbed(Deployment):
             for each in self._state_invariants
             if not each.has_had_a_value
         ]
+        if self.checker.lacks_real_frames:
+            idle.append(
+                "every frame would go to the controller, so `blackhole` has seen none arrive (add "
+                "`host-send` inputs)"
+            )
         doubts = {log.doubt for member in self.supervisor.members for log in member._logs} - {""}
         others = (*self.proxy.complaints(), *self.network.warnings, *sorted(doubts))
         return (*self.recording.warnings, *others, *idle)

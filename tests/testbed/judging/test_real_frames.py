@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.judging.bridges import CHANGE, REBOOT, SEND, SETTLE, TREE, bridge, fault_of, run
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.wording import sentence_of
 from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace
 from winnow.trace.topologies.topology import Link
@@ -19,6 +21,8 @@ DESIGNS = ["by-routes", "by-copies", "by-ports", "by-packet-outs", "hop-by-hop"]
 def test_an_empty_switch_is_blamed_however_the_others_forward(tmp_path: Path, design: str) -> None:
     target = bridge("blackhole", FORWARDS=design, BUG="forgets-reboots")
     assert fault_of(run(tmp_path, target, *REBOOT, SEND)) == ("blackhole", "no-entry", "switch 1")
+    diagnosis = diagnose(read_trace(tmp_path / "run.trace"))
+    assert diagnosis and "another change" not in sentence_of(diagnosis)
 
 
 @pytest.mark.parametrize("design", DESIGNS)
@@ -118,3 +122,25 @@ def test_invariants_with_no_hosts_to_judge_are_named(
     topology = replace(TREE, hosts=TREE.hosts[:hosts])
     summary = run(tmp_path, bridge("loop", "isolation", "blackhole"), CHANGE, topology=topology)
     assert set(summary.idle_invariants) == idle
+
+
+def test_isolation_by_itself_has_nothing_to_judge_in_one_tenant(tmp_path: Path) -> None:
+    summary = run(
+        tmp_path, bridge("isolation"), CHANGE, topology=replace(TREE, hosts=TREE.hosts[::2])
+    )
+    assert summary.idle_invariants == ("isolation",)
+
+
+@pytest.mark.parametrize(
+    ("design", "line", "is_warned_of"),
+    [
+        ("by-packet-outs", CHANGE, True),
+        ("by-packet-outs", SEND, False),
+        ("by-routes", CHANGE, False),
+    ],
+)
+def test_a_run_says_so_if_only_a_real_frame_could_have_shown_a_blackhole(
+    tmp_path: Path, design: str, line: object, is_warned_of: bool
+) -> None:
+    warnings = run(tmp_path, bridge("blackhole", FORWARDS=design), line).warnings
+    assert any("host-send" in each for each in warnings) == is_warned_of

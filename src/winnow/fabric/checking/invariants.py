@@ -10,7 +10,7 @@ from winnow.fabric.checking.paths import Misdelivery
 from winnow.fabric.network import Network
 from winnow.fabric.view import NetworkView
 from winnow.trace.errors import InvariantError
-from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
+from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC, Expectation
 from winnow.trace.targets.target import INVARIANTS
 from winnow.trace.violation import Violation, Witness
 
@@ -50,7 +50,8 @@ class Checker:
         self._network = network
         self._names = [*(name for name in INVARIANTS if name in names), *custom]
         self._custom = custom
-        self._has_required_a_delivery = False  # inputs may change the rules as the run goes on
+        self._expectations: set[Expectation] = set()  # so far, since inputs may change the rules
+        self._has_seen_a_delivery = False
         self._judged_revision = -1
         self._violation: Violation | None = None
 
@@ -59,6 +60,7 @@ class Checker:
         if self._judged_revision != self._network.revision:
             self._violation = self._judge()
             self._judged_revision = self._network.revision
+            self._has_seen_a_delivery |= self._network.paths.delivered > 0
         return self._violation
 
     def judges(self, name: str) -> bool:
@@ -67,15 +69,16 @@ class Checker:
     def idle_invariants(self) -> list[str]:
         """The built-in invariants that no controller could break in this network.
 
-        That leaves out `isolation` among several hosts that may all reach each other, since it is
-        among the defaults and most networks have one tenant.
+        `isolation` is among the defaults, and most networks have one tenant. So it is not named for
+        that if `blackhole` is there to judge those hosts.
         """
-        hosts = self._network.wiring.hosts
+        self._note_expectations()
+        has_pairs = len(self._network.wiring.hosts) > 1
         has_work = {
             "one-master": bool(self._network.switches),
-            "loop": len(hosts) > 1,
-            "isolation": len(hosts) > 1,
-            "blackhole": self._has_required_a_delivery or self._network.reachability.requires_any,
+            "loop": has_pairs,
+            "isolation": "block" in self._expectations or (has_pairs and self.judges("blackhole")),
+            "blackhole": "reach" in self._expectations,
         }
         return [name for name in self._names if not has_work.get(name, True)]
 
@@ -84,8 +87,18 @@ class Checker:
         self._names = [each for each in self._names if each == name]
         self._judged_revision = -1
 
+    @property
+    def lacks_real_frames(self) -> bool:
+        """Whether `blackhole` has held only because every frame would go to the controller."""
+        has_evidence = self._has_seen_a_delivery or self._network.real_frames.were_any_sent
+        is_at_stake = self.judges("blackhole") and "reach" in self._expectations
+        return is_at_stake and not (has_evidence or self._violation)
+
+    def _note_expectations(self) -> None:
+        self._expectations |= self._network.reachability.expectations
+
     def _judge(self) -> Violation | None:
-        self._has_required_a_delivery |= self._network.reachability.requires_any
+        self._note_expectations()
         for name in self._names:
             if witnesses := self._witnesses_against(name):
                 return Violation(name, witnesses)

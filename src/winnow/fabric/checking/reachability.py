@@ -41,10 +41,14 @@ class Reachability:
         return expectation
 
     @cached_property
-    def requires_any(self) -> bool:
-        """Whether some frame must reach some host."""
-        pairs = permutations(self._wiring.hosts, 2)
-        return any(self.expected(*pair, kind) == "reach" for pair in pairs for kind in self.traffic)
+    def expectations(self) -> set[Expectation]:
+        """Whether some frame must "reach" a host, and whether one must be kept from it: "block"."""
+        found: set[Expectation] = set()
+        for pair in permutations(self._wiring.hosts, 2):
+            found.update(self.expected(*pair, kind) for kind in self.traffic)
+            if found >= {"reach", "block"}:
+                break
+        return found
 
     def may_overhear(self, sender: str, addressee: str, traffic: str, bystander: str) -> bool:
         """Whether a copy of a frame may reach `bystander`, who is not of the sender's tenant."""

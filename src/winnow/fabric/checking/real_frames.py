@@ -38,6 +38,10 @@ class RealFrames:
         self.strays: dict[tuple[HostFlow, str], None] = {}
         self.packet_ins = 0  # how often a switch has handed such a frame to the controller
 
+    @property
+    def were_any_sent(self) -> bool:
+        return bool(self._flows)
+
     def send(self, flow: HostFlow) -> Frame:
         """Returns the frame to send, which is awaited from now on."""
         names = flow.sender, flow.addressee, flow.traffic

@@ -18,7 +18,7 @@ _DEATHS = (
     r"Exception ignored in thread started by",  # `_thread`
     r"Process [\w:-]{1,200}:$",  # `multiprocessing`, if a traceback follows
     r"Task exception was never retrieved",  # asyncio
-    r"Exception in callback [\w.<>]{1,200}\(",
+    r"Exception in callback (?:<|[\w.<>]{1,200}\()",
     r"Unhandled exception in client_connected_cb",
     r"Fatal error: protocol\.\w{1,20}\(\) call failed",
     r"hub: uncaught exception: ",  # Ryu and os-ken
