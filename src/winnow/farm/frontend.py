@@ -397,7 +397,13 @@ class Frontend:
 
     async def _as_before(self, earlier: str, blob: str, shape: type) -> str:
         """The blob that a key's first request has named, if only its encoding differs."""
-        return earlier if await holds_the_same(self._storage.blobs, earlier, blob, shape) else blob
+        blobs = self._storage.blobs
+        with suppress(store.NoSuchBlobError):
+            if earlier != blob and await holds_the_same(
+                blobs, earlier, await blobs.get(blob), shape
+            ):
+                return earlier
+        return blob
 
     async def _put(self, data: bytes | Path) -> str:
         with _nothing_changed():

@@ -177,7 +177,7 @@ class Nights:
                 break
             if job.is_open or (job.night and job.night.runs):
                 for name, earlier in job.night.plans.items() if job.night else ():
-                    if await holds_the_same(blobs, earlier, plans.get(name, ""), CampaignPlan):
+                    if await holds_the_same(blobs, earlier, packed.get(name, b""), CampaignPlan):
                         plans[name] = earlier
                 return await self._judge_again(_if_it_is(wanted, plans, job), wanted.terms)
         kinds = [  # of each topology, since this refuses one on which no fault is possible

@@ -16,8 +16,8 @@ def test_a_request_is_the_same_from_another_checkout(first_from: bytes | UnsetTy
     async def is_same(again: Target) -> bool:
         blobs = MemoryStorage().blobs
         both = (replace(toy(), working_tree=first_from), replace(again, working_tree=b"/builds/2"))
-        earlier, wanted = [await blobs.put(msgpack.encode(CampaignPlan(it, RING))) for it in both]
-        return await holds_the_same(blobs, earlier, wanted, CampaignPlan)
+        earlier, wanted = [msgpack.encode(CampaignPlan(it, RING)) for it in both]
+        return await holds_the_same(blobs, await blobs.put(earlier), wanted, CampaignPlan)
 
     assert asyncio.run(is_same(toy()))
     assert not asyncio.run(is_same(toy(MODE="other")))

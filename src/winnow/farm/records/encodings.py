@@ -12,16 +12,14 @@ from winnow.farm.store.interface import Blobs, DamagedError, NoSuchBlobError
 from winnow.trace.hashing import blob_id
 
 
-async def holds_the_same(blobs: Blobs, earlier: str, wanted: str, shape: type) -> bool:
+async def holds_the_same(blobs: Blobs, earlier: str, wanted: bytes, shape: type) -> bool:
     """Whether the blobs differ only in their encoding, or in where their target was read from."""
-
-    async def id_now(blob: str) -> str:
-        return await asyncio.to_thread(_id_of_content, await blobs.get(blob), shape)
-
-    if earlier == wanted:
+    if earlier == await asyncio.to_thread(blob_id, wanted):
         return True
     with suppress(NoSuchBlobError, DamagedError, msgspec.DecodeError):
-        return bool(wanted) and await id_now(earlier) == await id_now(wanted)
+        both = (await blobs.get(earlier), wanted)
+        one, other = [await asyncio.to_thread(_id_of_content, each, shape) for each in both]
+        return one == other
     return False
 
 
