@@ -28,6 +28,7 @@ from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace, parse_cover
+from winnow.trace.outcome import CLEAN, OutcomeTally
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, Witness
@@ -78,11 +79,16 @@ class StandinPerformer:
     ) -> None:
         """The workers of one process share `known`, which holds each trace's planted bug."""
         self.warm_job: str | None = None
+        self.runs_so_far: OutcomeTally | None = None
+        self.is_healthy = True
         self._blobs = blobs
         self._chance = chance
         self._known = known
         self._watch = watch
         self._campaign_s = campaign_s
+
+    async def check_health(self) -> None:
+        self.is_healthy = True
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         match task.work:
@@ -105,7 +111,7 @@ class StandinPerformer:
                 lesson = ShiftCounts(task.job, knowledge, runs=1, seconds=seconds)
                 log = await self._blobs.put(_clean_log(0, None)) if task.work.is_one_run else None
                 saved = await self._blobs.put(pack(lesson))
-                return messages.Fuzzed(0, lesson=saved, clean_runs=1, log=log)
+                return messages.Fuzzed(0, lesson=saved, outcomes=OutcomeTally.of([CLEAN]), log=log)
             case messages.Fuzz(campaign):
                 self.warm_job = None
                 await asyncio.sleep(self._campaign_s)

@@ -11,7 +11,6 @@ from winnow.night.shift import Shift
 from winnow.testbed.errors import StartError
 from winnow.testbed.run import Run
 from winnow.testbed.settling.strain import Strain
-from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_trace
 from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.targets.target import TargetFile
@@ -46,8 +45,9 @@ def test_a_violation_before_the_first_input_ends_the_shift(tmp_path: Path) -> No
 
 def test_a_controller_that_cannot_start_is_a_complaint_and_no_clean_shift(tmp_path: Path) -> None:
     target = replace(TRUSTING, command=("sh", "-c", "echo no licence; exit 2"))
-    with pytest.raises(BadInputError, match="no licence"):
-        list(Shift(target, generate("ring:4"), 300, 60, Knowledge()).work(1, tmp_path / "run"))
+    shift = Shift(target, generate("ring:4"), 300, 60, Knowledge())
+    assert list(shift.work(1, tmp_path / "run")) == [None]
+    assert not shift.counts.runs and "no licence" in shift.counts.why_unjudged
 
 
 def test_a_nights_run_is_watched_until_grace_is_over(tmp_path: Path) -> None:
@@ -73,10 +73,9 @@ def test_one_start_that_fails_among_many_is_counted_against_the_controller(tmp_p
     shift = Shift(target, generate("ring:4"), 100, 3600, Knowledge())
     assert list(islice(shift.work(1, tmp_path / "run"), 4)) == [None] * 4
     assert shift.counts.unfinished == 1 and "a race at the start" in shift.counts.why_unfinished
-    assert shift.counts.unfinished_at_start == 1
 
 
-def test_so_is_an_exit_at_the_start_on_a_busy_machine(
+def test_an_exit_at_the_start_counts_against_the_controller_on_a_busy_machine_too(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(Strain, "trouble", Trouble(Reason.OVERLOADED, "the machine is overloaded"))
@@ -96,4 +95,4 @@ def test_a_replica_that_cannot_start_again_in_mid_run_has_not_failed_at_the_star
     monkeypatch.setattr(Strain, "trouble", None)
     shift = Shift(TRUSTING, generate("ring:4"), 10**6, 0, Knowledge())
     assert list(shift.work(1, tmp_path / "run")) == [None]
-    assert (shift.counts.unfinished, shift.counts.unfinished_at_start) == (1, 0)
+    assert (shift.counts.unfinished, shift.latest.outcome.is_at_start) == (1, False)

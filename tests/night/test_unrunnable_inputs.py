@@ -1,6 +1,7 @@
 """Fuzzing proves nothing of an input whose command could never be run."""
 
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -23,14 +24,16 @@ from winnow.trace.topologies.topology_file import load_topology
 RING = load_topology("ring:4")
 
 
-def _target(folder: Path, *command: str) -> Target:
+def _target(folder: Path, *command: str, **settings: Any) -> Target:
     toy = load_target(toy_target(folder / "toy"))
     weights = {**toy.fuzz_weights, "invoke": 1000.0}
-    return replace(toy, inputs=(DeclaredInput("deny", command),), fuzz_weights=weights)
+    return replace(toy, inputs=(DeclaredInput("deny", command, **settings),), fuzz_weights=weights)
 
 
-def _counts(folder: Path, *command: str) -> ShiftCounts:
-    shift = Shift(_target(folder, *command), RING, 100, 3600, Knowledge(), is_one_run=True)
+def _counts(folder: Path, *command: str, **settings: Any) -> ShiftCounts:
+    shift = Shift(
+        _target(folder, *command, **settings), RING, 100, 3600, Knowledge(), is_one_run=True
+    )
     assert list(shift.work(1, folder / "run")) == [None]
     return replace(SOUND, commands=shift.counts.commands)  # however busy this machine is
 
@@ -43,8 +46,8 @@ def test_a_night_is_not_clean_if_an_inputs_program_is_on_no_worker(tmp_path: Pat
     assert not complaints_about(report_of(lacking, sound, lacking))
 
 
-def test_an_input_that_is_always_refused_only_gets_a_remark(tmp_path: Path) -> None:
-    report = report_of(_counts(tmp_path, "false"))
+def test_a_refusable_input_that_is_always_refused_only_gets_a_remark(tmp_path: Path) -> None:
+    report = report_of(_counts(tmp_path, "false", refusable=True))
     assert not complaints_about(report)
     assert 'The command of invoke "deny" failed every time.' in remarks_on(report)
 
@@ -64,9 +67,8 @@ def test_a_campaign_is_not_clean_on_a_worker_that_lacks_the_program(
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     plan = CampaignPlan(_target(tmp_path, "no-such-program"), RING)
     answer = child.Child(tmp_path)._answer(RunFuzzer(plan, 1, 100))
-    assert answer.unjudged or "could not be run" in (answer.complaint or "")
+    assert answer.outcome.detail or "could not be run" in (answer.complaint or "")
 
 
-@pytest.mark.xfail(strict=True, reason="that looks like an input which the controller refuses")
-def test_nor_if_a_script_hides_that_its_program_is_missing(tmp_path: Path) -> None:
+def test_a_night_is_not_clean_if_a_script_hides_that_its_program_is_missing(tmp_path: Path) -> None:
     assert complaints_about(report_of(_counts(tmp_path, "sh", "-c", "no-such-program || exit 1")))

@@ -173,6 +173,8 @@ class Frontend:
         await self._register(data, cover, trace, by)
         with _partly_done():
             await self._catalog.create(job)
+            if run and not run.is_open:
+                await self._catalog.update(campaign, lambda ended: ended.with_late_failure(job))
         return Receipt(trace, job.job)
 
     async def note_turned_away(self, campaign: str, trace: str) -> None:

@@ -12,7 +12,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.outcome import OutcomeTally, Reason, Verdict, verdict_of
 from winnow.trace.targets.build import Build
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import AT_ONCE, Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 from winnow.trace.words import counted
@@ -80,18 +80,6 @@ _LONGEST_DOUBT = 200
 # "suspected" of a failure whose trace says that it is in doubt, while no replay has failed. A pause
 # is "blamed" once a search has tried the whole trace in vain, and all its replays were clean.
 Freeze = Literal["", "suspected", "blamed"]
-
-
-class HeldRun(Struct, frozen=True):
-    """A campaign's run that had no verdict from its start, perhaps because its machine is sick."""
-
-    machine: str
-    why: str
-    events: int = 0
-    lesson: str | None = None  # as in Job
-    unjudged_runs: int = 0
-    retries: int = 0  # on that machine, none of which came to a verdict
-    worker: str = ""  # which makes the retries while it is there, since it alone may be sick
 
 
 class JobVerdict(Struct, frozen=True):
@@ -211,8 +199,7 @@ class Job(Struct, frozen=True, kw_only=True):
     set_aside: str = ""  # why its search was interrupted to let others by, if it ever was
     owner: str | None = None  # the coordinator that is at work on it
     tenure: int = 0  # how many times a coordinator has taken it
-    # These two are of a night's campaign: its runs that had no verdict, and how often it was begun
-    # again because its worker or its coordinator was lost before it had reported.
+    # Of a campaign's runs: those that had no verdict, and those lost with a worker or coordinator.
     unjudged_runs: int = 0
     lost_reports: int = 0
     # It is not certified: it came back while idle time was skipped, and never in real time.
@@ -221,8 +208,6 @@ class Job(Struct, frozen=True, kw_only=True):
     recording_doubt: str = ""  # how its machine may have caused the recorded failure
     was_frozen: bool = False  # that machine even stood still
     other_violations: str = ""  # as in `Finished`, at the end of its search
-    fuzzed_on: str = ""  # the machine whose report ended a campaign
-    held_runs: tuple[HeldRun, ...] = ()  # of a campaign, at most one for each machine
     has_turned_away: bool = False  # the farm did not take a trace that this campaign found
     turned_away: tuple[str, ...] = ()  # the latest of the traces that a coordinator did not take
     outcomes: OutcomeTally | None = None  # of a campaign's runs, as its workers reported them
@@ -298,6 +283,21 @@ class Job(Struct, frozen=True, kw_only=True):
         state: State = "duplicate" if like else "not-certified"
         return replace(self, state=state, reason=reason, duplicate_of=like, ended_unix_s=now_unix_s)
 
+    def with_late_failure(self, found: "Job") -> "Job":
+        """The record of this ended campaign, once a worker that was cut off has handed in the
+        failure `found` after all. A night looks after the late failures of its own jobs.
+        """
+        if self.campaign is None or self.part_of or self.found_job:
+            return self
+        return replace(
+            self,
+            reason=f"{found.invariant} was violated in a run whose worker came back after the end",
+            trace=found.trace,
+            invariant=found.invariant,
+            found_job=found.job,
+            verdict=JobVerdict.of(verdict_of(Reason.VIOLATION)),
+        )
+
     def standing(self) -> str:
         """A sentence for the user on why this job is waiting, or why it went before others.
 
@@ -310,7 +310,7 @@ class Job(Struct, frozen=True, kw_only=True):
         if self.set_aside:
             return f"it has been set aside: {self.set_aside}"
         if self.needs_no_search:
-            return "it waits for the results of failures that look like it"
+            return "it waits for a worker"
         return "it waits for a place among the active jobs"
 
     def describe_lead(self) -> str:
@@ -371,7 +371,7 @@ def group_of(target_name: str, violation: Violation) -> str:
     witness = violation.witnesses[0]
     # The `place` of a crash is its error message, and that of a user's own invariant is its
     # complaint, each with any numbers left out.
-    has_words = violation.invariant == "crash" or witness.kind in ("custom", "command")
+    has_words = violation.invariant in AT_ONCE or witness.kind in ("custom", "command")
     error = witness.place if has_words else ""
     return _short_hash(target_name, violation.invariant, witness.kind, error)
 

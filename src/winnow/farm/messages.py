@@ -17,11 +17,12 @@ from typing import Annotated, Literal
 
 import msgspec
 import zstandard
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import force_setattr
 
 from winnow.diagnosis.record import Diagnosis
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
+from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, Receipt
 from winnow.farm.store.interface import MAX_APPEND_BYTES
 from winnow.minimize.entries import Certificate
@@ -29,10 +30,11 @@ from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import is_blob_id
+from winnow.trace.outcome import OutcomeTally, Reason
 
 # Raise this for any change after which an old worker would misread a task, or would answer or check
 # it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
-WORKER_PROTOCOL = 3
+WORKER_PROTOCOL = 4
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
@@ -203,6 +205,8 @@ class Fuzz(_Tagged, frozen=True):
     book: str | None = None
     seconds: float = 0.0
     is_one_run: bool = True  # if so, the run hands in its trace even if it is clean
+    control: str | None = None  # the plan of another build of this controller, which starts
+    usual_limits: JobLimits | None = None  # a run that passes lower ones is lost
 
 
 Work = Survey | Replay | Assemble | Audit | Fuzz
@@ -259,16 +263,28 @@ class Fuzzed(_Tagged, frozen=True):
     invariant: str | None = None
     receipt: Receipt | None = None
     lesson: BlobId | None = None  # what a night's campaign has counted
-    clean_runs: Annotated[int, Meta(ge=0, le=10**9)] = 0  # of a night's campaign
-    unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
-    log: BlobId | None = None  # the trace of a single run that was clean
-    unjudged_runs: Annotated[int, Meta(ge=0, le=10**9)] = 0  # of a night's campaign
+    outcomes: OutcomeTally = field(default_factory=OutcomeTally)  # of all the task's runs
+    log: BlobId | None = None  # the trace of a single clean run, or of a run that went wrong
+    is_cut_short: bool = False  # the worker was told to stop, or could not go on
     is_undelivered: bool = False  # a failing trace is still in its worker's outbox
     is_in_doubt: bool = False  # the failing trace says that its machine may have caused it
 
     @property
     def is_clean(self) -> bool:
-        return self.receipt is None and not self.unjudged
+        """Whether none of its runs may speak against the build."""
+        has_failure = self.receipt or self.is_undelivered
+        return not (has_failure or self.outcomes.count("violated", "unknown"))
+
+    @property
+    def unjudged(self) -> str:
+        return complaint_in(self.outcomes)
+
+
+def complaint_in(runs: OutcomeTally) -> str:
+    """What went wrong in one of these runs that is neither lost nor a violation, if any."""
+    unknown = (reason for reason in runs.runs if reason.ending == "unknown")
+    reasons = (each for each in (Reason.BUILD_AT_FAULT, *unknown) if runs.runs.get(each))
+    return next((runs.examples.get(each) or each.value for each in reasons), "")
 
 
 class Failed(_Tagged, frozen=True):
@@ -276,7 +292,9 @@ class Failed(_Tagged, frozen=True):
     # "task" if the job may be at fault, "worker" if the worker is, and "blob" if no store in reach
     # has a good copy of a file that the task needs.
     blame: Literal["task", "worker", "blob"]
-    may_be_a_bug: bool = False  # of the controller's, which trying again could hide
+    # No build of the controller starts on this worker, which is otherwise healthy.
+    is_failed_start: bool = False
+    trace: BlobId | None = None  # of that start
 
     def __post_init__(self) -> None:
         force_setattr(self, "reason", shortened(self.reason))
@@ -327,6 +345,8 @@ class Call(_Tagged, frozen=True):
     is_cut_off: bool = False  # it rests because the stores' blobs are out of its reach
     spent_s: dict[Activity, float] = {}  # since its last call
     protocol: int = 0  # the first releases did not say
+    runs: OutcomeTally | None = None  # those so far, if its task is to fuzz
+    limits: JobLimits | None = None  # that it sets for a job
 
     @property
     def is_suspect(self) -> bool:

@@ -55,10 +55,7 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
     if job.night.events:
         idle = coverage.idle_invariants
         complaints += [f'The invariant "{name}" had nothing to judge in any run.' for name in idle]
-    complaints += [
-        f"The command of {name} could not be run, so that input was never tried."
-        for name in coverage.unrunnable_inputs
-    ]
+    complaints += [f"An input was never tried, since {why}." for why in coverage.untried]
     if report.missing_failures:
         complaints.append(f"The farm lacks {counted(report.missing_failures, 'failing trace')}.")
     failed = (f"{counted(times, 'campaign')} failed: {why}" for why, times in report.setbacks)
@@ -100,7 +97,7 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
 def _about_a_topology(share: TopologyShare, night: Night) -> Iterator[str]:
     if not share.runs:
         yield f"No run on {share.topology} came to a verdict."
-    elif share.unjudged - share.excused >= share.runs:
+    elif share.unjudged >= share.runs:
         yield f"Half of the runs on {share.topology}, or more, came to no verdict."
     elif night.events and share.without_input >= share.runs:
         yield (

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from winnow.farm.api.shapes import NightReport
 from winnow.farm.jobs import Job
+from winnow.farm.messages import complaint_in
 from winnow.farm.night_verdict import judge_night
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.run_tally import RunTally, tally_runs
@@ -29,15 +30,15 @@ def report_on(
     known = sorter.bugs(job.submitted_unix_s)
     shifts = list(catalog.jobs(part_of=job.job, kind="campaign"))
     tally = tally_runs(catalog, shifts)
-    outcomes = _outcomes_of(shifts, coverage, tally)
-    failed = [it.reason for it in shifts if it.state == "failed" and not it.unjudged_runs]
-    held = (run for it in shifts if it.state != "failed" for run in it.held_runs)
-    failed += (f"no verdict: {run.why}" for run in held if run.retries < 3 and not job.is_open)
+    outcomes = _outcomes_of(shifts, coverage, tally, not job.is_open)
+    failed = (it.reason for it in shifts if it.state == "failed" and not _has_a_run_to_blame(it))
     is_timed = job.night.most_campaigns is None
     at_work = [it for it in shifts if it.state == "done" or it.judged_s]
     at_work += filter(None, map(catalog.get, sorter.searched_among(found)))
     at_fault = [it for it in shifts if it.outcomes and Reason.BUILD_AT_FAULT in it.outcomes.runs]
-    spent_s = sum(it.worker_s for it in shifts)
+    spent_s = sum(max(it.worker_s, it.judged_s) for it in shifts if is_timed)
+    reported = (it.outcomes.runs.get(Reason.VIOLATION, 0) for it in shifts if it.outcomes)
+    counted_failures = max(counted_failures, sum(reported))
     judged_s = sum(it.judged_s for it in shifts) or (coverage.fuzzing_s if coverage.runs else 0)
     report = NightReport(
         job,
@@ -103,17 +104,21 @@ def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], catalog: Cat
     return [replace(bug, state="new") if is_unreported(bug) else bug for bug in bugs]
 
 
-def _outcomes_of(shifts: list[Job], coverage: Coverage, tally: RunTally) -> OutcomeTally:
+def _outcomes_of(
+    shifts: list[Job], coverage: Coverage, tally: RunTally, has_ended: bool
+) -> OutcomeTally:
     outcomes = OutcomeTally()
     for shift in shifts:
         outcomes.absorb(shift.outcomes or OutcomeTally())
+        if shift.outcomes and has_ended and shift.state in ("running", "cancelled"):
+            outcomes.add(RunOutcome(Reason.CANCELLED, "the night ended before it did"))
     if not any(shift.outcomes for shift in shifts):
         # The records of an earlier release have no reasons, but its totals tell these two apart.
         outcomes.add(RunOutcome(Reason.UNEXPLAINED, coverage.why_unfinished), coverage.unfinished)
         spoilt = RunOutcome(Reason.OVERLOADED, coverage.why_unjudged)
         outcomes.add(
             spoilt,
-            coverage.unjudged - coverage.unfinished - sum(it.excused for it in coverage.topologies),
+            coverage.unjudged - coverage.unfinished,
         )
     # The traces that were saved say how many runs failed, whatever became of the workers' reports.
     outcomes.runs.pop(Reason.VIOLATION, None)
@@ -121,6 +126,11 @@ def _outcomes_of(shifts: list[Job], coverage: Coverage, tally: RunTally) -> Outc
     outcomes.add(RunOutcome(Reason.VIOLATION), tally.failing)
     outcomes.add(CLEAN, tally.clean)
     return outcomes
+
+
+def _has_a_run_to_blame(shift: Job) -> bool:
+    """Whether a failed shift's runs say why it failed, so that it needs no complaint of its own."""
+    return bool(complaint_in(shift.outcomes) if shift.outcomes else shift.unjudged_runs)
 
 
 def _idle_s(start_unix_s: float, end_unix_s: float, jobs: Iterable[Job]) -> float:
@@ -132,8 +142,9 @@ def _idle_s(start_unix_s: float, end_unix_s: float, jobs: Iterable[Job]) -> floa
     spans = []
     for job in jobs:
         if job.started_unix_s is not None:
-            until_unix_s = job.ended_unix_s or job.started_unix_s + job.worker_s
-            spans.append((max(until_unix_s - job.worker_s, job.submitted_unix_s), until_unix_s))
+            worked_s = max(job.worker_s, job.judged_s)
+            until_unix_s = job.ended_unix_s or job.started_unix_s + worked_s
+            spans.append((max(until_unix_s - worked_s, job.submitted_unix_s), until_unix_s))
     idle_s, busy_unix_s = 0.0, start_unix_s
     for began_unix_s, ended_unix_s in [*sorted(spans), (end_unix_s, end_unix_s)]:
         idle_s += max(min(began_unix_s, end_unix_s) - busy_unix_s, 0)

@@ -374,12 +374,12 @@ class Nights:
         if lesson and job.lesson:
             draft.reports.append(job.lesson)
         if lesson is None and job.state != "cancelled":
-            why = "the counts of its shift, with the reason, were lost"
-            why = job.reason if job.state == "failed" and not job.lesson else why
-            lesson = ShiftCounts.of_unjudged(job.unjudged_runs, why)
-            lesson.runs = job.clean_runs + bool(job.found_job)
+            lesson = ShiftCounts()
+        if lesson and job.outcomes:  # these have the runs of workers that were lost too
+            lesson = lesson.with_runs(job.outcomes)
+            lesson.seconds = max(lesson.seconds, job.judged_s)
         if lesson:
-            draft.book.take_shift(job.campaign.topology, lesson, job.fuzzed_on)
+            draft.book.take_shift(job.campaign.topology, lesson)
 
     async def _counts_of(self, job: Job, is_overdue: bool) -> ShiftCounts | None:
         """What a shift has reported, or None if that is lost.

@@ -22,7 +22,6 @@ from msgspec.structs import replace
 
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.shift import ShiftCounts
-from winnow.night.sickness import Starts
 from winnow.trace.errors import BadInputError
 
 # How a failure's job ended. A "repeat" was minimized in full, and proved to be a known bug.
@@ -52,8 +51,6 @@ class Book(Struct):
     curve: list[tuple[float, int]] = []  # seconds of fuzzing, and the situations reached by then
     failures: dict[Settlement, int] = {}
     settling_s: dict[Settlement, float] = {}  # of workers
-    starts: dict[str, dict[str, Starts]] = {}  # by topology and machine, on a farm
-    shifts: dict[str, dict[str, Starts]] = {}  # the same, but a whole shift counts as one
 
     @classmethod
     def opened(cls, topologies: Sequence[str], name: str = "") -> "Book":
@@ -83,19 +80,11 @@ class Book(Struct):
         turns = usable + usable[1:] if len(usable) > 2 else usable
         return turns[shift_number % len(turns)]
 
-    def take_shift(self, topology: str, counts: ShiftCounts, machine: str = "") -> None:
+    def take_shift(self, topology: str, counts: ShiftCounts) -> None:
         """Adds to the totals what one worker has reported of its fuzzing on this topology."""
         self.total.add(counts)
         without_knowledge = replace(counts, knowledge=Knowledge())
         self.topologies.setdefault(topology, ShiftCounts()).add(without_knowledge)
-        if machine:
-            failed = min(counts.unfinished_at_start, counts.unfinished, counts.unjudged)
-            starts = self.starts.setdefault(topology, {}).setdefault(machine, Starts())
-            starts.judged += counts.runs
-            starts.failed += failed
-            shifts = self.shifts.setdefault(topology, {}).setdefault(machine, Starts())
-            shifts.judged += bool(counts.runs and not failed)
-            shifts.failed += bool(failed)
         if counts.runs == counts.failed_at_start:
             self.futile[topology] = self.futile.get(topology, 0) + 1
         if len(self.curve) > 1 and self.curve[-1][0] < _CURVE_STEP * self.curve[-2][0]:

@@ -11,7 +11,7 @@ from winnow.fuzz.knowledge import ALL_INPUTS
 from winnow.fuzz.signs import is_message
 from winnow.fuzz.situations import JOINT
 from winnow.night.book import Book, Settlement
-from winnow.night.sickness import sick_machines
+from winnow.trace.commands import never_worked
 
 # New situations are "still coming" if the last quarter of the fuzzing brought this part of them.
 _STILL_COMING_SHARE = 0.02
@@ -33,7 +33,6 @@ class TopologyShare(Struct, frozen=True):
     seconds: float
     unjudged: int = 0
     without_input: int = 0  # of its `runs`
-    excused: int = 0  # of its `unjudged`: those that are put down to a sick machine
 
 
 class Coverage(Struct, frozen=True, kw_only=True):
@@ -60,14 +59,14 @@ class Coverage(Struct, frozen=True, kw_only=True):
     fuzzing_s: float  # the workers' time, summed
     settling_s: dict[Settlement, float]  # their time on failures, by how each ended
     failures: dict[Settlement, int]
-    unfinished: int = 0  # of the unjudged runs: those that were not just spoilt by their machine
+    unfinished: int = 0  # of the unjudged runs: those that were not lost
     why_unfinished: str = ""
     idle_invariants: tuple[str, ...] = ()  # the target's own that had nothing to judge in any run
     is_full: bool = False  # it reached more situations than can be counted
-    sick_machines: tuple[str, ...] = ()  # on which alone the controller kept failing to start
     # The inputs whose commands never worked: those that could not even be run, and the others.
     unrunnable_inputs: tuple[str, ...] = ()
     failing_inputs: tuple[str, ...] = ()
+    untried: tuple[str, ...] = ()  # in words: those of both that no correct controller would refuse
 
     @property
     def duplicates_share(self) -> float:
@@ -88,12 +87,6 @@ class Coverage(Struct, frozen=True, kw_only=True):
         """Sums up what the fuzzing covered, in a few lines for the end of a command's output."""
         unjudged = f"{self.unjudged:,} had no verdict, such as this one: {self.why_unjudged}."
         doubts = [unjudged] if self.unjudged else []
-        if self.sick_machines:
-            doubts.append(
-                f"{sum(each.excused for each in self.topologies):,} of those were spoilt from "
-                f"their start on {' and '.join(self.sick_machines)}, and none on another machine. "
-                "They are not held against the controller."
-            )
         doubts += [f"The command of {name} failed every time." for name in self.failing_inputs]
         if not self.runs:
             return ["No run came to a verdict, so nothing is known of the controller.", *doubts]
@@ -135,10 +128,6 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
     reached_early = max((n for at_s, n in book.curve if at_s <= 0.75 * total.seconds), default=0)
     is_full = total.knowledge.is_full
     late = len(situations) - reached_early
-    sick = sick_machines(book.starts) if sick_machines(book.shifts) else []
-    excused = Counter(
-        {name: sum(it.failed for it in each.values()) for name, each in book.starts.items() if sick}
-    )
     fates = sorted(total.commands.items())
     return Coverage(
         runs=total.runs,
@@ -148,9 +137,7 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
         faults=dict(faults.most_common()),
         steered_round=total.steered_round,
         topologies=[
-            TopologyShare(
-                name, it.runs, round(it.seconds, 1), it.unjudged, it.without_input, excused[name]
-            )
+            TopologyShare(name, it.runs, round(it.seconds, 1), it.unjudged, it.without_input)
             for name, it in book.topologies.items()
         ],
         situations=len(situations),
@@ -166,11 +153,11 @@ def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str]
         fuzzing_s=round(total.seconds, 1),
         settling_s={name: round(seconds, 1) for name, seconds in book.settling_s.items()},
         failures=book.failures,
-        unfinished=total.unfinished - excused.total(),
+        unfinished=total.unfinished,
         why_unfinished=total.why_unfinished,
-        idle_invariants=total.idle_invariants,
+        idle_invariants=total.idle_invariants or (),
         is_full=is_full,
-        sick_machines=tuple(sick),
+        untried=tuple(never_worked(dict(fates))),
         unrunnable_inputs=tuple(it for it, fate in fates if fate == "could not be run"),
         failing_inputs=tuple(it for it, fate in fates if fate in ("failed", "refused")),
     )

@@ -21,13 +21,12 @@ from winnow.diagnosis.record import first_guess_in
 from winnow.fuzz.campaign import fuzz
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Amount, Count, Knowledge, Name
-from winnow.testbed.errors import ControllerError, StartError
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.trace.commands import CommandFate, add_fates
-from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
-from winnow.trace.outcome import Reason, RunOutcome
+from winnow.trace.outcome import OutcomeTally, Reason
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -50,11 +49,11 @@ class ShiftCounts(Struct):
     seconds: Amount = 0.0
     unjudged: Count = 0  # runs that ended with no violation, and yet prove nothing
     why_unjudged: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
-    unfinished: Count = 0  # of those: the ones that were not just spoilt by a busy machine
+    unfinished: Count = 0  # of those: the ones that were not lost
     why_unfinished: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
-    unfinished_at_start: Count = 0  # of those: the ones that were so before their first input
     without_input: Count = 0  # runs that came to a verdict before their first input
-    idle_invariants: tuple[Name, ...] = ()  # the target's own that judged nothing in any of `runs`
+    # The target's own that judged nothing in any of `runs`. None if that is known of no run.
+    idle_invariants: tuple[Name, ...] | None = None
     commands: dict[Name, CommandFate] = {}  # by the name of the input
 
     @classmethod
@@ -63,24 +62,26 @@ class ShiftCounts(Struct):
         counts = cls(unjudged=runs, why_unjudged=why)
         return replace(counts, unfinished=runs, why_unfinished=why) if is_unfinished else counts
 
-    @property
-    def is_worth_telling(self) -> bool:
-        """Whether any of these runs says something about the controller."""
-        return bool(self.runs or self.unfinished)
+    def with_runs(self, runs: OutcomeTally) -> "ShiftCounts":
+        """The same, but with these runs in place of its own counts of them."""
+        counts = ShiftCounts()
+        for reason, times in runs.runs.items():
+            if reason in (Reason.INVARIANTS_HELD, Reason.VIOLATION):
+                counts.runs += times
+            else:
+                why, is_lost = runs.examples.get(reason, reason.value), reason.ending == "lost"
+                counts.add(ShiftCounts.of_unjudged(times, why, is_unfinished=not is_lost))
+        names = ("runs", "unjudged", "why_unjudged", "unfinished", "why_unfinished")
+        return replace(self, **{name: getattr(counts, name) for name in names})
 
     def add(self, other: "ShiftCounts") -> None:
         self.knowledge.absorb(other.knowledge)
         add_fates(self.commands, other.commands.items())
         self.why_unjudged = other.why_unjudged or self.why_unjudged
-        # A run that got past its start is the better example, since no sick machine explains it.
-        if (
-            other.unfinished > other.unfinished_at_start
-            or self.unfinished <= self.unfinished_at_start
-        ):
-            self.why_unfinished = other.why_unfinished or self.why_unfinished
-        if other.runs:
-            still_idle = self.idle_invariants if self.runs else other.idle_invariants
-            self.idle_invariants = tuple(it for it in other.idle_invariants if it in still_idle)
+        self.why_unfinished = other.why_unfinished or self.why_unfinished
+        if other.runs and (idle := other.idle_invariants) is not None:
+            before = self.idle_invariants if self.runs else None
+            self.idle_invariants = tuple(it for it in idle if before is None or it in before)
         for name in self.__struct_fields__:
             if isinstance(amount := getattr(other, name), int | float):
                 setattr(self, name, getattr(self, name) + amount)
@@ -97,42 +98,35 @@ class Shift:
     workers: int = 1  # that fuzz in this night
     counts: ShiftCounts = field(default_factory=ShiftCounts)
     is_over: bool = False
-    was_held_up: bool = False  # whether its machine kept the latest run from a verdict
-    _begun: int = 0  # how many runs have got through their start-up
+    latest: Summary = field(init=False)  # of the run that has just ended
 
     def work(self, seed: int, trace: Path) -> Iterator[bytes | None]:
         """Makes one fuzzing run after another until the time is up, writing each to the file
         `trace`. After each run it yields the trace's bytes if it failed, or else None.
 
-        Raises BadInputError if the first run cannot be started, or if the machine stops it. Another
-        worker may then do better.
+        It ends early if its first run cannot be judged even before the first input.
         """
         chance, counts, began_s = random.Random(seed), self.counts, time.monotonic()
         while not self.is_over:
-            run_seed, begun = chance.getrandbits(48), self._begun
+            run_seed = chance.getrandbits(48)
             fuzzer = Fuzzer(run_seed, self.topology, self.target, self.knowledge)
             try:
                 summary = self._run(fuzzer, run_seed, trace, began_s + self.seconds)
-                is_at_start = summary.outcome.is_at_start
-            except BadInputError as error:
-                reason = error.reason if isinstance(error, ControllerError) else Reason.UNEXPLAINED
-                is_machines = reason.ending == "lost"
-                if not (counts.runs or counts.unjudged) and (is_machines or not self._begun):
-                    raise
-                # A replica that was wiped in mid-run can fail to start too.
-                is_at_start = isinstance(error, StartError) and self._begun == begun
-                why = str(error) or "it was stopped"
-                summary = Summary(0, 0, 0, 0, 0, obstacle=RunOutcome(reason, why))
+            except ControllerError as error:
+                summary = Summary(0, 0, 0, 0, 0, obstacle=error.outcome)
             failure = trace.read_bytes() if summary.violation else None
-            self.was_held_up = summary.outcome.ending == "lost"
+            self.latest = summary
             if failure:
                 fuzzer.learn_of_failure(first_guess_in(parse_cover(failure).attachments))
                 # Other workers report only when their shifts end, so suppose that each has as many.
                 self.knowledge.failures += max(self.workers - 1, 0)
-            counts.add(_counts_of(summary, fuzzer, is_at_start))
+            counts.add(_counts_of(summary, fuzzer))
             counts.seconds = time.monotonic() - began_s
             is_late = counts.seconds >= self.seconds
-            self.is_over = is_late or self.is_one_run or counts.failed_at_start > 0
+            is_futile = counts.failed_at_start > 0 or (
+                summary.outcome.is_at_start and not counts.runs
+            )
+            self.is_over = is_late or self.is_one_run or is_futile
             yield failure
 
     def _run(self, fuzzer: Fuzzer, seed: int, trace: Path, end_s: float) -> Summary:
@@ -146,18 +140,17 @@ class Shift:
                 return now_s < end_s
             if not self.is_one_run:
                 end_s = min(end_s, began_s + length * (now_s - began_s))
-            is_first_burst, self._begun = False, self._begun + 1
+            is_first_burst = False
             return True  # however long the start-up took, since a run with no input shows nothing
 
-        options = Options(watches_out_grace=True)
+        options = Options(watches_out_grace=True, keeps_unfinished=True)
         return fuzz(self.target, self.topology, seed, self.events, trace, options, goes_on, fuzzer)
 
 
-def _counts_of(summary: Summary, fuzzer: Fuzzer, is_at_start: bool) -> ShiftCounts:
+def _counts_of(summary: Summary, fuzzer: Fuzzer) -> ShiftCounts:
     if summary.unjudged and not summary.violation:
         is_unfinished = summary.outcome.ending == "unknown"
         outcome = ShiftCounts.of_unjudged(1, summary.unjudged, is_unfinished=is_unfinished)
-        outcome.unfinished_at_start = int(is_unfinished and is_at_start)
     else:
         outcome = ShiftCounts(
             runs=1,

@@ -26,7 +26,8 @@ def _ends_with_its_failure(folder: Path, monkeypatch: pytest.MonkeyPatch, cut: s
     put, publish = storage.blobs.put, storage.bus.publish
 
     class Performer:
-        warm_job = None
+        warm_job = runs_so_far = None
+        is_healthy = True
 
         def __init__(self, *given: Any) -> None:
             (self._outbox,) = (each for each in given if isinstance(each, Outbox))
@@ -67,7 +68,11 @@ def _ends_with_its_failure(folder: Path, monkeypatch: pytest.MonkeyPatch, cut: s
         await asyncio.sleep(150)
         is_cut_off = False
         (ended,) = await _ended(world, jobs)
-        return ended.found_job is not None
+        if cut == "whole":
+            assert ended.reason == "no violation in 1000 events, besides 1 lost run"
+            await asyncio.sleep(120)
+            ended = world.job(ended.job)
+        return bool(ended.found_job and ended.verdict and ended.verdict.name == "failed")
 
     monkeypatch.setattr(worker_main, "SandboxedPerformer", Performer)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
@@ -84,8 +89,7 @@ def test_a_campaign_waits_for_a_trace_whose_worker_cannot_reach_the_blobs(
     assert _ends_with_its_failure(tmp_path, monkeypatch, cut)
 
 
-@pytest.mark.xfail(strict=True, reason="that looks like any other lost worker")
-def test_and_for_one_whose_worker_can_tell_nobody_until_the_run_has_been_made_again(
+def test_a_campaign_states_its_lost_run_and_fails_once_that_worker_brings_its_trace(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assert _ends_with_its_failure(tmp_path, monkeypatch, "whole")

@@ -1,4 +1,4 @@
-"""A failure that its own trace puts in doubt fails a campaign unless a search blames a pause."""
+"""A failure that its own trace puts in doubt never passes, and fails only if it comes back."""
 
 import asyncio
 import dataclasses
@@ -62,14 +62,14 @@ def _fail_in_doubt(
 @pytest.mark.parametrize(
     ("runs", "frozen_s", "replays", "reason"),
     [
-        (1, 0.3, "clean", "no violation in 1000 events"),
+        (1, 0.3, "clean", "may have caused the recorded violation (a stall)"),
         (1, 0.3, "alike", "loop was violated after 7 events"),
         (1, 0.3, "unlike", "loop was violated after 7 events"),
         (1, 0, "clean", "may have caused the recorded violation (a stall)"),
         (99, 0.3, "clean", "may have caused the recorded violation (a stall)"),
     ],
 )
-def test_a_campaign_is_made_again_if_only_a_pause_of_its_machine_made_it_fail(
+def test_a_campaign_is_unjudged_if_its_machine_may_have_caused_a_failure_that_never_replays(
     world: World,
     monkeypatch: pytest.MonkeyPatch,
     runs: int,
@@ -81,13 +81,14 @@ def test_a_campaign_is_made_again_if_only_a_pause_of_its_machine_made_it_fail(
     async def story() -> Job:
         await world.start(coordinators=2, workers=4)
         (ended,) = await _ended(world, await _start(world, range(1)))
-        assert len(_jobs(world, "minimize")) == min(runs, 3)
+        assert len(_jobs(world, "minimize")) == 1
         return ended
 
     _fail_in_doubt(world, monkeypatch, runs, frozen_s, replays)
     ended = world.run(story())
     assert ended.state == "done" and ended.reason.endswith(reason)
-    assert bool(ended.found_job) == ("violated" in ended.reason)
+    assert ended.found_job and ended.verdict
+    assert ended.verdict.name == ("unjudged" if replays == "clean" else "failed")
 
 
 @pytest.mark.parametrize("replays", ["clean", "alike"])
@@ -111,7 +112,8 @@ def test_a_takeover_while_it_waits_for_that_search_does_not_change_the_answer(
     wants = MinimizeRun._wants
     _fail_in_doubt(world, monkeypatch, 1, 0.3, replays)
     ended = world.run(story())
-    assert (ended.state, bool(ended.found_job)) == ("done", replays == "alike")
+    assert ended.found_job and ended.verdict
+    assert ended.verdict.name == ("unjudged" if replays == "clean" else "failed")
 
 
 def test_a_night_whose_only_run_is_blamed_on_a_pause_is_not_called_clean(
@@ -141,18 +143,3 @@ def test_a_true_bug_that_showed_once_across_a_pause_and_never_replays_fails_its_
 
     _fail_in_doubt(world, monkeypatch, 1, 0.3, "clean")
     world.run(story())
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-paused-worker-failed-a-night.md")
-def test_a_sound_controller_that_failed_only_for_a_shortage_of_cpu_passes_its_campaign(
-    world: World, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Nothing tells it from a bug that seldom replays."""
-
-    async def story() -> Job:
-        await world.start(coordinators=2, workers=4)
-        (ended,) = await _ended(world, await _start(world, range(1)))
-        return ended
-
-    _fail_in_doubt(world, monkeypatch, 1, 0, "clean")
-    assert world.run(story()).reason == "no violation in 1000 events"

@@ -16,7 +16,7 @@ from tests.farm.store.memory import MemoryStorage
 from winnow.farm.api.shapes import NightReport, NightRequest
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend import KeyInUseError
-from winnow.farm.jobs import CampaignPlan, Receipt
+from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.night_complaints import complaints_about, remarks_on
 from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
@@ -25,10 +25,14 @@ from winnow.fuzz.knowledge import Knowledge
 from winnow.night.book import pack
 from winnow.night.shift import ShiftCounts
 from winnow.trace.hashing import blob_id
+from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
 # ruff: noqa: F811
 
 REQUEST = NightRequest(TARGET, {"only": TOPOLOGY}, 600, seed=1)
+
+
+HUNG = RunOutcome(Reason.HANG, "it hung")
 
 
 async def _start(world: World, request: NightRequest = REQUEST, key: str = "key") -> str:
@@ -85,7 +89,7 @@ def test_runs_are_counted_though_the_blobs_with_their_counts_are_lost(
     async def perform(_self: StandinPerformer, task: Task, _permit: Permit) -> Outcome:
         assert isinstance(task.work, Fuzz)
         await asyncio.sleep(task.work.seconds)
-        return Fuzzed(0, lesson="0" * 64, clean_runs=5, unjudged_runs=1)
+        return Fuzzed(0, lesson="0" * 64, outcomes=OutcomeTally.of([CLEAN] * 5 + [HUNG]))
 
     async def story() -> None:
         await world.start(coordinators=1, workers=2)
@@ -195,7 +199,7 @@ def test_one_worker_whose_runs_have_no_verdict_does_not_end_the_night_of_thirty(
             return await honest(self, task, permit)
         if current_machine() is world.workers[0].machine:
             await asyncio.sleep(2)
-            return Fuzzed(0, unjudged="the machine is overloaded")
+            return Fuzzed(0, outcomes=OutcomeTally.of([HUNG]))
         return await honest(self, replace(task, work=replace(task.work, seconds=60)), permit)
 
     async def story() -> None:
@@ -285,118 +289,50 @@ def test_the_key_of_a_night_is_refused_for_a_night_of_another_controller(world: 
     world.run(story())
 
 
-@pytest.mark.parametrize(
-    ("deaf_machines", "deaf_runs", "state"),
-    [(1, 1000, "done"), (1, 1, "failed"), (1, 2, "failed"), (4, 1000, "failed")],
-)
-def test_a_run_that_keeps_no_switch_from_the_start_is_excused_only_on_a_sick_machine(
-    world: World, monkeypatch: pytest.MonkeyPatch, deaf_machines: int, deaf_runs: int, state: str
+@pytest.mark.parametrize("count", [1, None], ids=["counted", "timed"])
+@pytest.mark.parametrize(("unfit_machines", "status"), [(1, 0), (2, 0), (4, 1)])
+def test_a_build_that_does_not_start_fails_a_night_only_if_it_starts_on_no_machine(
+    world: World,
+    monkeypatch: pytest.MonkeyPatch,
+    count: int | None,
+    unfit_machines: int,
+    status: int,
 ) -> None:
-    """If it happens only now and then, or on every machine, the build is to blame."""
-    honest, machines, runs = StandinPerformer.perform, list[object](), list[str]()
+    honest = StandinPerformer.perform
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
-        if isinstance(task.work, Fuzz):
-            if current_machine() not in machines:
-                machines.append(current_machine())
-            if current_machine() in machines[:deaf_machines] and len(runs) < deaf_runs:
-                runs.append(task.id)
-                await asyncio.sleep(1)
-                return Fuzzed(0, unjudged="at the start, it kept no switch", unjudged_runs=1)
+        unfit = [each.machine for each in world.workers[:unfit_machines]]
+        if isinstance(task.work, Fuzz) and current_machine() in unfit:
+            await asyncio.sleep(1)
+            return Failed("it kept no switch", "task", True, blob_id(b"its trace"))
         return await honest(self, task, permit)
-
-    async def story() -> None:
-        await world.start(coordinators=1, workers=4)
-        await asyncio.sleep(5)
-        night = await _start(world, replace(REQUEST, count=1))
-        report = await _ended(world, night)
-        assert [each.state for each in _jobs(world, "campaign")] == [state]
-        assert bool(report.unjudged_runs) == (state == "failed")
-
-    monkeypatch.setattr(StandinPerformer, "perform", perform)
-    world.run(story())
-
-
-@pytest.mark.parametrize("retry", ["fails", "outlasts the night"])
-def test_a_held_run_counts_however_its_retry_ends(
-    world: World, monkeypatch: pytest.MonkeyPatch, retry: str
-) -> None:
-    honest, tasks = StandinPerformer.perform, list[Task]()
-
-    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
-        if isinstance(task.work, Fuzz):
-            tasks.append(task)
-            if len(tasks) == 1:
-                return Failed("it took too much memory", "task", may_be_a_bug=True)
-            if task.job == tasks[0].job and retry == "fails":
-                return Fuzzed(5, "crash", Receipt(blob_id(b"its trace"), None))
-            if task.job == tasks[0].job:
-                await asyncio.sleep(10_000)
-        return await honest(self, task, permit)
-
-    async def story() -> NightReport:
-        await world.start(coordinators=1, workers=4)
-        await asyncio.sleep(5)
-        return await _ended(world, await _start(world, replace(REQUEST, seconds=100)))
-
-    monkeypatch.setattr(StandinPerformer, "perform", perform)
-    complaints = complaints_about(world.run(story()))
-    assert any("too much memory" in each for each in complaints), complaints
-
-
-def test_such_a_run_counts_if_its_machine_is_lost_before_it_can_be_retried(
-    world: World, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    honest, machines = StandinPerformer.perform, list[object]()
-
-    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
-        if not machines:
-            machines.append(current_machine())
-            return Fuzzed(0, unjudged="at the start, it kept no switch", unjudged_runs=1)
-        for worker in world.workers:
-            worker.machine.is_dead |= worker.machine in machines
-        return await honest(self, task, permit)
-
-    async def story() -> None:
-        await world.start(coordinators=1, workers=4)
-        await asyncio.sleep(5)
-        report = await _ended(world, await _start(world, replace(REQUEST, count=1)))
-        assert report.unjudged_runs == 1
-
-    monkeypatch.setattr(StandinPerformer, "perform", perform)
-    world.run(story())
-
-
-@pytest.mark.parametrize(
-    ("deaf", "is_excused"),
-    [([10, 0, 0, 0], True), ([10, 10, 0, 0], True), ([10, 0, 1, 1], False), ([1] * 4, False)],
-)
-def test_a_timed_night_does_not_hold_the_runs_of_a_sick_machine_against_the_controller(
-    world: World, monkeypatch: pytest.MonkeyPatch, deaf: list[int], is_excused: bool
-) -> None:
-    """`deaf` says for each machine how many of a shift's ten runs keep no switch from the start."""
-
-    async def perform(self: StandinPerformer, task: Task, _permit: Permit) -> Outcome:
-        assert isinstance(task.work, Fuzz)
-        runs = deaf[[each.machine is current_machine() for each in world.workers].index(True)]
-        counts = ShiftCounts.of_unjudged(runs, "at the start, it kept no switch")
-        counts = replace(counts, name=task.job, runs=10 - runs, unfinished_at_start=runs)
-        counts.seconds = task.work.seconds
-        await asyncio.sleep(task.work.seconds)
-        lesson, why = (
-            await self._blobs.put(pack(counts)),
-            "" if counts.runs else counts.why_unjudged,
-        )
-        return Fuzzed(0, lesson=lesson, clean_runs=counts.runs, unjudged=why, unjudged_runs=runs)
 
     async def story() -> NightReport:
         await world.start(coordinators=2, workers=4)
-        return await _ended(world, await _start(world, replace(REQUEST, seconds=100)))
+        return await _ended(world, await _start(world, replace(REQUEST, seconds=300, count=count)))
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     report = world.run(story())
-    assert bool(complaints_about(report)) != is_excused
-    assert any(world.workers[0].machine.name in it for it in remarks_on(report)) == is_excused
+    assert report.verdict and report.verdict.exit_status == status, report.verdict
+    assert bool(report.faults) == bool(status)
+
+
+@pytest.mark.parametrize("count", [1, None], ids=["counted", "timed"])
+def test_one_run_that_ended_unknown_costs_a_night_its_verdict(
+    world: World, monkeypatch: pytest.MonkeyPatch, count: int | None
+) -> None:
+    honest, answers = StandinPerformer.perform, [Fuzzed(0, outcomes=OutcomeTally.of([HUNG]))]
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        return answers.pop() if answers else await honest(self, task, permit)
+
+    async def story() -> NightReport:
+        await world.start(coordinators=1, workers=4)
+        return await _ended(world, await _start(world, replace(REQUEST, seconds=100, count=count)))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    report = world.run(story())
+    assert report.unjudged_runs == 1 and "it hung" in complaints_about(report)[0]
 
 
 @pytest.mark.parametrize("hung_runs", [0, 1])
@@ -412,7 +348,12 @@ def test_workers_that_are_restarted_politely_fail_no_shift_and_hide_no_run_that_
         except asyncio.CancelledError:
             counts = replace(ShiftCounts.of_unjudged(hung_runs, "it hung"), name=task.job, runs=1)
             lesson = await self._blobs.put(pack(counts))
-            return Fuzzed(0, lesson=lesson, clean_runs=1, unjudged_runs=hung_runs)
+            return Fuzzed(
+                0,
+                lesson=lesson,
+                outcomes=OutcomeTally.of([CLEAN] + [HUNG] * hung_runs),
+                is_cut_short=True,
+            )
 
     async def story() -> None:
         await world.start(coordinators=1, workers=3)

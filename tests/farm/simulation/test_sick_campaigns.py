@@ -9,16 +9,22 @@ from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
-from winnow.farm.coordinator import assignments, census
+from winnow.farm.config import JobLimits
+from winnow.farm.coordinator import assignments
 from winnow.farm.coordinator.job_runs import campaign_run
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.messages import Audit, Failed, Fuzz, Fuzzed, Outcome, Task
-from winnow.farm.worker.node import Permit
+from winnow.farm.worker.node import Permit, Worker
+from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
 
-DEAF = Fuzzed(0, unjudged="at the start, it kept no switch")
+# What a worker answers if no build of the controller keeps a switch there, if it cannot install
+# one, if its control run fails too, and if that is fine.
+DEAF = Failed("at the start, it kept no switch", "task", is_failed_start=True)
 UNSTARTED = Failed("it lacks a library", "task")
-GREEDY = Failed("it took too much memory", "task", may_be_a_bug=True)
+UNHEALTHY = Failed("even a minimal controller fails there", "worker")
+TOOK_TOO_MUCH = RunOutcome(Reason.BUILD_AT_FAULT, "it took too much memory")
+GREEDY = Fuzzed(0, outcomes=OutcomeTally.of([TOOK_TOO_MUCH]))
 
 
 def _spoil(
@@ -44,9 +50,7 @@ async def _ended(world: World, jobs: list[str], within_s: float = 2000) -> list[
     return [*map(world.job, jobs)]
 
 
-@pytest.mark.parametrize(
-    "outcome", [DEAF, UNSTARTED, GREEDY], ids=["no switch", "no start", "no memory"]
-)
+@pytest.mark.parametrize("outcome", [DEAF, UNSTARTED], ids=["no switch", "no start"])
 @pytest.mark.parametrize(("sick", "state"), [("aaaabbbb", "done"), ("aaabbbccc", "failed")])
 def test_two_sick_machines_fail_no_campaign_while_the_sound_ones_are_busy(
     monkeypatch: pytest.MonkeyPatch, outcome: Outcome, sick: str, state: str
@@ -86,86 +90,33 @@ def test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign(
 
     _spoil(monkeypatch, lambda _work: next(once, None))
     (job,) = world.run(story())
-    assert (job.state, job.reason) == ("failed", f"no verdict: {GREEDY.reason}")
+    assert (job.state, job.reason) == ("failed", f"the build is at fault: {TOOK_TOO_MUCH.detail}")
+    assert job.verdict and job.verdict.exit_status == 1
 
 
-def test_a_campaign_waits_to_retry_a_machine_that_has_other_work(
+def test_a_run_that_awaits_its_control_outlasts_its_coordinator(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """The machine cannot run the last campaign's controller, and an older campaign comes to it
-    between two of its retries.
-    """
-    world, deaf_runs = World(seed=1), list[int]()
-    world.trusts_one_machine, world.campaign_s = False, 300
+    world, honest, tasks = World(seed=1), StandinPerformer.perform, list[Task]()
 
-    def spoilt(work: Fuzz) -> Outcome | None:
-        if work.campaign.seed < 3 or current_machine() is not world.workers[3].machine:
-            return None
-        deaf_runs.append(work.campaign.seed)
-        world.workers[0].machine.is_dead = True
-        return DEAF
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        tasks.append(task)
+        if len(tasks) == 1:
+            self.runs_so_far = OutcomeTally.of([RunOutcome(Reason.FAILED_START, "it exited")])
+            await asyncio.Event().wait()
+        return await honest(self, task, permit)
 
     async def story() -> list[Job]:
-        world.workers += map(world.new_worker, "xyz")
-        await world.start(coordinators=1, workers=0)
-        await _start(world, range(3))
-        await asyncio.sleep(3)
-        world.workers.append(world.new_worker("sick"))
-        return await _ended(world, await _start(world, range(3, 4)))
-
-    _spoil(monkeypatch, spoilt, after_s=10)
-    assert [job.state for job in world.run(story())] == ["done"] and deaf_runs == [3] * 4
-
-
-def test_campaigns_that_wait_for_one_machine_keep_no_other_from_the_sound_ones(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    """Two campaigns have an answer held, and then their machines are lost."""
-    world, seeds = World(seed=1), list[int]()
-    world.trusts_one_machine = False
-
-    def spoilt(work: Fuzz) -> Outcome | None:
-        if work.campaign.seed in seeds:
-            world.kill_current_machine()
-        seeds.append(work.campaign.seed)
-        return DEAF if work.campaign.seed < 2 else None
-
-    async def story() -> None:
-        world.workers += map(world.new_worker, "abcde")
-        await world.start(coordinators=1, workers=0)
-        await _start(world, range(2))
-        await asyncio.sleep(20)
-        await _ended(world, await _start(world, range(2, 5)), within_s=30)
-
-    _spoil(monkeypatch, spoilt, after_s=1)
-    world.run(story())
-
-
-@pytest.mark.parametrize("is_sick", [False, True])
-def test_a_held_run_outlasts_its_coordinator(
-    monkeypatch: pytest.MonkeyPatch, is_sick: bool
-) -> None:
-    """The build keeps no switch in the first run, and the coordinator dies during the retry."""
-    world, machines = World(seed=1), list[object]()
-    world.trusts_one_machine = False
-
-    def spoilt(_work: Fuzz) -> Outcome | None:
-        machines.append(current_machine())
-        is_on_the_sick_one = is_sick and len(machines) > 2 and machines[-1] is machines[0]
-        return DEAF if len(machines) == 1 or is_on_the_sick_one else None
-
-    async def story() -> list[Job]:
-        world.workers += map(world.new_worker, "abcd")
-        await world.start(coordinators=1, workers=0)
+        await world.start(coordinators=1, workers=4)
         jobs = await _start(world, range(1))
-        await world.until(lambda: len(machines) > 1, within_s=60)
-        await asyncio.sleep(1)
+        await world.until(lambda: tasks, within_s=60)
+        await asyncio.sleep(2)
         world.coordinators[0].machine.is_dead = True
         world.coordinators = [world.new_coordinator()]
         return await _ended(world, jobs, within_s=100)
 
-    _spoil(monkeypatch, spoilt)
-    assert [job.state for job in world.run(story())] == ["done" if is_sick else "failed"]
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    assert [job.reason for job in world.run(story())] == ["no verdict: it exited"]
 
 
 def test_a_campaign_that_needs_another_machine_says_so() -> None:
@@ -197,7 +148,7 @@ def test_a_campaign_waits_without_a_worker_for_a_trace_that_the_farm_has_no_room
 
     def spoilt(work: Fuzz) -> Outcome | None:
         seeds.append(work.campaign.seed)
-        return Fuzzed(7, unjudged="no room", is_undelivered=True) if seeds == [0] else None
+        return Fuzzed(7, is_undelivered=True) if seeds == [0] else None
 
     async def story() -> None:
         await world.start(coordinators=1, workers=1)
@@ -232,7 +183,7 @@ def test_other_jobs_avoid_a_worker_that_hangs_but_not_one_whose_job_hung(
 ) -> None:
     deadline = property(lambda assignment: assignment.began_s + 160)
     monkeypatch.setattr(assignments.Assignment, "deadline_s", deadline)
-    monkeypatch.setattr(census, "_HANG_IN_DOUBT_S", 10, raising=False)
+    monkeypatch.setattr("winnow.farm.coordinator.health.workers._HANG_IN_DOUBT_S", 10)
     world, honest, machines = World(seed=1), StandinPerformer.perform, list[object]()
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
@@ -278,7 +229,6 @@ def test_what_one_coordinator_has_learned_of_a_hanging_worker_spares_the_others(
     world.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-held-answer-was-forgotten.md")
 def test_a_sick_machine_that_vanishes_before_its_retries_fails_no_campaign(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -343,7 +293,7 @@ def test_a_clean_runs_trace_comes_under_the_retention_though_its_coordinator_die
     assert noted == checked
 
 
-@pytest.mark.parametrize("outcome", [DEAF, GREEDY], ids=["no switch", "lower limits"])
+@pytest.mark.parametrize("outcome", [DEAF, UNHEALTHY], ids=["no switch", "a failed control"])
 def test_a_sick_worker_beside_a_sound_one_fails_no_campaign(
     monkeypatch: pytest.MonkeyPatch, outcome: Outcome
 ) -> None:
@@ -364,15 +314,23 @@ def test_a_sick_worker_beside_a_sound_one_fails_no_campaign(
     assert {job.state for job in world.run(story())} == {"done"}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-held-run-was-excused-on-no-evidence.md")
 def test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    world, workers = World(seed=1), list[object]()
+    """The stand-in answers as test_control_runs.py shows that a real worker does."""
+    world, serve, low = World(seed=1), Worker.serve, JobLimits(memory_bytes=1)
+    world.trusts_one_machine = True
 
-    def spoilt(_work: Fuzz) -> Outcome | None:
-        workers.append(current_machine())
-        return GREEDY if workers[-1] is workers[0] else None
+    async def serve_with_limits(worker: Worker, performer: StandinPerformer) -> None:
+        worker.limits = low if current_machine() is world.workers[0].machine else JobLimits()
+        await serve(worker, performer)
+
+    def spoilt(work: Fuzz) -> Outcome | None:
+        if current_machine() is not world.workers[0].machine:
+            return None
+        return UNHEALTHY if work.usual_limits == JobLimits() else GREEDY
+
+    monkeypatch.setattr(Worker, "serve", serve_with_limits)
 
     async def story() -> list[Job]:
         world.workers += map(world.new_worker, "aaa")
@@ -384,28 +342,10 @@ def test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine(
     assert {job.state for job in world.run(story())} == {"done"}
 
 
-@pytest.mark.parametrize("outages", [3, 1000])
-def test_a_retry_that_its_worker_could_not_make_excuses_no_machine(
-    monkeypatch: pytest.MonkeyPatch, outages: int
-) -> None:
-    world = World(seed=1)
-    outcomes = iter([GREEDY, *[Failed("the stores have no room", "worker")] * outages])
-
-    async def story() -> list[Job]:
-        world.workers += map(world.new_worker, "abc")
-        await world.start(coordinators=1, workers=0)
-        await asyncio.sleep(3)
-        return await _ended(world, await _start(world, range(1)), within_s=200)
-
-    _spoil(monkeypatch, lambda _work: next(outcomes, None))
-    (job,) = world.run(story())
-    assert (job.state, job.reason) == ("failed", f"no verdict: {GREEDY.reason}")
-
-
 def test_a_greedy_run_counts_though_its_worker_has_just_failed_another_task(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    world, outcomes = World(seed=1), iter([UNSTARTED, GREEDY])
+    world, outcomes = World(seed=1), iter(list[Outcome]([UNSTARTED, GREEDY]))
 
     async def story() -> list[Job]:
         world.campaign_s = 1000  # so that a sound worker is there, and stays busy

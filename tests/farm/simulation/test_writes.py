@@ -7,7 +7,7 @@ import pytest
 from bench.farm.standin import Planted, plan_for_ever, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator.job_runs.base import STRIKES_TO_FAIL
+from winnow.farm.coordinator.health.job import STRIKES_TO_FAIL
 from winnow.farm.messages import WRITE_OFF_S
 from winnow.farm.records import history
 from winnow.minimize.scheduler import Ask

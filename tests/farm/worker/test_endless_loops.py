@@ -52,12 +52,11 @@ def test_an_endless_loop_that_a_restart_has_ended_is_not_put_down_to_the_machine
     plan = CampaignPlan(load_target(settings), load_topology("ring:4"))
     worker = child.Child(tmp_path)
     answer = worker._answer(child_requests.RunFuzzer(plan, 1, 600))
-    assert answer.unjudged and not answer.file
-    assert not answer.is_machines_doing, answer.unjudged
+    assert answer.outcome.ending == "unknown" and not answer.file, answer.outcome
     assert read_trace(worker._file).summary.outcome.reason is Reason.HANG
 
 
-def test_nor_is_one_that_outlasts_a_pause_of_the_machine(
+def test_an_endless_loop_that_outlasts_a_pause_is_not_put_down_to_the_machine(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     code = """
@@ -79,7 +78,7 @@ def test_nor_is_one_that_outlasts_a_pause_of_the_machine(
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     plan = CampaignPlan(load_target(settings), load_topology("ring:4"))
     answer = child.Child(tmp_path)._answer(child_requests.RunFuzzer(plan, 1, 100))
-    assert answer.unjudged and not answer.is_machines_doing, answer.unjudged
+    assert answer.outcome.ending == "unknown", answer.outcome
 
 
 @pytest.mark.parametrize("is_crowded", [True, False])
@@ -104,7 +103,7 @@ def test_a_busy_spell_that_passes_is_made_again_if_others_have_crowded_its_machi
     monkeypatch.setattr(Strain, "is_by_others", is_crowded)
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     answer = child.Child(tmp_path)._answer(child_requests.RunFuzzer(plan, 1, 100))
-    assert answer.unjudged and answer.is_machines_doing == is_crowded, answer.unjudged
+    assert answer.outcome.ending == ("lost" if is_crowded else "unknown"), answer.outcome
 
 
 _TRIPPING = {
@@ -145,12 +144,12 @@ def test_an_invariant_that_trips_may_have_met_a_bug(
 ) -> None:
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     answer = child.Child(tmp_path)._answer(_tripping(tmp_path, how, load))
-    assert "invariant" in (answer.complaint or "") and answer.may_be_a_bug == (load == "pass")
-    assert answer.is_failed_start == (load == "harm")
+    assert "invariant" in answer.outcome.detail and answer.outcome.reason is Reason.INVARIANT_FAILED
+    assert answer.outcome.is_at_start == (load == "harm")
 
 
 @pytest.mark.parametrize("end", ["its limit", "its watchdog", "but not if it was paused"])
-def test_so_may_one_that_never_returns(
+def test_an_invariant_that_never_returns_may_have_met_a_bug(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, end: str
 ) -> None:
     """The limit is made to run out once the invariant has begun to loop."""
@@ -189,4 +188,4 @@ def test_so_may_one_that_never_returns(
 
     with pytest.raises(ChildFailedError) as failure:
         asyncio.run(ask())
-    assert failure.value.may_be_a_bug == ("paused" not in end), failure.value
+    assert bool(failure.value.outcome) == ("paused" not in end), failure.value

@@ -18,7 +18,7 @@ from chaos.lab import LIMITS
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, CampaignPlan
-from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker import child_handle
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, NextRun, RunFuzzer
@@ -28,6 +28,7 @@ from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.testbed.processes import memory
+from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -71,7 +72,13 @@ def _fuzz_each(commands: list[str], sandbox: Sandbox) -> list[Outcome | OSError]
     return asyncio.run(work())
 
 
+def _ended(outcome: Outcome | OSError, reason: Reason) -> bool:
+    return isinstance(outcome, Fuzzed) and outcome.outcomes.runs == {reason: 1}
+
+
 def _blames_the_job(outcome: Outcome | OSError, words: str) -> bool:
+    if isinstance(outcome, Fuzzed):
+        return _ended(outcome, Reason.BUILD_AT_FAULT) and words in outcome.unjudged
     return isinstance(outcome, Failed) and outcome.blame == "task" and words in outcome.reason
 
 
@@ -92,11 +99,11 @@ def test_to_take_too_much_may_be_a_bug_that_comes_only_now_and_then(
 ) -> None:
     sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(**LIMITS))
     (greedy,) = _fuzz_each([f"{APPETITES['memory_bytes']}; {STAY_AWAKE}"], sandbox)
-    assert isinstance(greedy, Failed) and greedy.may_be_a_bug
+    assert _ended(greedy, Reason.BUILD_AT_FAULT)
 
 
 @pytest.mark.parametrize("kills", [0, 1])
-def test_so_may_the_death_of_the_child_but_only_if_the_memory_has_run_out(
+def test_the_death_of_the_child_may_be_a_bug_only_if_the_memory_has_run_out(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kills: int
 ) -> None:
     counters = tmp_path / "vmstat"
@@ -110,7 +117,9 @@ def test_so_may_the_death_of_the_child_but_only_if_the_memory_has_run_out(
 
     with pytest.raises(ChildFailedError) as failure:
         asyncio.run(ask())
-    assert failure.value.may_be_a_bug == bool(kills)
+    assert failure.value.outcome and failure.value.outcome.ending == (
+        "unknown" if kills else "lost"
+    )
 
 
 @pytest.mark.parametrize("kind", TIGHT)
@@ -164,7 +173,7 @@ def test_a_controller_that_fills_the_disk_by_itself_may_have_a_bug(
     sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
     (outcome,) = _fuzz_each([command], sandbox)
     if free_mb == 50:
-        assert isinstance(outcome, Failed) and outcome.may_be_a_bug
+        assert _ended(outcome, Reason.BUILD_AT_FAULT)
     else:
         assert isinstance(outcome, OSError)
 
@@ -222,7 +231,7 @@ def test_a_child_that_fills_the_disk_may_have_a_bug_however_soon_it_ends(
 
     with pytest.raises(ChildFailedError, match="filled") as failure:
         asyncio.run(ask())
-    assert failure.value.may_be_a_bug
+    assert failure.value.outcome == RunOutcome(Reason.DISK_FULL, str(failure.value))
 
 
 @pytest.mark.parametrize("kind", TIGHT)
@@ -280,8 +289,7 @@ def test_a_run_on_a_worker_leaves_the_files_that_have_filled_its_disk(
     assert not list((tmp_path / "scratch").iterdir())
 
 
-@pytest.mark.xfail(strict=True, reason="that looks like a disk which others filled for a moment")
-def test_a_controller_whose_files_go_just_as_the_disk_is_found_full_is_blamed_too(
+def test_a_run_whose_files_go_just_as_the_disk_is_found_full_is_not_made_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def disk_usage(_: object) -> SimpleNamespace:
@@ -294,11 +302,10 @@ def test_a_controller_whose_files_go_just_as_the_disk_is_found_full_is_blamed_to
     command = f"head -c 40000000 /dev/urandom > /tmp/new; mv /tmp/new /tmp/log; {STAY_AWAKE}"
     sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
     (outcome,) = _fuzz_each([command], sandbox)
-    assert isinstance(outcome, Failed) and outcome.may_be_a_bug
+    assert _ended(outcome, Reason.DISK_FULL)
 
 
-@pytest.mark.xfail(strict=True, reason="that looks like a sound controller on a disk that fills")
-def test_so_is_one_that_writes_without_end_while_another_program_takes_most_of_the_room(
+def test_a_run_that_fills_the_disk_together_with_another_program_is_not_made_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Of the 100 MB that were free, the controller gets 40."""
@@ -310,4 +317,4 @@ def test_so_is_one_that_writes_without_end_while_another_program_takes_most_of_t
     command = f"head -c 40000000 /dev/urandom > /tmp/log; touch /tmp/full; {STAY_AWAKE}"
     sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(disk_bytes=200 * 10**6))
     (outcome,) = _fuzz_each([command], sandbox)
-    assert isinstance(outcome, Failed) and outcome.may_be_a_bug
+    assert _ended(outcome, Reason.DISK_FULL)

@@ -1,6 +1,7 @@
 import asyncio
 import math
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -34,6 +35,8 @@ from winnow.farm.store.interface import Blobs
 from winnow.farm.worker import child
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, NextRun, RunFuzzer
+from winnow.farm.worker.children import Children
+from winnow.farm.worker.control import Controls
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -41,7 +44,6 @@ from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
-from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Subsequence
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.memory import MemoryWatch
@@ -80,14 +82,27 @@ async def _fuzz(command: str, folder: Path, limit_s: float = 120, **shift: Any) 
         await performer.close()
 
 
-def test_a_campaign_that_keeps_no_switch_from_the_start_has_no_verdict(
+def _fuzz_in_this_process(
+    monkeypatch: pytest.MonkeyPatch, folder: Path, fuzz: Callable[..., Summary]
+) -> None:
+    async def ask(_self: ChildHandle, request: Any, _limit_s: float) -> ChildAnswer:
+        return child.Child(folder)._answer(request)
+
+    monkeypatch.setattr(child, "fuzz", fuzz)
+    monkeypatch.setattr("winnow.night.shift.fuzz", fuzz)
+    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
+    monkeypatch.setattr(ChildHandle, "ask", ask)
+    monkeypatch.setattr(Controls, "require_health", lambda _self: asyncio.sleep(0))
+
+
+def test_a_build_that_never_keeps_a_switch_on_this_worker_is_left_to_the_others(
     tmp_path: Path,
 ) -> None:
-    """A failed task would be made again until it passed, and hide a build that fails by chance."""
     listen = "import socket; s = socket.create_server(('', {openflow_port}))"
     hang_up = "[s.accept()[0].close() for _ in iter(int, 1)]"
     outcome = asyncio.run(_fuzz(f'{{python}} -c "{listen}; {hang_up}"', tmp_path))
-    assert isinstance(outcome, Fuzzed) and outcome.unjudged.startswith("at the start"), outcome
+    assert isinstance(outcome, Failed) and outcome.is_failed_start, outcome
+    assert outcome.reason.startswith("at the start")
 
 
 def test_a_replay_runs_with_its_study_and_also_if_that_is_lost_or_unreadable(
@@ -178,12 +193,11 @@ def test_a_campaign_that_is_stopped_while_it_hands_in_a_failure_ends_if_it_can(
         fuzzing = asyncio.create_task(_fuzz(f'{{python}} -c "{listen}"', tmp_path))
         return await fuzzing
 
-    if is_taken:
-        outcome = asyncio.run(stopped_by_its_own_failure())
-        assert isinstance(outcome, Fuzzed) and outcome.receipt == receipt
-    else:
-        with pytest.raises(asyncio.CancelledError):
-            asyncio.run(stopped_by_its_own_failure())
+    outcome = asyncio.run(stopped_by_its_own_failure())
+    assert isinstance(outcome, Fuzzed)
+    assert (outcome.receipt, outcome.is_undelivered) == (
+        (receipt, False) if is_taken else (None, True)
+    )
 
 
 def test_a_shift_whose_worker_is_wanted_for_a_search_still_reports_its_runs(
@@ -213,7 +227,7 @@ def test_a_controller_that_does_not_start_is_blamed_with_its_last_words(tmp_path
 
 def test_a_task_that_hangs_is_stopped_and_its_scratch_is_cleared(tmp_path: Path) -> None:
     outcome = asyncio.run(_fuzz("while :; do :; done", tmp_path, limit_s=2))
-    assert isinstance(outcome, Failed) and "was stopped" in outcome.reason
+    assert isinstance(outcome, Fuzzed) and "was stopped" in outcome.unjudged
     assert not list((tmp_path / "scratch").iterdir())
 
 
@@ -259,10 +273,11 @@ def test_a_campaign_that_outgrows_its_trace_says_so_and_does_not_claim_to_be_cle
 ) -> None:
     """Other machines would reject that claim, and take each honest worker for a liar."""
 
-    async def end_early(*_: object) -> ChildAnswer:
-        return ChildAnswer(events=60, clean_trace=b"all that there was room for")
+    def end_early(*given: Any) -> Summary:
+        given[4].write_bytes(b"all that there was room for")
+        return Summary(60, 1, 1, 0, 0)
 
-    monkeypatch.setattr(SandboxedPerformer, "_ask", end_early)
+    _fuzz_in_this_process(monkeypatch, tmp_path, end_early)
     outcome = asyncio.run(_fuzz("true", tmp_path))
     assert isinstance(outcome, Fuzzed) and not outcome.is_clean
     assert "room for only 60 of its 100 events" in outcome.unjudged
@@ -346,13 +361,7 @@ def test_a_single_run_that_its_machine_has_spoilt_is_made_again(
         given[4].write_bytes(b"its trace")
         return Summary(5, 1, 1, 0, 0, obstacle=RunOutcome(reason, why))
 
-    async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
-        return child.Child(tmp_path)._answer(request)
-
-    monkeypatch.setattr(child, "fuzz", spoilt)
-    monkeypatch.setattr("winnow.night.shift.fuzz", spoilt)
-    monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
-    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
+    _fuzz_in_this_process(monkeypatch, tmp_path, spoilt)
     outcome = asyncio.run(_fuzz("true", tmp_path, **shift))
     if reason is Reason.HANG:
         assert isinstance(outcome, Fuzzed) and outcome.unjudged == why
@@ -367,24 +376,25 @@ def test_a_run_is_not_held_against_the_controller_if_somebody_has_killed_the_chi
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str, unfinished: int
 ) -> None:
     """A sandbox passes a kill on as 137, and the watchdog for a hang exits with 1."""
-    counts = ShiftCounts(runs=1)
+    answers = iter([ChildAnswer(has_more_runs=True)])
 
-    async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
+    async def ask(_self: object, request: Any, _limit_s: float) -> ChildAnswer:
         if not isinstance(request, NextRun):
-            return ChildAnswer(lesson=counts, has_more_runs=True)
+            return next(answers, ChildAnswer())
         dying = ["sh", "-c", f"head -c 1 > /dev/null; {ending}"]
         return await (await ChildHandle.open(Sandbox("none", (), tmp_path), dying)).ask(
             request, 120
         )
 
     monkeypatch.setattr(MemoryWatch, "has_run_out", False)
-    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
-    asyncio.run(_fuzz("true", tmp_path, book="", seconds=60))
-    assert (counts.unjudged, counts.unfinished) == (1, unfinished)
+    monkeypatch.setattr(Children, "ask", ask)
+    outcome = asyncio.run(_fuzz("true", tmp_path, book="", seconds=60, is_one_run=False))
+    assert isinstance(outcome, Fuzzed) and outcome.outcomes.count("unknown", "lost") == 1
+    assert outcome.outcomes.count("unknown") == unfinished
 
 
 @pytest.mark.parametrize(("ending", "is_excused"), [("kill -9 $$", True), ("exit 1", False)])
-def test_nor_is_a_replay_that_checks_a_build(
+def test_a_replay_whose_child_somebody_has_killed_is_not_held_against_a_build(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str, is_excused: bool
 ) -> None:
     async def load(*_: object) -> None:
@@ -410,7 +420,7 @@ def test_nor_is_a_replay_that_checks_a_build(
 
 
 @pytest.mark.parametrize(("ending", "objects"), [("kill -9 $$", False), ("exit 1", True)])
-def test_nor_is_it_an_objection_to_the_file_that_the_child_was_checking(
+def test_a_kill_of_the_child_is_no_objection_to_the_file_that_it_was_checking(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str, objects: bool
 ) -> None:
     dying, open_child = ["sh", "-c", f"head -c 1 > /dev/null; {ending}"], ChildHandle.open
@@ -439,11 +449,11 @@ def test_a_restart_that_fails_in_the_middle_of_a_run_is_not_tried_again(
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     plan = CampaignPlan(Target("test", ("true",)), load_topology("ring:4"))
     answer = child.Child(tmp_path)._answer(RunFuzzer(plan, 1, 100))
-    assert (answer.complaint, answer.unjudged) == (None, "`prepare` has failed")
+    assert (answer.complaint, answer.outcome.detail) == (None, "`prepare` has failed")
 
 
 @pytest.mark.parametrize(
-    "answer", [ChildAnswer(unjudged="it hung"), ChildAnswer(complaint="it does not start")]
+    "answer", [ChildAnswer(outcome=RunOutcome(it)) for it in (Reason.HANG, Reason.FAILED_START)]
 )
 def test_a_run_that_a_damaged_bundle_has_spoilt_is_the_workers_failure(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, answer: ChildAnswer
@@ -464,27 +474,34 @@ def test_a_run_that_a_damaged_bundle_has_spoilt_is_the_workers_failure(
 def test_a_shift_reports_a_hang_though_its_disk_fills_up_later(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, error: Exception
 ) -> None:
+    hung = ChildAnswer(outcome=RunOutcome(Reason.HANG, "it hung"))
+    answers = iter([ChildAnswer(has_more_runs=True), hung, ChildAnswer()])  # the last is a control
+
     def no_room(*_given: object) -> int:
         raise OSError("its disk is nearly full")
 
-    async def ask(_self: object, _task: Task, request: Any) -> ChildAnswer:
-        if not isinstance(request, NextRun):
-            return ChildAnswer(lesson=ShiftCounts.of_unjudged(1, "it hung"), has_more_runs=True)
+    async def ask(_self: object, request: Any, _limit_s: float) -> ChildAnswer:
+        if answer := next(answers, None):
+            return answer
         monkeypatch.setattr(Sandbox, "require_room", no_room)
         raise error
 
-    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
+    monkeypatch.setattr(Children, "ask", ask)
     outcome = asyncio.run(_fuzz("true", tmp_path, book="", seconds=60, is_one_run=False))
     assert isinstance(outcome, Fuzzed)
-    assert (outcome.unjudged, outcome.unjudged_runs) == ("it hung", 1)
+    assert (outcome.unjudged, outcome.outcomes.count("violated")) == ("it hung", 1)
 
 
 def test_a_controller_stays_blamed_while_its_files_are_still_going(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def ask(*_given: object) -> ChildAnswer:
-        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
-        raise ChildFailedError("it filled the disk", may_be_a_bug=True)
+    async def ask(_self: object, request: Any, _limit_s: float) -> ChildAnswer:
+        if request.is_control:
+            return ChildAnswer()
+        free = iter([0, 0])
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=next(free, 2**40)))
+        raise ChildFailedError("it filled the disk", Reason.DISK_FULL)
 
-    monkeypatch.setattr(SandboxedPerformer, "_ask", ask)
-    assert asyncio.run(_fuzz("true", tmp_path)) == Failed("it filled the disk", "task", True)
+    monkeypatch.setattr(Children, "ask", ask)
+    outcome = asyncio.run(_fuzz("true", tmp_path))
+    assert isinstance(outcome, Fuzzed) and outcome.outcomes.runs == {Reason.BUILD_AT_FAULT: 1}

@@ -18,4 +18,4 @@ def test_a_controller_that_starves_itself_and_hangs_is_not_excused(
     monkeypatch.setattr(child, "_expect_a_burst", lambda _events: True)
     plan = CampaignPlan(never_restarted(tmp_path, STARVES_ITSELF), load_topology("ring:4"))
     answer = child.Child(tmp_path)._answer(child_requests.RunFuzzer(plan, 1, 100))
-    assert answer.unjudged and not answer.is_machines_doing, answer.unjudged
+    assert answer.outcome.ending == "unknown", answer.outcome

@@ -20,6 +20,7 @@ from winnow.cli.bug_line import describe_bug
 from winnow.cli.output import Status, finish, note
 from winnow.farm.api.shapes import LONGEST_NIGHT_S, NightRequest
 from winnow.farm.jobs import Job
+from winnow.farm.messages import complaint_in
 from winnow.farm.night_complaints import remarks_on
 from winnow.farm.night_verdict import judge_night
 from winnow.farm.operate.one_process import OneProcessNight
@@ -27,7 +28,7 @@ from winnow.fuzz.campaign import fuzz
 from winnow.night.topologies import with_smaller
 from winnow.testbed.options import Options
 from winnow.trace.events import Summary
-from winnow.trace.outcome import VERDICTS
+from winnow.trace.outcome import VERDICTS, Reason, RunOutcome
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
@@ -77,6 +78,9 @@ def keep_going(
     # These bugs include what an earlier command in this folder left unfinished.
     if trial.outcome.ending == "unknown":
         report.outcomes.add(trial.outcome)
+    # `winnow fuzz` promises to exit with 1 only for a violation, and with 4 for these.
+    at_fault = RunOutcome(Reason.UNEXPLAINED, complaint_in(report.outcomes))
+    report.outcomes.add(at_fault, report.outcomes.runs.pop(Reason.BUILD_AT_FAULT, 0))
     verdict = judge_night(replace(report, bugs=[(it, it.recent_failures) for it in bugs]))
     alarms, complaints = [bug for bug in bugs if bug.bug in verdict.alarms], verdict.complaints
     lines = [verdict.headline, *remarks_on(report), *complaints]

@@ -10,7 +10,8 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 
-from winnow.farm.messages import Place, machine_of
+from winnow.farm.coordinator.health.workers import WorkerHealth
+from winnow.farm.messages import Place
 
 # Workers vanish for a moment when they restart or change coordinators, and the rules must not
 # lapse for that. After a real loss, a task may wait this long for a worker that will not come.
@@ -21,10 +22,6 @@ TRUSTED_FOR_S = 600.0
 # How many workers a bulletin names. No rule needs more than three, but a job may distrust a few.
 _TOLD_OF = 6
 MACHINES_TO_CERTIFY = 3
-# All jobs avoid a worker for this long after a hang that may have been its job's fault. Once it is
-# known to be the worker's, they do for as long as it lasted, and twice as long each further time.
-_HANG_IN_DOUBT_S = 300.0
-_LONGEST_BENCHED_S = 86_400.0
 
 
 def sample_of(places: Iterable[Place]) -> list[Place]:
@@ -38,14 +35,10 @@ class Census:
     def __init__(self) -> None:
         self.trusts_one_machine = False
         self.revoked: Collection[str] = ()  # machines, by an operator
-        self.hung_elsewhere: set[str] = set()  # the other coordinators' `hung_here`
+        self.health = WorkerHealth()
         self._seen_s: dict[Place, float] = {}
         self._passed_s: dict[Place, float] = {}
-        self._hung_until_s: dict[str, float] = {}  # these two by worker
-        self._hangs_in_a_row: Counter[str] = Counter()
         self._now_s = 0.0
-        self._callers: Sequence[Sequence[str]] = ()
-        self._calling: set[str] | None = None  # with their machines, once somebody has asked
 
     def is_trusted(self, place: Place) -> bool:
         return self._now_s - self._passed_s.get(place, -math.inf) < TRUSTED_FOR_S
@@ -57,45 +50,13 @@ class Census:
     def note_audit(self, maker: Place, *, has_passed: bool) -> None:
         self._passed_s[maker] = self._now_s if has_passed else -math.inf
 
-    @property
-    def hung(self) -> set[str]:
-        """The workers that jobs should do without, if they can, since a task has hung there."""
-        return self.hung_here | self.hung_elsewhere
-
-    @property
-    def hung_here(self) -> set[str]:
-        return {worker for worker, until_s in self._hung_until_s.items() if self._now_s < until_s}
-
-    def doubt_for_a_hang(self, place: Place) -> None:
-        until_s = self._hung_until_s.get(place.worker, -math.inf)
-        self._hung_until_s[place.worker] = max(until_s, self._now_s + _HANG_IN_DOUBT_S)
-
-    def blame_for_a_hang(self, place: Place, hung_s: float) -> None:
-        benched_s = hung_s * 2 ** min(self._hangs_in_a_row[place.worker], 20)
-        self._hung_until_s[place.worker] = self._now_s + min(benched_s, _LONGEST_BENCHED_S)
-        self._hangs_in_a_row[place.worker] += 1
-
-    def note_success(self, place: Place) -> None:
-        self._hung_until_s.pop(place.worker, None)
-        self._hangs_in_a_row.pop(place.worker, None)
-
     def note(self, places: Iterable[Place], now_s: float) -> None:
         """Notes that these workers are alive now, and forgets any not seen for REMEMBERED_S."""
-        self._now_s = now_s
+        self._now_s = self.health.now_s = now_s
         self._seen_s |= dict.fromkeys(places, now_s)
         self._seen_s = {
             place: at_s for place, at_s in self._seen_s.items() if now_s - at_s < REMEMBERED_S
         }
-
-    def note_callers(self, callers: Sequence[Sequence[str]]) -> None:
-        """Notes the names of all the workers that call each coordinator, sound or not."""
-        self._callers, self._calling = callers, None
-
-    def is_calling(self, machine_or_worker: str) -> bool:
-        if self._calling is None:
-            workers = {name for names in self._callers for name in names}
-            self._calling = workers | set(map(machine_of, workers))
-        return machine_or_worker in self._calling
 
     def full(
         self, used: Sequence[Place], most_each: int, needed: int, shunned: Collection[str]
@@ -137,14 +98,6 @@ class Census:
             f"No result can be certified until {MACHINES_TO_CERTIFY} machines have workers. Add"
             " some, or set `trust_one_machine` in coordinator.json."
         )
-
-    def machines_but(self, machine: str) -> set[str]:
-        return {place.machine for place in self._seen_s} - {machine}
-
-    def all_but(self, wanted: Place) -> frozenset[str]:
-        """The names that bar every known worker but one from a task."""
-        beside = {place.worker for place in self._seen_s if place.machine == wanted.machine}
-        return frozenset(self.machines_but(wanted.machine) | beside - {wanted.worker})
 
     def has_others_than(self, shunned: Collection[str]) -> bool:
         return any(not place.is_among(shunned) for place in self._seen_s)

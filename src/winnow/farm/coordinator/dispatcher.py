@@ -163,13 +163,15 @@ class Dispatcher:
         if worker is None:
             worker = self.workers[call.worker] = KnownWorker(call, now_s)
             if call.worker in self._written_off:
-                self._written_off.pop(call.worker)[0].forgive()
+                self._written_off.pop(call.worker)[0].health.forgive()
         elif call.serial <= worker.call.serial:
             return
         if call.is_cut_off and not worker.call.is_cut_off:
             self.note_loss(now_s)
         worker.call, worker.heard_s, self._now_s = call, now_s, now_s
         self._called_s[call.where.worker] = now_s
+        if call.limits:
+            self.scheduler.census.health.note_limits(call.where, call.limits, now_s)
         self._plan_the_late(now_s)
         self._idle.pop(call.worker, None)
         if worker.assignment is not None:
@@ -209,7 +211,7 @@ class Dispatcher:
         for held_job in self._held_jobs.values():
             # The median, since a job that kills its workers always has one that has just begun.
             heard_s = [each.worker.heard_s for each in held_job.assignments.values()] or [now_s]
-            held_job.run.are_workers_silent = (
+            held_job.run.health.are_workers_silent = (
                 now_s - median_high(heard_s) > messages.WRITE_OFF_S / 2
             )
             self._review(held_job, now_s)
@@ -242,7 +244,7 @@ class Dispatcher:
             claim.stands_still = now_s - held_job.served_s > OVERDUE_S
         barred = held_job.barred if claim.group == CAMPAIGNS else claim.barred
         has_nobody = is_waiting and barred and not self.scheduler.census.has_others_than(barred)
-        is_blocked = held_job.run.note_blocked(bool(has_nobody))
+        is_blocked = held_job.run.health.note_blocked(bool(has_nobody))
         if is_blocked != held_job.is_blocked:
             held_job.is_blocked = is_blocked
             self.changed.add(held_job.run.job.job)
@@ -255,7 +257,7 @@ class Dispatcher:
         passed_over = sum(worker.is_passed_over for worker in self._idle.values())
         idle -= passed_over
         places, names = sample_of(sound), list(self._called_s)
-        hung = sorted(self.scheduler.census.hung_here)
+        hung = sorted(self.scheduler.census.health.hung_here)
         return HeadCount(len(calls), idle, len(sound), resting, passed_over, places, names, hung)
 
     def _reckon(self, now_s: float) -> None:
@@ -321,13 +323,10 @@ class Dispatcher:
                 self._lose(assignment, assignment.stop_reason or "its worker let go of it", now_s)
         elif call.outcome is not None:
             outcome = messages.checked(call.outcome, assignment.task.limit_s)
-            if call.resting:
-                assignment.run.left_task = assignment.task.id
             self._refund(assignment, _earned_s(outcome), now_s)
             held_job = self._release(assignment, now_s)
             # A broken worker fails every task, so while sound ones exist, it takes the blame.
-            is_suspect = call.is_suspect and self.scheduler.sound
-            is_excused = is_suspect and not assignment.run.retries_a_worker
+            is_excused = call.is_suspect and self.scheduler.sound
             if isinstance(outcome, Failed) and outcome.blame == "task" and is_excused:
                 outcome = Failed(outcome.reason, "worker")
             if held_job is not None:
@@ -340,6 +339,9 @@ class Dispatcher:
                 self._review(held_job, now_s)
         else:
             assignment.is_held = True
+            is_fuzzing = isinstance(assignment.task.work, messages.Fuzz)
+            if is_fuzzing and call.runs and assignment.run.take_report(call.runs, now_s):
+                self.changed.add(assignment.task.job)
             if call.wants_permit and assignment.stop_reason is None and assignment.is_saved:
                 self._ask_permit(assignment)
 
@@ -428,9 +430,7 @@ class Dispatcher:
         """
         claim, place = pick.claim, worker.call.where
         waiting = (
-            each
-            for each in self._held_jobs.values()
-            if each.claim is claim and each.counted[0] and not each.run.is_for_others(place)
+            each for each in self._held_jobs.values() if each.claim is claim and each.counted[0]
         )
         own = self._held_jobs.get(claim.key)
         for held_job in [own] if own else islice(waiting, MOST_UNCHECKED_RUNS):
@@ -537,7 +537,6 @@ class Dispatcher:
         """
         if assignment.stop_reason is None:
             assignment.stop_reason = reason
-            assignment.run.stopped_task = assignment.task.id
             self._stopping[assignment] = self._now_s
             self._held_jobs[assignment.run.job.job].claim.count_running(assignment.speculative, -1)
             call = assignment.worker.call
@@ -566,7 +565,7 @@ class Dispatcher:
                 assignment.stop_reason is None or not assignment.has_started
             )
         is_its_loss = assignment.is_sent and assignment.stop_reason is None
-        if is_its_loss and assignment.run.note_lost_worker(assignment.began_s, now_s):
+        if is_its_loss and assignment.run.health.note_lost_worker(assignment.began_s, now_s):
             self._written_off[name] = (assignment.run, now_s)
         self._lose(assignment, reason, now_s)
 
@@ -586,6 +585,9 @@ class Dispatcher:
         if held_job := self._release(assignment, now_s):
             self._interrupt(held_job, assignment, now_s)
             with assignment.run.taking_the_blame():
+                was_declined = assignment.worker.call.resting and not assignment.is_held
+                if assignment.stop_reason is None and not was_declined:
+                    assignment.run.note_vanished(assignment.task, reason)
                 assignment.run.lose(assignment.task, reason)
             self._review(held_job, now_s)
 

@@ -232,8 +232,7 @@ class Scheduler:
         self.resting = sum(heads.resting for heads in counts)
         self.passed_over = sum(heads.passed_over for heads in counts)
         self.census.note((place for heads in counts for place in heads.places), now_s)
-        self.census.hung_elsewhere = {name for heads in counts[1:] for name in heads.hung}
-        self.census.note_callers([heads.names for heads in counts])
+        self.census.health.hung_elsewhere = {name for heads in counts[1:] for name in heads.hung}
         self._gather()
         self._divide()
 
@@ -244,7 +243,7 @@ class Scheduler:
     @property
     def has_sick_workers(self) -> bool:
         """Whether some workers keep calling, and yet do no work."""
-        return bool(self.resting or self.sound < self.workers or self.census.hung)
+        return bool(self.resting or self.sound < self.workers or self.census.health.hung)
 
     def count_by_name(self) -> int:
         """How many workers the farm has, for display.

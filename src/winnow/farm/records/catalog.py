@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from winnow.farm import ids
 from winnow.farm.jobs import NIGHTS, Job, finding_id_for
+from winnow.farm.records.good_builds import GoodBuilds
 from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import (
@@ -106,6 +107,8 @@ class Catalog:
         self.on_claim: Callable[[str], None] = lambda owner: None  # a coordinator has taken a job
         # These are called with every record, in the ledger's order, once we have read it.
         self.on_read: list[Callable[[Job], None]] = []
+        self.good_builds = GoodBuilds()
+        self.on_read.append(self.good_builds.take_job)
         self._ledger = ledger
         self.read_up_to = EMPTY
         self.newest_write = EMPTY  # the ledger's version after our own latest write

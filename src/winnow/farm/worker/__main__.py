@@ -51,6 +51,7 @@ async def work(
     """Asks the coordinators for tasks and carries them out, until it is cancelled."""
     folder = sandbox.folder
     worker = Worker(new_session(name, machine), storage.bus, random.Random())
+    worker.limits = sandbox.limits
     logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
     blobs = WatchedBlobs(storage.blobs)
     outbox = Outbox(folder / "outbox", blobs, worker.offer, worker.tell_of)

@@ -20,7 +20,6 @@ from typing import BinaryIO
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.auditing import (
     check_clean_run,
@@ -37,13 +36,13 @@ from winnow.night.book import Book, unpack
 from winnow.night.shift import Shift
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
-from winnow.testbed.errors import ControllerError, StartError
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_trace, skim_trace
-from winnow.trace.outcome import Reason
+from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.targets.target import Target
 
 LONGEST_BURST_S = 1800
@@ -101,7 +100,7 @@ class Child:
         except _Aborted:
             return ChildAnswer()
         except BadInputError as error:
-            return _complaint_of(error)
+            return ChildAnswer(complaint=str(error))
 
     def _do(self, request: ChildRequest) -> ChildAnswer:
         match request:
@@ -133,8 +132,8 @@ class Child:
                 expected = check_result(audit, original, logs, file)
                 if audit.shape or audit.explanation:
                     return replace(_with_explanation(expected), file=None)
-            case child_requests.RunFuzzer(plan, seed, events):
-                return self._fuzz(plan, seed, events)
+            case child_requests.RunFuzzer():
+                return self._fuzz(request)
             case child_requests.WorkShift():
                 self._shift = self._work_shift(request)
                 return next(self._shift)
@@ -142,34 +141,34 @@ class Child:
                 return next(self._shift)
         return ChildAnswer()
 
-    def _fuzz(self, plan: CampaignPlan, seed: int, events: int) -> ChildAnswer:
+    def _fuzz(self, request: child_requests.RunFuzzer) -> ChildAnswer:
         _expect_a_burst(0)
-        target, topology = plan.target, plan.topology
-        options = Options(watches_out_grace=True, stands_alone=True)
-        has_begun = False
-
-        def goes_on(events_so_far: int) -> bool:
-            nonlocal has_begun
-            has_begun = True
-            return _expect_a_burst(events_so_far)
-
+        plan, seed, events = request.plan, request.seed, request.events
+        options = Options(
+            watches_out_grace=True, keeps_unfinished=True, stands_alone=not request.is_control
+        )
         try:
-            summary = fuzz(target, topology, seed, events, self._file, options, goes_on)
-        except StartError as error:  # a replica that was wiped in mid-run can fail to start too
-            if error.trouble or not has_begun:
-                raise
-            return ChildAnswer(unjudged=str(error))
+            summary = fuzz(
+                plan.target, plan.topology, seed, events, self._file, options, _expect_a_burst
+            )
+        except ControllerError as error:
+            return ChildAnswer(outcome=error.outcome, trace=self._written())
         finally:
             faulthandler.cancel_dump_traceback_later()
-        answer = ChildAnswer(events=summary.events, unjudged=summary.unjudged)
         if summary.violation:
-            return replace(answer, file=self._file.read_bytes())
+            return ChildAnswer(events=summary.events, outcome=summary.outcome, file=self._written())
         is_missing = "could not be run" in dict(summary.commands).values()
         if is_missing and summary.outcome.reason is Reason.INPUT_FAILED:
             return ChildAnswer(complaint=summary.unjudged)  # another worker may have the program
-        if summary.unjudged:
-            return replace(answer, is_machines_doing=summary.outcome.ending == "lost")
-        return replace(answer, clean_trace=self._file.read_bytes())
+        outcome = summary.outcome
+        if outcome.is_judged and summary.events < events:
+            room = f"its trace had room for only {summary.events:,} of its {events:,} events"
+            outcome = RunOutcome(Reason.FLOOD, f"{room} (ask for fewer, and for more runs)")
+        return ChildAnswer(events=summary.events, outcome=outcome, trace=self._written())
+
+    def _written(self) -> bytes | None:
+        """The trace of the latest run, if it has left one."""
+        return self._file.read_bytes() if self._file.exists() else None
 
     def _load(self, data: bytes, packed_study: bytes | None, target: Target | None) -> None:
         study = unpack_study(packed_study) if packed_study else None
@@ -191,13 +190,14 @@ class Child:
         # A shift that was interrupted starts again, and should not repeat the runs that it made.
         seed = campaign.seed if request.is_one_run else campaign.seed + (book.edition << 32)
         for trace in shift.work(seed, self._file):
-            is_audited = request.is_one_run and trace is None
+            is_wanted = trace is None and (request.is_one_run or not shift.latest.outcome.is_judged)
             yield ChildAnswer(
+                events=shift.latest.events,
+                outcome=shift.latest.outcome,
                 file=trace,
+                trace=self._written() if is_wanted else None,
                 lesson=shift.counts,
-                clean_trace=self._file.read_bytes() if is_audited else None,
                 has_more_runs=not shift.is_over,
-                is_machines_doing=shift.was_held_up,
             )
 
     def _attempt(self, request: child_requests.RunAttempt) -> ChildAnswer:
@@ -215,17 +215,7 @@ class Child:
             )
         finally:
             self._is_abortable = False
-        return ChildAnswer(
-            attempt=attempt, file=self._file.read_bytes() if self._file.exists() else None
-        )
-
-
-def _complaint_of(error: BadInputError) -> ChildAnswer:
-    """A failed start is set apart, since that is also what a broken worker gives."""
-    is_unknown = isinstance(error, ControllerError) and error.reason.ending == "unknown"
-    if isinstance(error, StartError):
-        return ChildAnswer(complaint=str(error), is_failed_start=is_unknown)
-    return ChildAnswer(complaint=str(error), may_be_a_bug=is_unknown)
+        return ChildAnswer(attempt=attempt, file=self._written())
 
 
 def _expect_a_burst(events: int) -> bool:

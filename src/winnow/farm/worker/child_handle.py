@@ -24,6 +24,7 @@ from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
 from winnow.testbed.processes.idleness import are_stopped
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.reaper import descendants
+from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.removal import remove_folder
 
 ABORT_PATIENCE_S = 1.0
@@ -44,17 +45,16 @@ CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
 class ChildFailedError(Exception):
     """The child could not do its task: it died, hung, passed a limit or gave a bad answer."""
 
-    def __init__(self, reason: str, *, may_be_a_bug: bool = False) -> None:
-        super().__init__(reason)
-        self.may_be_a_bug = may_be_a_bug  # of the controller's, which may come only now and then
+    def __init__(
+        self, text: str, reason: Reason | None = None, trouble: Trouble | None = None
+    ) -> None:
+        """`reason` says how the run that the child was making has ended, if that is known."""
+        super().__init__(text)
+        self.outcome = RunOutcome(reason, text, trouble=trouble) if reason else None
 
 
 class ChildKilledError(ChildFailedError):
     """Somebody other than its worker has killed the child, and not for lack of memory."""
-
-
-class FailedStartError(ChildFailedError):
-    """The controller did not start, and neither load nor a stall of the machine explains that."""
 
 
 def _mark_of_installs() -> str:
@@ -159,17 +159,31 @@ class ChildHandle:
         is_late = not (exchange.done() or self._is_paused())
         exchange.cancel()
         await self.close()
-        if isinstance(self._stopped_for, OSError) and self._has_taken_most:
-            reason = f"the controller filled its worker's disk ({self._free_bytes:,} bytes)"
-            raise ChildFailedError(reason, may_be_a_bug=True)
+        if isinstance(self._stopped_for, OSError):
+            self._blame_for_the_full_disk(is_fuzzing=isinstance(request, _FUZZING))
         if self._stopped_for:
             raise self._stopped_for
         last_words = self._tail.decode(errors="replace").strip()
         reason = f"the process that ran it {trouble}. {last_words}".strip()
         if was_killed:
-            raise ChildKilledError(reason)
-        has_hung = isinstance(request, _FUZZING) and (is_late or self._has_given_up)
-        raise ChildFailedError(reason, may_be_a_bug=lacked_memory or has_hung)
+            raise ChildKilledError(reason, Reason.TESTBED_FAILED)
+        if lacked_memory:
+            raise ChildFailedError(reason, Reason.OUT_OF_MEMORY)
+        is_endless = isinstance(request, _FUZZING) and (is_late or self._has_given_up)
+        raise ChildFailedError(reason, Reason.STILL_WORKING if is_endless else None)
+
+    def _blame_for_the_full_disk(self, *, is_fuzzing: bool) -> None:
+        """Raises if the child has filled it, or may have. It cannot have if there was more room
+        than its limit, since it would have been stopped at that limit.
+        """
+        free = f"{self._free_bytes:,} bytes"
+        if self._has_taken_most:
+            text = f"the controller filled its worker's disk ({free})"
+            raise ChildFailedError(text, Reason.DISK_FULL)
+        if is_fuzzing and self._free_bytes < self._sandbox.limits.disk_bytes + LEAST_FREE_BYTES:
+            text = f"its worker's disk, which had {free} free, became full during the run"
+            others = Trouble(Reason.DISK_FULL, "another program may have filled it")
+            raise ChildFailedError(text, Reason.DISK_FULL, others)
 
     def _is_paused(self) -> bool:
         """Whether somebody has stopped the child with a signal. A paused replica does not count."""
@@ -207,7 +221,7 @@ class ChildHandle:
             if limit := await asyncio.to_thread(
                 exceeded_limit, sandbox.limits, self.pid, self._scratch, is_thorough
             ):
-                self._stopped_for = ChildFailedError(limit, may_be_a_bug=True)
+                self._stopped_for = ChildFailedError(limit, Reason.OVER_LIMIT)
             if self._stopped_for:
                 break
         await self._kill_and_clear_up()

@@ -19,6 +19,7 @@ from winnow.minimize.outline import Outline
 from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.blocks import MAX_FILE_BYTES
+from winnow.trace.outcome import CLEAN, RunOutcome
 from winnow.trace.targets.target import Target
 
 LENGTH = struct.Struct(">I")
@@ -90,6 +91,7 @@ class RunFuzzer(ChildRequest, frozen=True):
     plan: CampaignPlan
     seed: int
     events: int
+    is_control: bool = False  # it only has to start, so its invariants need judge nothing
 
 
 class WorkShift(ChildRequest, frozen=True):
@@ -129,12 +131,9 @@ class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     events: int = 0
     lesson: ShiftCounts | None = None
     has_more_runs: bool = False  # the shift has not ended
-    clean_trace: bytes | None = None  # of a single run with no violation
-    unjudged: str = ""
-    is_machines_doing: bool = False  # that a single run has no verdict
-    complaint: str | None = None  # what is wrong with the trace, the target or the controller
-    may_be_a_bug: bool = False  # what it complains of may come only now and then
-    is_failed_start: bool = False  # it complains of a start, which no load or stall explains
+    outcome: RunOutcome = CLEAN  # of a fuzzing run
+    trace: bytes | None = None  # of a single clean run, or of one that could not be judged
+    complaint: str | None = None  # what is wrong with the trace or the target
 
 
 def frame(message: ChildRequest | ChildAnswer) -> bytearray:

@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm import messages
+from winnow.farm.config import JobLimits
 from winnow.farm.messages import (
     CALL_EVERY_S,
     Activity,
@@ -34,9 +35,11 @@ from winnow.farm.messages import (
     ToWorker,
 )
 from winnow.farm.store.interface import Bus, DamagedError, NoSuchBlobError, StoreError
+from winnow.farm.tasks import start_watched, stop
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.reach import Reach
 from winnow.replay.attempt import Attempt
+from winnow.trace.outcome import OutcomeTally
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +74,17 @@ class Performer(Protocol):
     @property
     def warm_job(self) -> str | None: ...
 
+    @property
+    def runs_so_far(self) -> OutcomeTally | None:
+        """How the runs of the task under way have ended, if that is to fuzz."""
+
+    @property
+    def is_healthy(self) -> bool:
+        """Whether a control run was fine on this worker, and none has failed since."""
+
+    async def check_health(self) -> None:
+        """Makes such a run."""
+
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         """Carries out a task.
 
@@ -95,6 +109,7 @@ class Worker:
     def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
         self.session = session
         self.meter = Meter()
+        self.limits: JobLimits | None = None  # that its sandbox sets for a job
         self._is_fit = True
         self._reach: Reach = "sound"
         self._bus = bus
@@ -107,7 +122,6 @@ class Worker:
         self._held: _HeldTask | None = None
         self._begun: deque[str] = deque(maxlen=64)
         self._failures = 0
-        self._may_have_met_a_bug = False  # in its latest task
         self._giving_way_s = 0.0
         self._rest_until_s = 0.0
         self._has_news = asyncio.Event()
@@ -119,6 +133,7 @@ class Worker:
         self._performer = performer
         await self._bus.subscribe(messages.ROLL, self._on_roll)
         await self._bus.subscribe(messages.worker_subject(self.session), self._on_message)
+        recovering = start_watched(self._keep_healthy())
         try:
             while True:
                 self._has_news.clear()
@@ -131,7 +146,18 @@ class Worker:
                     async with asyncio.timeout(CALL_EVERY_S if self._coordinator else 0.2):
                         await self._has_news.wait()
         finally:
+            await stop(recovering)
             await self._leave()
+
+    async def _keep_healthy(self) -> None:
+        """A worker rests until a control run is fine, when it joins and whenever one has failed.
+        A task would have to wait out its controller's whole `startup` to learn as much.
+        """
+        while True:
+            if not self._performer.is_healthy and (self._held is None or self._held.outcome):
+                await self._performer.check_health()
+                self._has_news.set()
+            await asyncio.sleep(LONGEST_REST_S)
 
     def note_fitness(self, is_fit: bool) -> None:
         """A worker that is not fit drops its task and falls silent, so that others take over."""
@@ -170,7 +196,7 @@ class Worker:
         if self._coordinator is None:
             return
         self._serial += 1
-        held, now_s = self._held, _now_s()
+        held, now_s, is_healthy = self._held, _now_s(), self._performer.is_healthy
         call = Call(
             worker=self.session,
             serial=self._serial,
@@ -181,11 +207,13 @@ class Worker:
             has_started=held is not None and held.has_started,
             warm_job=self._performer.warm_job,
             referrals=self._referrals,
-            failures=self._failures,
-            resting=now_s < self._rest_until_s or self._reach != "sound",
+            failures=max(self._failures, int(not is_healthy)),
+            resting=now_s < self._rest_until_s or self._reach != "sound" or not is_healthy,
             is_cut_off=self._reach != "sound",
             spent_s=self.meter.tell(),
             protocol=messages.WORKER_PROTOCOL,
+            runs=self._performer.runs_so_far,
+            limits=self.limits,
         )
         await self._send(self._coordinator, call)
 
@@ -297,22 +325,12 @@ class Worker:
             logger.warning("task %s failed: %s", held.task.id, outcome.reason)
         # A worker rests after a failed task. A broken one fails fast, and would otherwise get more
         # tasks than any other.
-        self._count_failures(outcome)
+        self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
         rest_s = min(REST_S * self._failures**2, LONGEST_REST_S)
         if isinstance(outcome, Replayed):
             rest_s = self._give_way(outcome.attempt)
         self._rest_until_s = max(self._rest_until_s, _now_s() + rest_s)
         held.outcome = outcome
-
-    def _count_failures(self, outcome: Outcome) -> None:
-        """Only the first failure of a row is blamed on a job. So one that may be a controller's bug
-        begins a new row, unless the one before was of that kind too.
-        """
-        may_be_a_bug = isinstance(outcome, Failed) and outcome.may_be_a_bug
-        if may_be_a_bug and not self._may_have_met_a_bug:
-            self._failures = 0
-        self._may_have_met_a_bug = may_be_a_bug
-        self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
 
     def _give_way(self, attempt: Attempt) -> float:
         """How long to rest after this replay, so that other workers on the machine get its cores.

@@ -1,8 +1,8 @@
 """The *run* of a job: the object that decides which tasks the job needs, and takes their answers.
 
 There is one subclass for each kind of job, and none of them does any I/O. This module has what they
-share: how a job reacts to tasks that fail, to workers that vanish, and to stored files that cannot
-be read.
+share: how a job gives out tasks and takes them back, and waits for stored files that cannot be
+read. What failed tasks say of the workers is left to coordinator/health.
 
 A run changes its state at once, and leaves the log entries that record the change in `unsaved`.
 Nothing that follows from an entry may leave the coordinator until that entry is in the farm's
@@ -11,7 +11,6 @@ to that.
 """
 
 import logging
-import math
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -27,8 +26,9 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.farm import messages
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, Unchecked
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.setbacks import BENCHED_FOR_S, MOST_SICK_MACHINES, Kind, Setbacks
-from winnow.farm.jobs import HELD_UP, OPEN_STATES, HeldRun, Job, State
+from winnow.farm.coordinator.health.job import JobHealth
+from winnow.farm.coordinator.health.setbacks import Kind
+from winnow.farm.jobs import OPEN_STATES, Job, JobVerdict, State
 from winnow.farm.messages import (
     Audit,
     Failed,
@@ -42,26 +42,9 @@ from winnow.farm.messages import (
 from winnow.farm.records.history import Discredited, Entry, Logged, Permitted, Timed
 from winnow.minimize.entries import Ended, Lost, SearchProgress
 from winnow.minimize.ledger import LedgerError
+from winnow.trace.outcome import OutcomeTally
 
 logger = logging.getLogger(__name__)
-
-# A strike is a task that failed while its worker stayed alive, so the job is probably to blame.
-# So many in a row fail the job, unless they all came from so few machines that those may be sick.
-STRIKES_TO_FAIL = 6
-# A worker that vanishes proves nothing: a trace may bring a machine down, but so may anything else.
-# So lost workers never fail a job. After this many in a row, the job pauses between tries.
-LOSSES_TO_REST = 10
-REST_S = (5.0, 1800.0)  # the first pause and the longest. Each is twice the one before
-# After this many strikes and lost workers, a job gets only one worker at a time. So does a job
-# whose workers all fell silent at once, or it could bring down one fresh worker after another.
-MISHAPS_FOR_PROBATION = 2
-# A stall is a task that came to nothing by the farm's doing, such as a log that could not be saved.
-# Stalls never fail a job. After this many in a row, on several machines, it tries with one worker,
-# and pauses between tries. The pause is short, since jobs must resume soon after an outage.
-STALLS_TO_REST = 4
-STALLED_REST_S = 5.0
-# A job says that it waits for another machine once it has done so for this long.
-BLOCKED_QUIETLY_S = 20.0
 
 # The time limit of a task that runs no controller, such as checking a file.
 CHORE_LIMIT_S = 600.0
@@ -155,8 +138,9 @@ class JobProgress(Struct, frozen=True):
     first_guess: Diagnosis | None = None
     guessed_by: str | None = None
     may_be_duplicate: bool | None = None
-    fuzzed_on: str | None = None
-    held_runs: tuple[HeldRun, ...] | None = None
+    outcomes: OutcomeTally | None = None
+    judged_s: float | None = None
+    verdict: JobVerdict | None = None
     has_turned_away: bool | None = None
 
 
@@ -167,33 +151,17 @@ class JobRun(ABC):
         self.recorded = 0  # how many log entries this run has made
         self.saved = 0  # how many of those are in the ledger
         self.worker_s = job.worker_s
-        self.stopped_task: str | None = None  # the latest whose worker was told to stop
-        self.left_task: str | None = None  # the latest whose worker took no more work after it
         self.tasks = 0  # that workers hold
-        self.are_workers_silent = False  # whether most of those workers have stopped calling
         self.failure: str | None = None  # why the job has failed, if it has
         self.has_begun = job.state != "queued"
         self.absences: dict[Needs, Absence] = {}
         # Why the job must give up its place. Once this is set, the run starts no more tasks.
         self.set_aside = ""
         self._audits = Audits(census)
-        self._setbacks = Setbacks(lambda some: census.has_others_than(some | self._audits.shunned))
+        self.health = JobHealth(census, lambda: self._audits.shunned)
         self._census = census
         self._places: dict[str, Place] = {}  # the worker of each task that is held, by its id
-        self._benched: frozenset[str] = frozenset()
-        self._hangs: dict[Place, tuple[Kind, float]] = {}  # since a success, with their lengths
-        self._hung_until_s: dict[str, float] = {}  # by worker
-        self._needs_the_hung = False  # it has stood still without such workers
         self._now_s = 0.0
-        self._blocked_since_s = math.inf  # since when only barred workers have been there
-        self._stalls: list[Place] = []  # in a row
-        self._last_stall = (-math.inf, "")  # its time and its reason
-        self._strikes = 0
-        self._struck_on: set[str] = set()  # the machines of those strikes
-        self._losses = 0  # of workers, in a row
-        self._has_lost_all = False  # whether most of its workers were silent at the latest loss
-        self._struck_s = float("-inf")  # the time of the latest strike or loss
-        self._is_resting = False
         self._serial = 0
 
     @abstractmethod
@@ -270,11 +238,10 @@ class JobRun(ABC):
         """How many more tasks the job needs now, and how many others it could run on
         spare workers.
         """
-        if self.failure is not None or self._is_giving_way or self._is_resting:
+        if self.failure is not None or self._is_giving_way or self.health.is_resting:
             return 0, 0
         needed, speculative = self._wants()
-        is_suspect = self.are_workers_silent or (self._losses and self._has_lost_all)
-        if is_suspect or self._is_stalled or self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
+        if self.health.is_on_probation:
             return (0 if self.tasks else min(needed, 1)), 0
         # Nobody is waiting for a night's failure, so it does not speculate at the fuzzing's cost.
         return needed, 0 if self.job.part_of else speculative
@@ -287,47 +254,18 @@ class JobRun(ABC):
         """
         return frozenset(), frozenset()
 
-    def is_for_others(self, place: Place) -> bool:
-        """Whether a campaign's next run must be made on another machine than that of `place`.
-
-        `barred` cannot say that a run needs one certain machine, since not all others are known.
-        """
+    def take_report(self, runs: OutcomeTally, now_s: float) -> bool:
+        """Takes the runs so far of a task that is fuzzing. True if the job's status has changed."""
         return False
 
-    @property
-    def retries_a_worker(self) -> bool:
-        """Whether the job is finding out for itself if a worker is sick, and so needs its failures
-        as they were reported.
-        """
-        return False
-
-    def note_blocked(self, is_blocked: bool) -> bool:
-        """Notes whether the job stands still because no worker that is there may do its tasks.
-
-        Returns True while the job's status should say so.
-        """
-        if is_blocked:
-            self._blocked_since_s = min(self._blocked_since_s, self._now_s)
-        elif self._blocked_since_s < math.inf and not self._setbacks.suspects():
-            self._blocked_since_s = math.inf
-        return self._is_blocked
-
-    @property
-    def _is_blocked(self) -> bool:
-        return self._now_s - self._blocked_since_s > BLOCKED_QUIETLY_S
-
-    @property
-    def _is_stalled(self) -> bool:
-        if len(self._stalls) < STALLS_TO_REST:
-            return False
-        machines = {place.machine for place in self._stalls}
-        return len(machines) > 1 or not self._census.has_others_than(machines)
+    def note_vanished(self, task: Task, reason: str) -> None:  # noqa: B027 (most jobs need not know)
+        """Notes that a task is about to be lost, though nobody had told its worker to stop."""
 
     def next_task(self, speculative: bool, place: Place) -> Task | None:
         """The job's next task for the worker at `place`, or None if it has none that this worker
         may do.
         """
-        may_have_one = not (self._is_giving_way or place.is_among(self._benched))
+        may_have_one = not (self._is_giving_way or place.is_among(self.health.benched))
         found = self._next_work(speculative, place) if may_have_one else None
         if found is None:
             return None
@@ -342,64 +280,33 @@ class JobRun(ABC):
         """Takes a worker's answer to a task, which may be that the task failed."""
         kind, place = _KINDS[type(task.work)], self._places[task.id]
         setback = _setback_in(outcome)
-        if setback is not None and self._setbacks.is_suspect(kind, place):
+        if setback is not None and self.health.is_suspect(kind, place):
             outcome = setback = Failed(setback.reason, "worker")
         if not isinstance(outcome, Failed) and not self._take_answer(task.work, outcome):
-            is_suspect = self._setbacks.is_suspect(kind, place)
+            is_suspect = self.health.is_suspect(kind, place)
             reason = "a worker's answer did not fit its task"
             outcome = setback = Failed(reason, "worker" if is_suspect else "task")
-        self._note_setback(kind, place, setback, began_s, now_s)
+        self.health.note_ending(kind, place, setback, began_s, now_s)
         if not isinstance(outcome, Failed):
             del self._places[task.id]
             self.tasks -= 1
-            self._strikes = self._losses = 0
-            self._struck_on.clear()
+            self.health.note_answer()
             self.absences.pop(_needs_of(task.work), None)
             return
         reason = outcome.reason
         self.lose(task, reason, was_tried=outcome.blame == "task")
         if outcome.blame == "blob":
             self._back_off(_needs_of(task.work), reason, began_s, now_s)
-        elif outcome.blame == "task" and self._is_new_setback(began_s, now_s):
-            self._strikes += 1
-            self._struck_on.add(place.machine)
-            if self._strikes >= STRIKES_TO_FAIL and not self._may_be_sick(self._struck_on):
-                self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
+        elif outcome.blame == "task" and self.health.strike(place, began_s, now_s):
+            strikes = self.health.strikes
+            self._give_up(f"{strikes} tasks in a row came to nothing; the last: {reason}", outcome)
 
-    def _may_be_sick(self, machines: set[str]) -> bool:
-        """Whether the job's failures on these machines may be their doing, and not its own."""
-        has_others = self._census.has_others_than(machines | self._audits.shunned)
-        return has_others and len(machines) <= MOST_SICK_MACHINES
+    def _give_up(self, why: str, last: Failed) -> None:
+        """Ends a job whose tasks have failed on more machines than can be unhealthy."""
+        self.failure = why
 
     def note_hang(self, task: Task, began_s: float, now_s: float) -> None:
-        """Notes that a task has outlasted its deadline, and that its worker was told to stop.
-
-        To try that worker again could cost as much time, so it is benched for just as long. Other
-        jobs avoid it for so long only once such a task has succeeded elsewhere. Until then the job
-        may be at fault, and must not take one worker after another from the farm.
-        """
-        kind, place, hung_s = _KINDS[type(task.work)], self._places[task.id], now_s - began_s
-        self._hung_until_s[place.worker], self._needs_the_hung = now_s + hung_s, False
-        self._hangs[place] = kind, hung_s
-        self._census.doubt_for_a_hang(place)
-        self._note_setback(kind, place, Failed("they hang", "worker"), now_s, now_s)
-
-    def _note_setback(
-        self, kind: Kind, place: Place, setback: Failed | None, began_s: float, now_s: float
-    ) -> None:
-        """Notes that a task has come to nothing, or with no `setback` that it has not."""
-        if setback is None:
-            self._setbacks.note_success(kind, place)
-            self._stalls.clear()
-            for hung in [it for it, (its_kind, _) in self._hangs.items() if its_kind == kind]:
-                self._census.blame_for_a_hang(hung, self._hangs.pop(hung)[1])
-            self._census.note_success(place)
-            return
-        self._setbacks.note_setback(kind, place, now_s)
-        # Tasks that were under way together probably failed for one cause, so they count once.
-        if setback.blame == "worker" and began_s >= self._last_stall[0]:
-            self._stalls = [*self._stalls[-2 * STALLS_TO_REST :], place]
-            self._last_stall = now_s, setback.reason
+        self.health.note_hang(_KINDS[type(task.work)], self._places[task.id], began_s, now_s)
 
     def _take_answer(self, work: Work, outcome: Outcome) -> bool:
         if not (isinstance(work, Audit) and isinstance(outcome, messages.Audited)):
@@ -411,10 +318,7 @@ class JobRun(ABC):
             objection = checked.dispute(messages.shortened(outcome.objection))
             outcome = replace(outcome, objection=objection)
             logger.warning("job %s: %s", self.job.job, objection)
-            self._setbacks.note_setback("file", checked.maker, self._now_s)
-        else:
-            self._setbacks.note_success("file", checked.maker)
-            self._blocked_since_s = math.inf
+        self.health.note_file(checked.maker, is_sound=not outcome.objection)
         self._take_audit(checked, outcome)
         if self._audits.disputes_in_a_row >= MOST_DISPUTES:
             self.failure = (
@@ -434,16 +338,7 @@ class JobRun(ABC):
     def tell_time(self, now_s: float) -> None:
         """Ends the pauses that have lasted their time: the job's own, and those of its workers."""
         self._now_s = now_s
-        if now_s - self._blocked_since_s > BENCHED_FOR_S:
-            self._needs_the_hung = True
-        self._benched = self._setbacks.benched(now_s)
-        hung = {worker for worker, until_s in self._hung_until_s.items() if now_s < until_s}
-        hung |= self._census.hung
-        if hung and not self._needs_the_hung and self._census.can_do_without(hung):
-            self._benched |= hung
-        self._is_resting = now_s < self._struck_s + self._rest_s or (
-            self._is_stalled and now_s < self._last_stall[0] + STALLED_REST_S
-        )
+        self.health.tell_time(now_s)
         for absence in self.absences.values():
             absence.is_due = now_s >= absence.found_s + absence.wait_s
 
@@ -458,40 +353,6 @@ class JobRun(ABC):
             wait_s = min(2 * absence.wait_s, RETRY_ABSENT_S[1])
             self.absences[needs] = Absence(absence.reason, now_s, wait_s)
 
-    def note_lost_worker(self, began_s: float, now_s: float) -> bool:
-        """Counts a worker that vanished while it held a task of this job, begun at `began_s`.
-
-        Returns False, and counts nothing, if the task was already under way at the job's last loss
-        or failure, since both probably have one cause.
-        """
-        counts = self._is_new_setback(began_s, now_s)
-        if counts:
-            self._losses, self._has_lost_all = self._losses + 1, self.are_workers_silent
-        return counts
-
-    def _is_new_setback(self, began_s: float, now_s: float) -> bool:
-        """Whether a failed or lost task counts against the job, and if so notes the time.
-
-        It does not count if it began before the last one that did. So a rack's failure, which loses
-        many tasks at once, counts once.
-        """
-        if began_s < self._struck_s:
-            return False
-        self._struck_s = now_s
-        return True
-
-    def forgive(self) -> None:
-        """Counts one lost worker fewer against the job, since one taken for dead has
-        called again.
-        """
-        self._losses = max(self._losses - 1, 0)
-
-    @property
-    def _rest_s(self) -> float:
-        first_s, longest_s = REST_S
-        doublings = self._losses - LOSSES_TO_REST
-        return min(first_s * 2.0 ** min(doublings, 20), longest_s) if doublings >= 0 else 0.0
-
     def progress(self) -> JobProgress:
         """What clients should see of the job, with the reason if it is waiting for something."""
         if self.failure is not None:
@@ -501,23 +362,12 @@ class JobRun(ABC):
         return replace(progress, reason=self._why_it_waits()) if is_open else progress
 
     def _why_it_waits(self) -> str:
-        if self._rest_s:
-            return (
-                f"{self._losses} workers in a row vanished while they ran it, so it is tried only "
-                f"every {self._rest_s:.0f} s (cancel it, if it is what brings them down)"
-            )
         for needs, absence in self.absences.items():
             return (
                 f"waiting for a good copy of its {needs} ({absence.reason});"
                 " bring back a store that has one, or cancel the job"
             )
-        if self._is_stalled:
-            return f"{HELD_UP}: workers cannot carry out its tasks ({self._last_stall[1]})"
-        if self._is_blocked:
-            suspects = ", ".join(sorted(self._setbacks.suspects())[:4])
-            sick = f", and its tasks keep coming to nothing on {suspects}" if suspects else ""
-            return f"{HELD_UP}: it needs a worker on another machine than those that it has{sick}"
-        return ""
+        return self.health.why_it_waits()
 
     def _open_state(self) -> State:
         return "running" if self.has_begun else "queued"
@@ -573,7 +423,7 @@ class LoggedRun(JobRun):
                 self._audits.discredited |= {worker}
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
-        shunned = self._audits.shunned | self._benched
+        shunned = self._audits.shunned | self.health.benched
         return self._audits.barred_from_all(self._bars_of_other_tasks()) | shunned, shunned
 
     @abstractmethod
@@ -596,7 +446,7 @@ class LoggedRun(JobRun):
     def _end(self, replay: Replay, replayed: Replayed) -> bool:
         """Records a replay's answer, and where its log is. False if it does not fit the replay."""
         if replayed.attempt.outcome != "inconclusive":
-            self._blocked_since_s = math.inf
+            self.health.note_headway()
         if replayed.log is not None:
             self._record(Logged(replay.number, replayed.log))
         try:

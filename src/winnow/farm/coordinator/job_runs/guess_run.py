@@ -38,7 +38,7 @@ class GuessRun(JobRun):
         super().finish(task, outcome, began_s, now_s)
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
-        return self._audits.barred_from_all(()) | self._benched, self._benched
+        return self._audits.barred_from_all(()) | self.health.benched, self.health.benched
 
     def progress(self) -> JobProgress:
         """A check that cannot be made fails no job. The failure is then searched."""

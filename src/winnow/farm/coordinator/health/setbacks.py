@@ -17,7 +17,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Literal
 
-from winnow.farm.messages import Place
+from winnow.farm.messages import Place, machine_of
 
 IN_A_ROW = 3
 # The farm must bear the faults of any two machines, so it takes a third to show a job's own fault.
@@ -78,7 +78,12 @@ class Setbacks:
         return kind in self._by_machine and place.is_among(self._suspects_of(kind))
 
     def benched(self, now_s: float) -> frozenset[str]:
-        return frozenset(it for it in self.suspects() if now_s - self._latest_s[it] < BENCHED_FOR_S)
+        suspects = self.suspects()
+        recent = frozenset(it for it in suspects if now_s - self._latest_s[it] < BENCHED_FOR_S)
+        # Many suspects that were benched in turns would always have one free, and the task would
+        # never wait long enough to reach a healthy worker that calls another coordinator.
+        are_many = len(set(map(machine_of, suspects))) > MOST_SICK_MACHINES
+        return suspects if recent and are_many else recent
 
     def _suspects_of(self, kind: Kind) -> frozenset[str]:
         machines, workers = self._by_machine[kind], self._by_worker[kind]

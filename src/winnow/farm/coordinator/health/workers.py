@@ -1,0 +1,63 @@
+"""What a coordinator knows of its workers' health, whichever job they serve."""
+
+import math
+from collections import Counter, defaultdict
+from statistics import median_high
+
+from msgspec.structs import astuple
+
+from winnow.farm.config import JobLimits
+from winnow.farm.messages import Place
+
+# All jobs avoid a worker for this long after a hang that may have been its job's fault. Once it is
+# known to be the worker's, they do for as long as it lasted, and twice as long each further time.
+_HANG_IN_DOUBT_S = 300.0
+_LONGEST_BENCHED_S = 86_400.0
+_LIMITS_REMEMBERED_S = 60.0
+
+
+class WorkerHealth:
+    def __init__(self) -> None:
+        self.now_s = 0.0
+        self.hung_elsewhere: set[str] = set()  # the other coordinators' `hung_here`
+        self._hung_until_s: dict[str, float] = {}  # these two by worker
+        self._hangs_in_a_row: Counter[str] = Counter()
+        self._limits: dict[Place, tuple[JobLimits, float]] = {}  # the longest unheard first
+
+    @property
+    def hung(self) -> set[str]:
+        """The workers that jobs should do without, if they can, since a task has hung there."""
+        return self.hung_here | self.hung_elsewhere
+
+    @property
+    def hung_here(self) -> set[str]:
+        return {worker for worker, until_s in self._hung_until_s.items() if self.now_s < until_s}
+
+    def doubt_for_a_hang(self, place: Place) -> None:
+        until_s = self._hung_until_s.get(place.worker, -math.inf)
+        self._hung_until_s[place.worker] = max(until_s, self.now_s + _HANG_IN_DOUBT_S)
+
+    def blame_for_a_hang(self, place: Place, hung_s: float) -> None:
+        benched_s = hung_s * 2 ** min(self._hangs_in_a_row[place.worker], 20)
+        self._hung_until_s[place.worker] = self.now_s + min(benched_s, _LONGEST_BENCHED_S)
+        self._hangs_in_a_row[place.worker] += 1
+
+    def note_success(self, place: Place) -> None:
+        self._hung_until_s.pop(place.worker, None)
+        self._hangs_in_a_row.pop(place.worker, None)
+
+    def note_limits(self, place: Place, limits: JobLimits, now_s: float) -> None:
+        self._limits.pop(place, None)
+        self._limits[place] = limits, now_s
+        while now_s - self._limits[oldest := next(iter(self._limits))][1] > _LIMITS_REMEMBERED_S:
+            del self._limits[oldest]
+
+    def usual_limits(self) -> JobLimits | None:
+        """What a job may take on most machines. Each counts once, with its most generous worker, so
+        that no one machine can raise these.
+        """
+        by_machine = defaultdict(list)
+        for place, (limits, _) in self._limits.items():
+            by_machine[place.machine].append(astuple(limits))
+        highest = [map(max, zip(*each, strict=True)) for each in by_machine.values()]
+        return JobLimits(*map(median_high, zip(*highest, strict=True))) if highest else None

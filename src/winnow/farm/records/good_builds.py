@@ -1,0 +1,21 @@
+"""Remembers builds that are known to start, for workers' control runs (worker/control.py)."""
+
+from winnow.farm.jobs import Job
+
+
+class GoodBuilds:
+    def __init__(self) -> None:
+        # For each controller, the plans of its latest two such builds by their digests.
+        self._plans: dict[str, dict[str, str]] = {}
+
+    def take_job(self, job: Job) -> None:
+        has_judged_a_run = job.state == "done" and (job.outcomes is None or job.outcomes.judged)
+        if job.campaign and job.build and has_judged_a_run:
+            plans = self._plans.get(job.target, {})
+            others = [each for each in plans.items() if each[0] != job.build.digest]
+            self._plans[job.target] = dict([*others[-1:], (job.build.digest, job.campaign.plan)])
+
+    def control_for(self, job: Job) -> str | None:
+        """The plan of the latest other build of this job's controller that had a run judged."""
+        plans, own = self._plans.get(job.target, {}), job.build and job.build.digest
+        return next((plan for digest, plan in reversed(plans.items()) if digest != own), None)

@@ -1,0 +1,112 @@
+"""Finds out whether the worker or the build is at fault when a run could not be judged.
+
+A build that hangs looks just like a machine whose loopback is broken, and one that does not start
+looks like a machine that lacks a library. So the worker at once makes a *control run*: it starts a
+controller that is known to be good, in a new sandbox and with no input.
+
+1. The first control is responder.py, which needs nothing but Python. If that fails, the worker is
+   unhealthy. The run is lost, and the worker takes no task until the responder runs again.
+2. A run that went wrong before its first input needs a control that uses the same libraries. That
+   is an earlier build of the same controller, or else the build itself. If neither starts, this
+   machine may be unable to run that controller. The run is lost, and is made on another worker.
+
+If the controls are fine, the run stands, and is never made again.
+"""
+
+import asyncio
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.store.interface import StoreError
+from winnow.farm.worker import responder
+from winnow.farm.worker.child_handle import ChildFailedError
+from winnow.farm.worker.child_requests import ChildAnswer, RunFuzzer
+from winnow.farm.worker.children import Children
+from winnow.farm.worker.installer import Installer
+from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Reason, RunOutcome, Trouble
+from winnow.trace.targets.target import Check, Target, TargetFile
+from winnow.trace.topologies.generators import generate
+
+RESPONDER = Target(
+    "responder",
+    ("{python}", "-I", "-S", "{here}/responder.py", "{openflow_port}"),
+    check=Check(("crash",), grace_s=0.5, startup_s=10.0),
+    files=(TargetFile("responder.py", Path(responder.__file__).read_bytes()),),
+)
+_LIMIT_S = 600.0
+_LOOKS_FOR_ROOM = 8
+# A build is a weak control for itself, since one that seldom starts may fail again by chance.
+_STARTS_OF_THE_BUILD_ITSELF = 3
+
+
+class CannotStartError(ChildFailedError):
+    """No build of the task's controller starts on this worker, which is otherwise healthy."""
+
+
+class Confirmation(NamedTuple):
+    trouble: Trouble | None  # of the machine, which kept the responder's run from being judged
+    failure: bytes | None = None  # the trace, if the build met a violation as its own control
+
+
+class Controls:
+    def __init__(self, children: Children, installer: Installer) -> None:
+        self.is_healthy = False  # whether the responder has run here, and not failed since
+        self._children = children
+        self._installer = installer
+
+    async def require_health(self) -> Trouble | None:
+        """Raises OSError if this worker cannot run a controller just now. Returns the trouble, if
+        that could not be told.
+        """
+        await self._children.leave()
+        await self._wait_for_room()
+        outcome = (await self._start(CampaignPlan(RESPONDER, generate("ring:4")))).outcome
+        # A responder that only lacked CPU is no evidence that would excuse a build.
+        self.is_healthy = outcome.is_judged or outcome.trouble is not None
+        if not self.is_healthy:
+            raise OSError(f"even a minimal controller fails there: {outcome.detail}")
+        return outcome.trouble
+
+    async def confirm(
+        self, unknown: RunOutcome, plan: CampaignPlan, earlier: CampaignPlan | None
+    ) -> Confirmation:
+        """Returns if the `unknown` outcome of a run of `plan` stands. Raises if the run is lost."""
+        await self._installer.require_undamaged()
+        trouble = await self.require_health()
+        if not unknown.is_at_start or (earlier and await self._starts(earlier, in_place_of=plan)):
+            return Confirmation(trouble)
+        for _ in range(_STARTS_OF_THE_BUILD_ITSELF):
+            if (answer := await self._start(plan)).outcome.is_judged:
+                return Confirmation(trouble, answer.file)
+        raise CannotStartError(unknown.detail)
+
+    async def _wait_for_room(self) -> None:
+        """A disk that a run has filled can take a moment to free the room of its removed files."""
+        for _ in range(_LOOKS_FOR_ROOM):
+            with suppress(OSError):
+                self._children.sandbox.require_room()
+                return
+            await asyncio.sleep(0.25)
+        self._children.sandbox.require_room()
+
+    async def _starts(self, earlier: CampaignPlan, in_place_of: CampaignPlan) -> bool:
+        starts = False
+        with suppress(StoreError, BadInputError, ChildFailedError):  # its files may be gone
+            await self._installer.provide(earlier.target)
+            starts = (await self._start(earlier)).outcome.is_judged
+        await self._installer.provide(in_place_of.target)
+        return starts
+
+    async def _start(self, plan: CampaignPlan) -> ChildAnswer:
+        await self._children.enter_afresh("a control run")
+        try:
+            return await self._children.ask(
+                RunFuzzer(plan, seed=0, events=0, is_control=True), _LIMIT_S
+            )
+        except ChildFailedError as error:
+            return ChildAnswer(outcome=RunOutcome(Reason.CONTROL_FAILED, str(error)))
+        finally:
+            await self._children.leave()

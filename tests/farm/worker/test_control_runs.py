@@ -1,0 +1,210 @@
+"""A run that could not be judged counts against its build, unless a control run fails too."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.farm.store.memory import MemoryStorage
+from tests.farm.worker.scripted_runs import KINDS, NEW, OLD, fuzz_each, script_runs
+from tests.farm.worker.test_performer import _performer, _permit
+from tests.night.toys import toy_target
+from winnow.farm.config import JobLimits
+from winnow.farm.messages import Failed, Fuzzed, Outcome, Replay, Replayed, Task
+from winnow.farm.worker.child_handle import ChildHandle
+from winnow.farm.worker.performer import SandboxedPerformer
+from winnow.farm.worker.sandbox import TIGHT, Sandbox
+from winnow.farm.worker.spare import Spare
+from winnow.replay.attempt import Subsequence
+from winnow.trace.events import Header, Summary, Trace
+from winnow.trace.file import encode_trace, parse_cover
+from winnow.trace.outcome import Reason
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
+
+
+def _in_short(outcome: Outcome) -> str:
+    if isinstance(outcome, Failed):
+        return f"made again, by the {outcome.blame}'s fault"
+    if isinstance(outcome, Replayed):
+        return str(outcome.attempt.cause)
+    assert isinstance(outcome, Fuzzed)
+    return ", ".join(f"{times} {reason}" for reason, times in outcome.outcomes.runs.items())
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_build_that_fails_to_start_once_is_at_fault_and_has_a_trace(
+    tmp_path: Path, kind: str
+) -> None:
+    toy, blobs = load_target(toy_target(tmp_path / "toy")), MemoryStorage().blobs
+    once = f'mkdir {tmp_path / "once"} && echo no luck && exit 2; exec "$@"'
+    target = replace(toy, command=("sh", "-c", once, "sh", *toy.command))
+    (outcome,) = fuzz_each([target], tmp_path, blobs=blobs, **KINDS[kind])
+    if isinstance(outcome, Failed):
+        assert "Warning: " in outcome.reason  # of a stall of this machine
+        return
+    assert isinstance(outcome, Fuzzed) and _in_short(outcome) == "1 build-at-fault"
+    recorded = parse_cover(asyncio.run(blobs.get(outcome.log or ""))).summary.outcome
+    assert recorded.reason is Reason.FAILED_START and "no luck" in outcome.unjudged
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ("new:exits responder:clean old:clean", "1 build-at-fault"),
+        ("new:exits responder:clean new:exits new:deaf new:clean", "1 build-at-fault"),
+        ("new:exits responder:clean old:exits new:clean", "1 build-at-fault"),
+        ("new:hangs responder:clean", "1 build-at-fault"),
+        ("new:greedy responder:clean", "1 build-at-fault"),
+        ("new:deaf responder:clean old:clean", "1 disconnected"),
+        ("new:stalls responder:clean", "1 hang"),
+        ("new:hangs responder:stalls", "1 hang"),
+        ("new:exits responder:stopped", "1 failed-start"),
+    ],
+)
+def test_a_run_stands_unless_its_control_fails(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str, script: str, expected: str
+) -> None:
+    left = script_runs(monkeypatch, script)
+    (outcome,) = fuzz_each([NEW], tmp_path, OLD if "old" in script else None, **KINDS[kind])
+    assert (_in_short(outcome), left) == (expected, [])
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    ("script", "blame"),
+    [
+        ("new:exits responder:exits", "worker"),
+        ("new:hangs responder:hangs", "worker"),
+        ("new:exits responder:clean old:exits new:exits new:exits new:exits", "task"),
+        ("new:starves", "task"),
+    ],
+    ids=["nothing starts", "everything hangs", "it lacks a library", "it is overloaded"],
+)
+def test_a_run_is_lost_on_a_worker_where_the_control_fails_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str, script: str, blame: str
+) -> None:
+    left = script_runs(monkeypatch, script)
+    (outcome,) = fuzz_each([NEW], tmp_path, OLD, **KINDS[kind])
+    assert (_in_short(outcome), left) == (f"made again, by the {blame}'s fault", [])
+
+
+def test_a_first_build_that_fails_four_starts_in_a_row_is_left_to_the_other_workers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A correct build gives the very same starts on a machine that lacks one of its libraries."""
+    script_runs(monkeypatch, "new:exits responder:clean new:exits new:exits new:exits")
+    (outcome,) = fuzz_each([NEW], tmp_path)
+    assert isinstance(outcome, Failed) and outcome.is_failed_start and outcome.trace
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ("new:clean new:clean new:stopped", "2 invariants-held"),
+        ("new:clean new:exits responder:clean new:clean", "2 invariants-held, 1 build-at-fault"),
+        ("new:clean new:hangs responder:exits", "1 invariants-held, 1 control-failed"),
+        (
+            "new:clean new:hangs responder:clean new:exits responder:exits",
+            "1 invariants-held, 1 build-at-fault, 1 control-failed",
+        ),
+    ],
+)
+def test_a_shift_answers_with_all_its_runs_however_it_ends(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, script: str, expected: str
+) -> None:
+    left = script_runs(monkeypatch, script)
+    (outcome,) = fuzz_each([NEW], tmp_path, **KINDS["timed night"])
+    assert (_in_short(outcome), left) == (expected, [])
+
+
+def test_a_run_that_passes_limits_which_are_lower_than_usual_is_lost(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script_runs(monkeypatch, "new:greedy")
+    (outcome,) = fuzz_each([NEW], tmp_path, usual_limits=JobLimits(memory_bytes=2**40))
+    assert _in_short(outcome) == "made again, by the worker's fault"
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ("new:exits responder:clean old:clean", "failed-start"),
+        ("new:hangs responder:clean", "hang"),
+        ("new:hangs responder:hangs", "made again, by the worker's fault"),
+        (
+            "new:deaf responder:clean old:deaf new:deaf new:deaf new:deaf",
+            "made again, by the task's fault",
+        ),
+    ],
+)
+def test_the_recorded_build_is_the_control_for_a_replay_that_checks_another(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, script: str, expected: str
+) -> None:
+    async def load(performer: SandboxedPerformer, *_given: object) -> None:
+        await performer._children.enter("job")
+
+    async def replay() -> Outcome:
+        blobs, header = (
+            MemoryStorage().blobs,
+            Header("run", "fuzz", 0, OLD, load_topology("ring:4")),
+        )
+        trace = await blobs.put(encode_trace(Trace(header, [], Summary(0, 0, 0, 0, 0), {})))
+        build = await blobs.put(msgspec.msgpack.encode(NEW))
+        work = Replay(trace, 0, Subsequence(()), keep_log=True, is_whole=True, build=build)
+        performer = _performer(blobs, tmp_path)
+        try:
+            return await performer.perform(Task("task", "job", work, 120), _permit)
+        except OSError as error:
+            return Failed(str(error), "worker")
+        finally:
+            await performer.close()
+
+    left = script_runs(monkeypatch, script)
+    monkeypatch.setattr(SandboxedPerformer, "_load", load)
+    assert (_in_short(asyncio.run(replay())), left) == (expected, [])
+
+
+@pytest.mark.parametrize("kind", [*TIGHT, "none"])
+def test_the_responder_runs_in_every_sandbox(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str
+) -> None:
+    async def is_healthy() -> bool:
+        performer = _performer(MemoryStorage().blobs, tmp_path)
+        assert not performer.is_healthy
+        await performer.check_health()
+        await performer.close()
+        return performer.is_healthy
+
+    sandbox = Sandbox(kind, (), tmp_path)
+    monkeypatch.setattr("tests.farm.worker.test_performer.Sandbox", lambda *_: sandbox)
+    assert asyncio.run(is_healthy())
+
+
+def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replaced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("winnow.farm.worker.children._FRESH_FOR_S", 0)
+    runtime, folder = tmp_path / "runtime", tmp_path / "worker"
+    runtime.mkdir()
+    folder.mkdir()
+    sandbox = Sandbox("bubblewrap", (), folder, readable=(runtime,))
+    monkeypatch.setattr("tests.farm.worker.test_performer.Sandbox", lambda *_: sandbox)
+    target = Target("test", ("sh", "-c", f"cat {runtime}/library; exit 2"))
+    take = Spare.take
+
+    async def take_after_an_upgrade(spare: Spare) -> ChildHandle:
+        taken = await take(spare)
+        if not (runtime / "library").exists():
+            runtime.rmdir()
+            runtime.mkdir()
+            (runtime / "library").write_text("it is there\n")
+        return taken
+
+    monkeypatch.setattr(Spare, "take", take_after_an_upgrade)
+    (outcome,) = fuzz_each([target], folder)
+    assert isinstance(outcome, Failed) and "it is there" in outcome.reason
