@@ -264,7 +264,7 @@ def test_no_command_judges_a_restarted_replica_that_is_still_loading(
 def test_one_that_loads_for_long_is_not_taken_to_write_without_end(tmp_path: Path) -> None:
     target = make_target(tmp_path / "toy", "")
     put_before(target, "selector = sel", "time.sleep(12)")
-    status, errors = record(tmp_path, target)
+    status, errors = record(tmp_path, target, SETTLE)
     assert (status, "never stops" in errors) == (0, False), errors
 
 
