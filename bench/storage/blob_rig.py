@@ -45,10 +45,12 @@ class BlobRig:
         bucket: BucketConfig | None = None,
         tls: bool = False,
         reserve_bytes: int = 0,
+        stores: int = len(STORES),
     ) -> None:
         self.folder = folder
         folder.mkdir(parents=True, exist_ok=True)
-        self.farm = configure.new_farm(first_port=claim_block(folder), tls=tls)
+        hosts = [configure.LOOPBACK] * stores
+        self.farm = configure.new_farm(hosts, first_port=claim_block(folder), tls=tls)
         self.farm.worker.access = self.farm.new_worker_access()
         self.farm.store.reserve_bytes = reserve_bytes
         if bucket:
@@ -95,11 +97,11 @@ class BlobRig:
 
 @contextlib.asynccontextmanager
 async def blob_servers(
-    folder: Path, bucket: BucketConfig | None = None, tls: bool = False
+    folder: Path, bucket: BucketConfig | None = None, tls: bool = False, stores: int = len(STORES)
 ) -> AsyncIterator[BlobRig]:
-    with contextlib.closing(BlobRig(folder, bucket, tls)) as rig:
+    with contextlib.closing(BlobRig(folder, bucket, tls, stores=stores)) as rig:
         async with _empty_ledger(rig.farm.store):
-            await rig.start(*STORES)
+            await rig.start(*(store.name for store in rig.farm.store.access.stores))
             yield rig
 
 

@@ -159,9 +159,8 @@
   serial: 1
   any_errors_fatal: true
   tasks:
-    # After a store has moved, no other is whole until it has been restarted with the new address.
-    # Until then it is enough that all of them serve. Nor is there any use in waiting for room, or
-    # for a store that needs its new configuration, unless it has just been restarted with that.
+    # There is no use in waiting for room, or for a store that needs its bucket's new keys, unless it
+    # has just been restarted with those.
     - name: Restart it once all are whole, and wait until they are whole again
       ansible.builtin.shell:
         removes: "/run/{{ item }}.outdated"
@@ -172,8 +171,6 @@
             until said=$(/opt/winnow/bin/winnow stores --config /etc/winnow/store.json --wait 10); do
               case "$said" in
                 *"no store has blob"* | *"cannot work with this one"* | "") deadline=0 ;;
-                *"at another address"*)
-                  echo "$said" | grep -Eq '^[^ ]+ +(unreachable|waiting|catching-up)' || return 0 ;;
                 *"safe to restart"*)
                   echo "$said" | grep "safe to restart" | grep -Fqw -- "${1:-nobody}" || return 0 ;;
               esac

@@ -18,7 +18,7 @@ tests:
     input_series:
       - { series: 'winnow_accepting{instance="c1"}', values: '1x20 stale' }
       - { series: 'winnow_store_serving{instance="c1", store="store1"}', values: '0x20 stale' }
-      - { series: 'winnow_store_serving{instance="c1", store="store4"}', values: '0x20 stale' }
+      - { series: 'winnow_store_serving{instance="c1", store="store6"}', values: '0x20 stale' }
       - { series: 'winnow_worker_present{worker="w1-0", host="w1"}', values: '0x20 stale' }
       - { series: 'winnow_worker_present{worker="w1-1", host="w1"}', values: '0x20 stale' }
     promql_expr_test:

@@ -11,11 +11,11 @@ groups:
           summary: The farm takes no traces or campaigns. `winnow stores` says why.
 
       - alert: WinnowHasNoStoreToSpare
-        expr: count(max by (store) (winnow_store_serving{store=~"store[1-5]"}) == 0) >= 2
+        expr: count(max by (store) (winnow_store_serving{store=~"store[1-6]"}) == 0) >= 2
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: Two of the ledger's five stores are away. Restart no other until they are back.
+          summary: Two of the ledger's stores are away. Writes stop for as long as a third is.
 
       - alert: WinnowStoreDown
         expr: max by (store) (winnow_store_serving) == 0

@@ -14,13 +14,13 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from bench.storage.rig import STORES, Rig, running_stores
+from bench.storage.rig import Rig, running_stores
 from tests.docs.guides import mistakes_in
-from tests.farm.launcher.test_replaced import give_a_new_host, restart_in_turn
+from tests.farm.operate.test_local import WINNOW
 from winnow.cli.demo import _sample
 from winnow.farm.operate.configure import STORE_FILE, new_farm
 from winnow.farm.operate.readiness import awaiting_a_restart
-from winnow.farm.store.calls import HAS_AN_OLD_FILE, Report
+from winnow.farm.store.calls import Report
 
 TOP = Path(__file__).parents[2]
 DEPLOY = TOP / "deploy"
@@ -172,40 +172,48 @@ async def test_the_playbook_restarts_the_stores_after_one_has_moved(tmp_path: Pa
     async with running_stores(tmp_path / "farm") as rig:
         await rig.kill("store1")
         rig.wipe("store1")
-        give_a_new_host(rig, "store1")
+        _run(
+            WINNOW, "configure", "-o", rig.farm.config_folder, "--replace-store", "store1=127.0.0.2"
+        )
         rig.start("store1")
         await rig.serving("store1")
-        await restart_in_turn(rig, "store2", "store3")
         await restart_by_the_playbook(rig, tmp_path, "store4", "store5")
-        await rig.whole(*STORES)
+        await rig.whole(*rig.stores)
 
 
 @pytest.mark.anyio
-async def test_and_while_fewer_than_three_have_room(tmp_path: Path) -> None:
+async def test_the_playbook_restarts_a_store_while_fewer_than_three_have_room(
+    tmp_path: Path,
+) -> None:
     async with running_stores(tmp_path / "farm") as rig:
         file = rig.farm.config_folder / STORE_FILE
         file.write_text(json.dumps(json.loads(file.read_text()) | {"reserve_bytes": 2**60}))
-        await restart_in_turn(rig, *STORES[:3])
-        await rig.whole(*STORES)
-        await restart_by_the_playbook(rig, tmp_path, "store4")
+        for name in rig.stores[:-2]:
+            await rig.stop(name)
+            rig.start(name)
+            await rig.serving(name)
+        await rig.whole(*rig.stores)
+        await restart_by_the_playbook(rig, tmp_path, rig.stores[-2])
 
 
 @pytest.mark.parametrize(
     ("has_bucket", "state", "detail", "names"),
     [
-        (False, "serving", HAS_AN_OLD_FILE, ["store3"]),
         (True, "serving", "it can take no trace, since the bucket refuses", ["store3"]),
         (False, "serving", "it can take no trace, since the uploads do not end", None),
         (False, "serving", "it lacks 7 of its blobs", None),
         (True, "serving", "its NATS server is behind", None),
-        (False, "catching-up", HAS_AN_OLD_FILE, None),
+        (True, "catching-up", "it can take no trace, since the bucket refuses", None),
     ],
 )
 def test_a_store_that_is_not_whole_holds_up_a_restart_unless_that_may_cure_it(
     has_bucket: bool, state: Any, detail: str, names: list[str] | None
 ) -> None:
     access = replace(new_farm().store.access, has_bucket=has_bucket)
-    reports = {name: Report(name, "serving", in_touch=True, is_whole=True) for name in STORES}
+    reports = {
+        each.name: Report(each.name, "serving", in_touch=True, is_whole=True)
+        for each in access.stores
+    }
     reports["store3"] = Report("store3", state, detail, in_touch=True)
     assert awaiting_a_restart(access, reports) == names
     del reports["store1"]

@@ -20,7 +20,7 @@ from winnow import __version__
 from winnow.cli import demo
 from winnow.cli.farm import bisect, bugs, fixes, jobs, night, regress, tickets
 from winnow.cli.local import export, minimize, onboarding, replay, runs, show, topology
-from winnow.cli.operator import admin, nodes, operate, stores
+from winnow.cli.operator import admin, configure, nodes, operate, stores
 from winnow.cli.output import CommandError, Status, example, finish, invocation, note, printable
 from winnow.trace.errors import BadInputError
 from winnow.trace.saving import protecting_inputs
@@ -172,7 +172,7 @@ def _winnow(
 
 for module in (
     *(demo, onboarding, topology, runs, replay, minimize, show, export),
-    *(fixes, regress, bisect, night, jobs, bugs, tickets, operate, nodes, stores, admin),
+    *(fixes, regress, bisect, night, jobs, bugs, tickets, operate, configure, nodes, stores, admin),
 ):
     app.add_typer(module.app)
 

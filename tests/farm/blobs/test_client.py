@@ -351,7 +351,7 @@ async def test_a_node_that_has_not_heard_of_a_new_store_is_not_told_that_a_blob_
         rig.add_store()
         rig.kill(*STORES)
         await rig.start(*STORES)
-        with pytest.raises(UnavailableError, match="a store that was added"):
+        with pytest.raises(UnavailableError, match="store6"):
             await behind.get(blob_id(LARGE))
 
 

@@ -105,10 +105,7 @@ async def test_stores_that_come_back_empty_and_know_of_no_sixth_get_what_only_th
         grown, rig.farm = rig.farm, before
         await rig.start(*wiped)
         await until(lambda: set(rig.copies(name)) == {"store6", *wiped})
-        await until_it_says(rig, "a store was added", *wiped)
-        rig.kill(*wiped)
         rig.farm = grown
-        await rig.start(*wiped)
         await until_it_says(rig, "", *six)
 
 

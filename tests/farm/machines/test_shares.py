@@ -20,7 +20,7 @@ from winnow.farm.blobs import server as blob_server
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.blobs.folder import BlobFolder
 from winnow.farm.blobs.server import SAVES_AT_ONCE, BlobServer
-from winnow.farm.config import Access, BucketConfig, StoreAddress
+from winnow.farm.config import Access, BucketConfig
 from winnow.farm.jobs import Receipt
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.machines import gatekeeper, shares
@@ -30,6 +30,7 @@ from winnow.farm.operate.configure import Farm, new_farm
 from winnow.farm.operate.readiness import all_whole
 from winnow.farm.store.calls import Report
 from winnow.farm.store.interface import UnavailableError
+from winnow.farm.store.members import Members
 from winnow.farm.worker.disk import Outbox
 from winnow.trace.hashing import digest, manifest_of
 
@@ -40,7 +41,7 @@ Usage = namedtuple("Usage", "free")
 
 
 class OneStore:
-    """With a small disk. It stands for all five, as it would if it had a bucket."""
+    """With a small disk. It stands for all, as it would if it had a bucket."""
 
     def __init__(self, farm: Farm, port: int, server: BlobServer | None = None) -> None:
         self.server = server
@@ -48,8 +49,8 @@ class OneStore:
         self.port = port
 
     def client(self, access: Access) -> contextlib.AbstractAsyncContextManager[StoredBlobs]:
-        address = StoreAddress("store1", "127.0.0.1", 0, 0, 0, self.port)
-        return connect_blobs(replace(access, stores=(address,), has_bucket=True))
+        address = replace(access.stores[0], blob_port=self.port)
+        return connect_blobs(replace(access, stores=(address,), has_bucket=True, voter_count=5))
 
     def new_machine(self) -> Access:
         return self.farm.new_worker_access()
@@ -80,6 +81,7 @@ async def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterato
     config = replace(farm.store, reserve_bytes=RESERVE_BYTES)
     judge = Gatekeeper(config.access, config.access.stores[0])
     server = BlobServer(config, "store1", BlobFolder(tmp_path, RESERVE_BYTES), judge)
+    server.members = lambda: Members(config.access.stores[:1])
     async with TestServer(server.application()) as serving:
         assert serving.port is not None
         yield OneStore(farm, serving.port, server)

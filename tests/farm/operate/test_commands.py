@@ -72,7 +72,7 @@ def test_no_new_farm_has_a_second_store_on_a_machine_and_an_old_one_is_not_whole
     access = new_farm([*FIVE.split(","), "s6"]).store.access
     reports = {each.name: Report(each.name, "serving", is_whole=True) for each in access.stores}
     assert readiness.all_whole(access, reports)
-    access.stores = (*access.voters, replace(access.stores[5], host="s1"))
+    access.stores = (*access.stores[:5], replace(access.stores[5], host="s1"))
     assert not readiness.all_whole(access, reports)
 
 

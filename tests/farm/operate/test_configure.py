@@ -48,7 +48,7 @@ def test_more_stores_leave_the_old_ones_and_the_secrets_as_they_were() -> None:
     grown.add_stores(["s6"])
     assert grown.worker.access.stores[:5] == farm.worker.access.stores
     assert [store.name for store in grown.worker.access.stores[5:]] == ["store6"]
-    assert grown.worker.access.voters == farm.worker.access.stores
+    assert grown.worker.access.voters == grown.worker.access.stores
     assert grown.worker.access.authority == farm.worker.access.authority
     assert grown.coordinator.tokens == farm.coordinator.tokens
 

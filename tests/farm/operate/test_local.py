@@ -38,7 +38,7 @@ def folder(tmp_path: Path) -> Iterator[Path]:
 def test_up_restarts_just_the_nodes_that_were_killed_at_the_same_url(folder: Path) -> None:
     first = winnow("up", "--dir", folder, "--workers", 2, "--detach")
     nodes = {node["name"]: node for node in first["nodes"]}
-    assert [node["role"] for node in first["nodes"]] == ["store"] * 5 + ["coordinator"] * 3 + [
+    assert [node["role"] for node in first["nodes"]] == ["store"] * 6 + ["coordinator"] * 3 + [
         "worker"
     ] * 2
     assert all(os.getpgid(node["pid"]) == node["pid"] for node in first["nodes"])
@@ -92,7 +92,7 @@ def test_the_stores_are_whole_as_soon_as_up_returns(folder: Path) -> None:
         access, nodes = farm.config().coordinator.access, farm.plan(0)
         farm.start([node for node in nodes if node.name != "store4"])
         async with contextlib.aclosing(Caller(access)) as caller:
-            while len(await caller.reports(access.stores)) < 4:
+            while len(await caller.reports(access.stores)) < 5:
                 await asyncio.sleep(0.1)
             await readiness.bring_up(farm, nodes)
             return await caller.reports(access.stores)
@@ -121,7 +121,7 @@ def test_a_farm_in_the_foreground_stops_with_its_command(folder: Path) -> None:
     command = [WINNOW, "up", "--dir", str(folder), "--workers", "0", "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as foreground:
         assert foreground.stdout is not None
-        assert len(json.loads(foreground.stdout.readline())["nodes"]) == 8
+        assert len(json.loads(foreground.stdout.readline())["nodes"]) == 9
         foreground.terminate()
     assert not any(node.alive for node in LocalFarm(folder).nodes())
 

@@ -56,12 +56,18 @@ def stores(
         typer.Option("--give-up", help="Stop looking for the blobs that are called LOST now."),
     ] = False,
 ) -> None:
-    """Ask each store how it is. This needs no quorum.
+    """Ask each store how it is, and whether a zone could be lost. This needs no quorum.
 
     It exits with 3 unless every store is whole, which means that it serves and lacks no data.
     """
     from winnow.farm.operate.lost_blobs import find_lost_blobs
-    from winnow.farm.operate.readiness import all_whole, awaiting_a_restart, hear_from_stores
+    from winnow.farm.operate.readiness import (
+        all_whole,
+        as_reported,
+        awaiting_a_restart,
+        hear_from_stores,
+    )
+    from winnow.farm.operate.zones import risks_by_zone
 
     if go_on and (wait_s or give_up):
         raise BadInputError(
@@ -71,11 +77,24 @@ def stores(
     if go_on:
         _go_on(access)
     reports = _run(hear_from_stores(access, wait_s))
+    access = as_reported(access, reports)
     rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
     is_each_whole = all_whole(access, reports)
     lost = _run(find_lost_blobs(access, give_up)) if is_each_whole else []
     whole = is_each_whole and (give_up or not lost)
-    result = {"whole": whole, "stores": [row for _, row in rows], "lost": lost}
+    risks, voter_count = risks_by_zone(access, reports), _committed_voters(access, reports)
+    advice = _advice(access, voter_count, folder)
+    result = {
+        "whole": whole,
+        "stores": [
+            row | {"zone": it.zone} for (_, row), it in zip(rows, access.stores, strict=True)
+        ],
+        "lost": lost,
+        "voters": voter_count,
+        "survives_a_zone": bool(risks) and not any(risks.values()),
+        "zones": [{"name": zone, "risk": risk or None} for zone, risk in risks.items()],
+        "advice": advice,
+    }
     status = Status.DONE if whole else Status.REFUSED
     lines = [line for line, _ in rows]
     lines += [f"{'Given up' if give_up else 'LOST'}: no store has blob {blob}" for blob in lost]
@@ -86,12 +105,13 @@ def stores(
         )
     if give_up and not is_each_whole:
         lines.append("Nothing was given up, since not every store is whole.")
-    lines += _outdated_lists(reports)
-    if access.crowded_host is not None and not access.has_bucket:
-        lines.append(
-            f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"
-            " move one to another machine (docs/operations.md, Replacing a machine)."
-        )
+    lines += [
+        f"The loss of zone {zone} might NOT be survived: {risk}."
+        for zone, risk in risks.items()
+        if risk
+    ]
+    lines += ["The loss of any one zone would be survived."] if result["survives_a_zone"] else []
+    lines += advice
     # The playbook reads this line.
     if not is_each_whole and (names := awaiting_a_restart(access, reports)) is not None:
         cure = f", and that may cure {' and '.join(names)}" if names else ""
@@ -99,21 +119,39 @@ def stores(
     finish("\n".join(lines), result, status)
 
 
-def _outdated_lists(reports: "dict[str, Report]") -> list[str]:
-    """A line for each store that looks for another where that one is not. The playbook reads it."""
-    places = {
-        name: address
-        for name, report in reports.items()
-        for address in report.members.stores
-        if address.name == name
-    }
-    return [
-        f"{name} lists {address.name} at another address than {address.name} does: restart the one"
-        " that has the old store.json (docs/operations.md, Replacing a machine)."
-        for name, report in reports.items()
-        for address in report.members.stores
-        if places.get(address.name, address) != address
-    ]
+def _committed_voters(access: Access, reports: "dict[str, Report]") -> int:
+    epochs = [report.head.epoch for report in reports.values() if report.head is not None]
+    latest = max((epoch for epoch in epochs if epoch.number), default=None)
+    return latest.voter_count if latest else access.voter_count
+
+
+def _advice(access: Access, voter_count: int, folder: Path | None) -> list[str]:
+    """What the operator should change, for the farm to survive all that a new one does."""
+    from winnow.farm.operate.store_list import VOTERS
+
+    advice, configure = [], f"winnow configure -o {folder / 'config' if folder else 'CONFIG'}"
+    if voter_count < VOTERS:
+        step = "start store6 with its new store.json"
+        if len(access.stores) < VOTERS:
+            host = access.stores[0].host if folder else "HOST"
+            step = f"run `{configure} --add-stores {host}`, and start store6"
+        elif access.voter_count < VOTERS:
+            step = f"run `{configure} --six-voters`, and restart store6"
+        advice.append(
+            "Only five stores vote, so one that is reverted as two are lost can lose writes."
+            f" For a sixth, {step} (docs/operations.md, From five stores to six)."
+        )
+    if not any(store.zone for store in access.stores):
+        advice.append(
+            "The stores have no zones, so the loss of a zone might not be survived."
+            f" Name them with `{configure} --zones HOST=ZONE,...`."
+        )
+    if access.crowded_host is not None and not access.has_bucket:
+        advice.append(
+            f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"
+            " move one to another machine (docs/operations.md, Replacing a machine)."
+        )
+    return advice
 
 
 def _access(folder: Path | None, config: Path | None) -> Access:

@@ -20,10 +20,12 @@ from collections.abc import (
     Iterable,
     Sequence,
 )
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 
 from winnow.farm.blobs.hedging import HEDGE_S, Answer, TooFewAnswersError, first_answers
+from winnow.farm.blobs.membership import on_the_present_stores, vouched_for
 from winnow.farm.blobs.remote import (
     LONG_AGO_UNIX_S,
     PATIENCE_S,
@@ -79,6 +81,8 @@ class StoredBlobs:
     def __init__(self, stores: Sequence[RemoteStore], copies: int) -> None:
         self._stores = stores
         self._copies = copies
+        # It does not matter which machine passes a blob on to a bucket.
+        self._counting = on_the_present_stores if copies == 1 else vouched_for
         # Gives the farm's time, where that is known. No tombstone is dated later.
         self.unix_s: Callable[[], float] = lambda: math.inf
         # The largest upload and download that got no answer, until as much has got through.
@@ -163,11 +167,26 @@ class StoredBlobs:
         await self._bury(Key(blob_id, generation), self.unix_s())
 
     async def _bury(self, key: Key, unix_s: float, heir: int | None = None) -> None:
-        stores = self._in_order(key.blob_id)
         try:
-            await first_answers(stores, lambda store: store.delete(key, unix_s, heir), self._copies)
-        except TooFewAnswersError as error:
+            await self._on_enough(key.blob_id, lambda store: store.delete(key, unix_s, heir))
+        except UnavailableError as error:
             raise UnavailableError(f"blob {key.blob_id} cannot be deleted now: {error}") from error
+
+    async def _on_enough(
+        self,
+        blob_id: str,
+        call: Callable[[RemoteStore], Awaitable[Answer]],
+        hedge_s: float = HEDGE_S,
+    ) -> Sequence[Answer]:
+        """Makes the call on as many of the farm's stores as must have a copy of this blob."""
+
+        async def ask() -> Sequence[Answer]:
+            try:
+                return await first_answers(self._in_order(blob_id), call, self._copies, hedge_s)
+            except TooFewAnswersError as error:
+                raise UnavailableError(self._too_few(error)) from error
+
+        return await self._counting(self._stores, ask)
 
     async def list(self) -> AsyncIterator[str]:
         """Gives the id of every blob, or raises UnavailableError if the list could lack some."""
@@ -193,10 +212,7 @@ class StoredBlobs:
                 reason = f"its disk is nearly full ({free}): make room, or set a retention"
                 raise CallFailedError(store.name, reason)
 
-        try:
-            await first_answers(self._stores, ask, self._copies)
-        except TooFewAnswersError as error:
-            raise UnavailableError(self._too_few(error)) from error
+        await self._on_enough("", ask)
 
     async def are_in_reach(self) -> bool:
         """A path may carry an echo and stall later. So once a transfer has got no answer, the
@@ -223,10 +239,13 @@ class StoredBlobs:
                 if failure.status is None:  # a refusal is an answer too
                     raise
 
-        with contextlib.suppress(TooFewAnswersError):
-            await first_answers(self._stores, ask, self._copies, hedge_s)
-            return True
-        return False
+        try:
+            await self._on_enough("", ask, hedge_s)
+        except UnavailableError as error:
+            # Stores that turn this machine away do not give their lists, but they are in reach.
+            cause = error.__cause__
+            return isinstance(cause, TooFewAnswersError) and any(cause.statuses)
+        return True
 
     def _in_order(self, blob_id: str) -> Sequence[RemoteStore]:
         by_name = {store.name: store for store in self._stores}
@@ -260,14 +279,13 @@ class StoredBlobs:
             return True
 
         hedge_s = HEDGE_S + manifest.size_bytes / USUAL_BYTES_PER_S
-        stores = self._in_order(key.blob_id)
         try:
-            return all(await first_answers(stores, save_on, self._copies, hedge_s))
-        except TooFewAnswersError as error:
-            if error.statuses.count(None) > len(stores) - self._copies:
+            return all(await self._on_enough(key.blob_id, save_on, hedge_s))
+        except UnavailableError as error:
+            cause, spare = error.__cause__, len(self._stores) - self._copies
+            if isinstance(cause, TooFewAnswersError) and cause.statuses.count(None) > spare:
                 self._stalled_up_bytes = max(self._stalled_up_bytes, size_bytes)
-            # Some copies may have been made, but nothing refers to them yet.
-            raise UnavailableError(self._too_few(error)) from error
+            raise  # some copies may have been made, but nothing refers to them yet
 
     def _too_few(self, error: TooFewAnswersError) -> str:
         if self._copies == 1:
@@ -292,7 +310,8 @@ class StoredBlobs:
                     opened.push_async_exit(this_one.pop_all())
                     return store, manifest, reader
 
-            store, manifest, reader = await self._find(blob_id, open_at)
+            find = partial(self._find, blob_id, open_at)
+            store, manifest, reader = await on_the_present_stores(self._stores, find)
             try:
                 yield manifest, reader
             except (WrongBytesError, _TooSlowError):
@@ -340,6 +359,9 @@ class StoredBlobs:
 
     async def listing(self, prefix: str) -> Listing:
         """The stores' listings as one, whose copies are all those that have no tombstone."""
+        return await on_the_present_stores(self._stores, partial(self._listing, prefix))
+
+    async def _listing(self, prefix: str) -> Listing:
         # Stores that have lately failed are left out at first. They are waited for only if the
         # others' lists are not enough.
         trusted = [store for store in self._stores if not store.is_distrusted]

@@ -11,8 +11,7 @@ blob, and its stand-in drops it. For each blob:
     three other holders are better homes than it is        it drops its copy
 
 The same rules fill a new store. A store that cannot use one of its files or folders is passed over
-for the blobs that belong there. So is a store that has not yet been told of a new one, for the
-blobs that only the new one has.
+for the blobs that belong there.
 """
 
 from collections import Counter
@@ -54,13 +53,12 @@ def plan_repair(
     own: str,
     listings: Mapping[str, Listing],
     takers: Sequence[str],
-    behind: Mapping[str, set[str]] | None = None,
     zones: Mapping[str, str] | None = None,
 ) -> RepairPlan:
     """Works out which files the store named `own` should fetch or remove, from what each store has.
 
     `takers` are the stores on which copies can be placed: those that have room, and have not been
-    silent for long. `behind` has the stores that know only some of the others, each with those.
+    silent for long.
     """
     plan, zones = RepairPlan(), zones or {}
     tombstones = set[str]().union(*(listing.tombstones for listing in listings.values()))
@@ -76,7 +74,6 @@ def plan_repair(
             if len(holders) < COPIES:
                 plan.scarce.add(key)
             unable = {store for store, starts in ailing.items() if name.startswith(starts)}
-            unable |= {at for at, known in (behind or {}).items() if known.isdisjoint(holders)}
             if own in homes_of(key.blob_id, {*takers, *holders} - unable, zones):
                 plan.lacking[key] = holders
         elif len(holders) > COPIES:

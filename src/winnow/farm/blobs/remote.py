@@ -1,11 +1,16 @@
-"""A client for one store's blob server, with one method for each of its HTTP calls."""
+"""A client for one store's blob server, with one method for each of its HTTP calls.
+
+A caller's configuration may be out of date. If an answer shows that the store has another list of
+the farm's stores, the caller first fetches that list and merges it into its own. So it follows
+replacements and additions, and the answer of a machine that was replaced counts as none.
+"""
 
 import asyncio
 import contextlib
 import math
 import ssl
 import time
-from collections.abc import AsyncIterable, AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from typing import Any
 
@@ -14,7 +19,8 @@ import msgspec
 from msgspec import Struct
 
 from winnow.farm.blobs.sealed import Key
-from winnow.farm.config import Access, StoreAddress
+from winnow.farm.config import Access, StoreAddress, host_and_port
+from winnow.farm.store.members import Members
 from winnow.trace.hashing import CHUNK_BYTES, digest
 
 CONNECT_S = 3.0
@@ -35,8 +41,9 @@ ECHO_BYTES = 2**14
 READ_BUFFER_BYTES = 2**20
 # A deletion whose date is not known counts as older than every copy, so it removes none.
 LONG_AGO_UNIX_S = 0.0
-# In this header an upload says where its caller lists the stores (see counting.py).
-ADDRESSES_HEADER = "Winnow-Stores"
+# Every answer has the identity of the store that gave it, and a hash of its list of the stores.
+IDENTITY_HEADER = "Winnow-Store"
+MEMBERS_HEADER = "Winnow-Members"
 
 
 class CallFailedError(Exception):
@@ -93,9 +100,6 @@ class Stock(Struct, frozen=True):
     greedy: tuple[str, ...] = ()  # the workers' machines that have all but used up their quotas
     # A folder or a file that it cannot use, or why it cannot write to the bucket, with the error.
     fault: str = ""
-    # How many stores its configuration lists. Stores are only ever added, at the end of that list.
-    stores_known: int = 0
-    is_behind: bool = False  # it may have lost blobs, and cannot ask a store that was added
 
 
 class RemoteStore:
@@ -103,16 +107,19 @@ class RemoteStore:
 
     zone = ""  # as in a farm that has no zones
 
-    def __init__(self, access: Access, address: StoreAddress, http: aiohttp.ClientSession) -> None:
+    def __init__(self, known: "KnownStores", address: StoreAddress) -> None:
         self.name = address.name
+        self._known = known
+        self._members_hash = ""  # of the list that was last fetched from it
+        self.point_at(address)
+
+    def point_at(self, address: StoreAddress) -> None:
         self.zone = address.zone
-        self._http = http
-        self._stores_known = len(access.stores)
-        self._address_hashes = " ".join(address_hashes(access.stores))
-        host = f"[{address.host}]" if ":" in address.host else address.host
+        # When the latest call that it has answered was sent, by the monotonic clock.
+        self.heard_s = -math.inf
         # The name is in the path, so that one server at two addresses cannot count as two copies.
-        scheme = "https" if access.authority else "http"
-        self._url = f"{scheme}://{host}:{address.blob_port}/{address.name}"
+        place = host_and_port(address.host, address.blob_port)
+        self._url = f"{self._known.scheme}://{place}/{address.name}"
         self._distrusted_until_s = 0.0
 
     @property
@@ -131,7 +138,6 @@ class RemoteStore:
         """
         # Without a length, aiohttp writes a closing mark, and does not catch a failure of that.
         headers = {"Content-Length": str(size_bytes)} if size_bytes else {}
-        headers[ADDRESSES_HEADER] = self._address_hashes
         async with self._call("PUT", f"copies/{key}", data=sealed, headers=headers):
             pass
 
@@ -141,8 +147,7 @@ class RemoteStore:
 
         The call fails with the status GONE if the store's copy is damaged.
         """
-        query = {"first": first, "stores": self._stores_known}
-        async with self._call("GET", f"blobs/{blob_id}", params=query) as response:
+        async with self._call("GET", f"blobs/{blob_id}", params={"first": first}) as response:
             yield response.content.iter_any()
 
     async def read_small(self, keys: Sequence[Key]) -> dict[Key, bytes]:
@@ -179,6 +184,11 @@ class RemoteStore:
         path, timeout = "stock?revisions" if revisions else "stock", aiohttp.ClientTimeout(STOCK_S)
         async with self._call("GET", path, timeout=timeout) as response:
             return msgspec.json.decode(await response.read(), type=Stock)
+
+    async def ask_for_members(self) -> None:
+        """Merges the store's list of the farm's stores into the caller's."""
+        async with self._call("GET", "members", timeout=aiohttp.ClientTimeout(STOCK_S)) as response:
+            await response.read()
 
     async def echo(self) -> None:
         """Sends some bytes to the store and back, as a transfer would, but touches no disk."""
@@ -227,8 +237,12 @@ class RemoteStore:
     async def _call(
         self, method: str, path: str, **options: Any
     ) -> AsyncIterator[aiohttp.ClientResponse]:
+        sent_s, url = time.monotonic(), self._url
         try:
-            async with self._http.request(method, f"{self._url}/{path}", **options) as response:
+            async with self._known.http.request(method, f"{url}/{path}", **options) as response:
+                if response.status != HTTPStatus.FORBIDDEN:
+                    await self._require_a_member(url, response.headers)
+                    self.heard_s = max(self.heard_s, sent_s)
                 if response.status != HTTPStatus.OK:
                     raise CallFailedError(self.name, await response.text(), response.status)
                 yield response
@@ -236,9 +250,46 @@ class RemoteStore:
             self.distrust()
             raise CallFailedError(self.name, str(error) or "it does not answer") from error
 
+    async def _require_a_member(self, url: str, headers: Mapping[str, str]) -> None:
+        """Learns what the machine that has answered knows, and fails if it is not this store."""
+        if (theirs := headers.get(MEMBERS_HEADER)) is None:
+            raise CallFailedError(self.name, "what answers there is no store of this release")
+        if theirs not in (self._known.members_hash, self._members_hash):
+            async with self._known.http.get(f"{url}/members", raise_for_status=True) as response:
+                self._known.learn(msgspec.json.decode(await response.read(), type=Members))
+            self._members_hash = theirs
+        if not self._known.members.includes(headers[IDENTITY_HEADER]):
+            raise CallFailedError(self.name, "the machine that answers has been replaced")
+
+
+class KnownStores(list[RemoteStore]):
+    """A client for each of the farm's stores. The list grows if a store is added."""
+
+    def __init__(self, access: Access, http: aiohttp.ClientSession) -> None:
+        self.http = http
+        self.scheme = "https" if access.authority else "http"
+        self.members = Members.of(access)
+        self.members_hash = hash_of(self.members)
+        super().__init__(RemoteStore(self, address) for address in access.stores)
+
+    def learn(self, members: Members) -> None:
+        before, self.members = self.members, self.members.merged_with(members)
+        self.members_hash = hash_of(self.members)
+        for index, address in enumerate(self.members.stores):
+            if index == len(self):
+                self.append(RemoteStore(self, address))
+            elif address != before.stores[index]:
+                self[index].point_at(address)
+
+
+def hash_of(members: Members) -> str:
+    """It leaves the addresses out, since two nodes may reach one store by different ones."""
+    identities = " ".join(store.identity for store in members.stores)
+    return digest(f"{members.voter_count} {identities}".encode())[:16]
+
 
 @contextlib.asynccontextmanager
-async def remote_stores(access: Access) -> AsyncIterator[list[RemoteStore]]:
+async def remote_stores(access: Access) -> AsyncIterator[KnownStores]:
     tls = ssl.create_default_context(cadata=access.authority) if access.authority else True
     async with aiohttp.ClientSession(
         # No limit, or calls to a frozen store would use up the connections to the others.
@@ -247,12 +298,7 @@ async def remote_stores(access: Access) -> AsyncIterator[list[RemoteStore]]:
         timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_S, sock_read=SILENCE_S),
         read_bufsize=READ_BUFFER_BYTES,
     ) as http:
-        yield [RemoteStore(access, address, http) for address in access.stores]
-
-
-def address_hashes(stores: Iterable[StoreAddress]) -> list[str]:
-    """A short hash of each blob server's address, so that a long list still fits in a header."""
-    return [digest(f"{each.name} {each.host} {each.blob_port}".encode())[:12] for each in stores]
+        yield KnownStores(access, http)
 
 
 def by_preference(stores: Iterable[str], blob_id: str) -> list[str]:

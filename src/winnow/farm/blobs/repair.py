@@ -21,6 +21,7 @@ from winnow.farm.blobs.client import StoredBlobs
 from winnow.farm.blobs.fetching import Fetcher
 from winnow.farm.blobs.folder import FOLDERS, BlobFolder, WasDeletedError
 from winnow.farm.blobs.listings import Lister
+from winnow.farm.blobs.membership import on_the_present_stores
 from winnow.farm.blobs.placement import RepairPlan, plan_repair, take_roll
 from winnow.farm.blobs.remote import PREFIXES, CallFailedError, RemoteStore, Stock
 from winnow.farm.blobs.removal import Remover
@@ -61,8 +62,6 @@ class Repairer:
         # damage. It may have held any of them in place of a slow store, and lost it. None until all
         # the stores have answered.
         self.scarce: set[Key] | None = None
-        # It cannot find those out, since another store knows of more stores than it does.
-        self.is_behind = False
         self._beyond_repair: set[Key] = set()
         # By prefix: how many of its copies are damaged or gone, and cannot be mended by anybody.
         self.lost: dict[str, int] = {}
@@ -79,7 +78,7 @@ class Repairer:
         # out from. It is not compared again until one of those changes.
         self._settled: dict[str, object] = {}
         self._comparing_s = 0.0  # of CPU, in the latest pass
-        self._zones = {store.name: store.zone for store in stores}
+        self._known = stores  # this list grows if a store is added
         self._lister = Lister()  # of the latest pass
         self._fetcher = Fetcher(folder, self._stores)
         self.remover = Remover(folder, self._stores)
@@ -153,9 +152,7 @@ class Repairer:
         self.unheard = tuple(name for name in self._stores if name not in stocks)
         lacked = sum(len(plan.lacking) + len(plan.broken) for plan in plans)
         self._lacking = lacked
-        most_known = max(stock.stores_known for stock in stocks.values())
-        self.is_behind = self.scarce is None and most_known > len(self._stores)
-        if not (self.unheard or self.is_behind):
+        if not self.unheard:
             scarce = set[Key]().union(*(plan.scarce for plan in plans))
             self.scarce = scarce if self.scarce is None else scarce & self.scarce
         until_s = time.monotonic() + max(FETCH_FOR_S, self._comparing_s / COMPARING_SHARE)
@@ -177,17 +174,18 @@ class Repairer:
             if not (slow := self._lister.slow_stores()) or self._own in slow:
                 continue
             stocks = await self._ask_all()
-            takers, behind = self._takers(stocks), self._behind(stocks)
+            takers, zones = self._takers(stocks), self._zones()
             prompt = stocks.keys() - slow
             for prefix in PREFIXES:
                 listings = await Lister().ask((self._stores[name] for name in prompt), prefix)
                 prompt = set(listings)
                 if self._own not in prompt:
                     break
-                plan = await asyncio.to_thread(
-                    plan_repair, self._own, listings, takers, behind, self._zones
-                )
+                plan = await asyncio.to_thread(plan_repair, self._own, listings, takers, zones)
                 await self._fetcher.fetch(plan.lacking, time.monotonic() + FETCH_FOR_S)
+
+    def _zones(self) -> dict[str, str]:
+        return {name: store.zone for name, store in self._stores.items()}
 
     def _takers(self, stocks: Mapping[str, Stock]) -> list[str]:
         """The stores that have room for copies, and have not been silent for long."""
@@ -197,14 +195,6 @@ class Repairer:
             if (stocks[name].has_room if name in stocks else time.monotonic() - heard_s < ABSENCE_S)
         ]
 
-    def _behind(self, stocks: Mapping[str, Stock]) -> dict[str, set[str]]:
-        """The stores that know only some of the others, each with those."""
-        return {
-            name: set([*self._stores][: stock.stores_known])
-            for name, stock in stocks.items()
-            if 0 < stock.stores_known < len(self._stores)
-        }
-
     async def _compare(self, prefix: str, stocks: dict[str, Stock]) -> RepairPlan | None:
         """Compares the stores' lists of the files whose ids begin with `prefix`.
 
@@ -213,12 +203,12 @@ class Repairer:
         """
         if self._own not in stocks:
             raise CallFailedError(self._own, "it does not answer its own calls")
-        takers, behind = self._takers(stocks), self._behind(stocks)
+        takers, zones = self._takers(stocks), self._zones()
         revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
         if not any(revisions.values()) and not self._rolls.get(prefix):
             self.lost.pop(prefix, None)
             return None
-        if self._settled.get(prefix) == (revisions, takers, behind):
+        if self._settled.get(prefix) == (revisions, takers, zones):
             return None
         listings = await self._lister.ask((self._stores[name] for name in stocks), prefix)
         if failed := stocks.keys() - listings.keys():
@@ -228,7 +218,7 @@ class Repairer:
 
         def compare() -> tuple[RepairPlan, set[str]]:
             began_s = time.thread_time()
-            plan = plan_repair(self._own, listings, takers, behind, self._zones)
+            plan = plan_repair(self._own, listings, takers, zones)
             held, gone = take_roll(self._own, listings, {*self._rolls.get(prefix, "").split()})
             self._rolls[prefix] = " ".join(held | gone)
             self._comparing_s += time.thread_time() - began_s
@@ -251,7 +241,7 @@ class Repairer:
             self.remover.plans.pop(prefix, None)
         if plan != RepairPlan():
             return plan
-        self._settled[prefix] = (revisions, takers, behind)
+        self._settled[prefix] = (revisions, takers, zones)
         return None
 
     async def scrub(self) -> None:
@@ -290,7 +280,10 @@ class Repairer:
             with contextlib.suppress(CallFailedError):
                 stocks[store.name] = await store.stock(revisions=True)
 
-        await asyncio.gather(*map(ask, self._stores.values()))
+        await on_the_present_stores(self._known, lambda: asyncio.gather(*map(ask, self._known)))
+        for store in self._known:
+            self._stores[store.name] = store
+            self._heard_s.setdefault(store.name, time.monotonic())
         return stocks
 
     async def _piece_together(self, key: Key) -> None:

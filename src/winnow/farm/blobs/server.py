@@ -11,7 +11,7 @@ import contextlib
 import errno
 import hmac
 import logging
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -21,14 +21,15 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from winnow.farm.blobs.counting import CopyCounter
 from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
-from winnow.farm.blobs.leave import require_leave
+from winnow.farm.blobs.membership import following_the_launcher
 from winnow.farm.blobs.remote import (
-    ADDRESSES_HEADER,
     ECHO_BYTES,
+    IDENTITY_HEADER,
+    MEMBERS_HEADER,
     READ_BUFFER_BYTES,
     SILENCE_S,
+    hash_of,
     remote_stores,
 )
 from winnow.farm.blobs.repair import Repairer
@@ -38,6 +39,7 @@ from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.machines.shares import DiskQuotas, Slots
 from winnow.farm.service import tls_context
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
+from winnow.farm.store.members import Members
 from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest
@@ -80,7 +82,8 @@ class BlobServer:
         quotas: DiskQuotas | None = None,
     ) -> None:
         self.repairer: Repairer | None = None
-        self.counter: CopyCounter | None = None
+        self.members: Callable[[], Members] = partial(Members.of, config.access)
+        self._identity = self.members().named(name).identity
         self._config = config
         self._name = name
         self._copies = copies
@@ -91,6 +94,7 @@ class BlobServer:
 
     def application(self) -> web.Application:
         application = web.Application(middlewares=[self._guard])
+        application.on_response_prepare.append(self._sign)
         application.add_routes(
             [
                 web.put("/{store}/copies/{key}", self._save),
@@ -101,6 +105,7 @@ class BlobServer:
                 web.delete("/{store}/copies/{key}", self._delete),
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
                 web.get("/{store}/stock", self._stock),
+                web.get("/{store}/members", self._list_members),
                 web.post("/{store}/echo", self._echo),
                 web.post("/{store}/rehearsal", self._rehearse),
             ]
@@ -111,7 +116,7 @@ class BlobServer:
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         machine = self._machine_of(request)
         # A worker runs other people's code. It can add a blob, and read one whose id it was told.
-        for_workers = (self._save, self._read, self._echo, self._rehearse)
+        for_workers = (self._save, self._read, self._echo, self._rehearse, self._list_members)
         if machine is not None and request.match_info.handler not in for_workers:
             raise web.HTTPForbidden(text="that password does not allow this")
         # An unknown call or a wrong store's name must not get a 404, since callers take that to
@@ -123,19 +128,15 @@ class BlobServer:
         try:
             return await handler(request)
         except tuple(_STATUS_OF) as error:
-            if isinstance(error, NoSuchBlobError) and self._is_behind(request):
-                reason = (
-                    "it may be on a store that was added, of which the caller has not been told"
-                )
-                raise web.HTTPServiceUnavailable(text=reason) from None
             status = next(status for kind, status in _STATUS_OF.items() if isinstance(error, kind))
             return web.Response(status=status, text=str(error))
 
-    def _is_behind(self, request: web.Request) -> bool:
-        """Whether the caller knows of fewer stores than there are, and so cannot ask them all."""
-        known = request.query.get("stores", "")
-        is_fewer = known in map(str, range(len(self._config.access.stores)))
-        return is_fewer and self._config.bucket is None
+    async def _sign(self, _: web.Request, response: web.StreamResponse) -> None:
+        response.headers[IDENTITY_HEADER] = self._identity
+        response.headers[MEMBERS_HEADER] = hash_of(self.members())
+
+    async def _list_members(self, _: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(self.members()))
 
     def _machine_of(self, request: web.Request) -> str | None:
         """Checks the request's password, and gives the worker's machine that it belongs to.
@@ -154,18 +155,12 @@ class BlobServer:
 
     async def _save(self, request: web.Request) -> web.Response:
         key, machine = _key_in(request), self._machine_of(request)
-        if self._config.bucket is None:
-            await require_leave()
         async with self._saves.taken_by(machine):
             pieces = checked(key.blob_id, self._while_admitted(request))
             if machine is None:
                 await self._copies.save(key, pieces)
             else:
                 await self._save_charged(machine, key, pieces)
-        if self.counter is not None:
-            hashes = request.headers.get(ADDRESSES_HEADER, "").split()
-            counting = self.counter.make_sure_of(key, request.content_length or 0, hashes, machine)
-            await _keeping_the_caller_waiting(request, counting)
         return web.Response()
 
     async def _while_admitted(self, request: web.Request) -> AsyncIterator[bytes]:
@@ -280,7 +275,6 @@ class BlobServer:
             await self._copies.stock("revisions" in request.query),
             is_jammed=self._saves.is_jammed(SILENCE_S),
             greedy=self._quotas.used_up(0.9),
-            stores_known=len(self._config.access.stores),
         )
         if self.repairer is not None:
             stock = msgspec.structs.replace(
@@ -290,20 +284,8 @@ class BlobServer:
                 scarce=len(self.repairer.scarce or ()),
                 lost=sum(self.repairer.lost.values()),
                 is_checked=self.repairer.is_checked,
-                is_behind=self.repairer.is_behind,
             )
         return web.Response(body=msgspec.json.encode(stock))
-
-
-async def _keeping_the_caller_waiting(request: web.Request, work: Awaitable[None]) -> None:
-    """Sends interim answers until the work is done, since a caller gives up on a silent store."""
-    task = asyncio.ensure_future(work)
-    try:
-        while not (await asyncio.wait([task], timeout=SILENCE_S / 3))[0]:
-            await request.writer.write(b"HTTP/1.1 102 Processing\r\n\r\n")
-        task.result()
-    finally:
-        task.cancel()
 
 
 def _key_in(request: web.Request) -> Key:
@@ -339,13 +321,11 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     host, port = config.listen or address.host, address.blob_port
     gatekeeper, quotas = Gatekeeper(config.access, address), DiskQuotas(folder / "quotas")
     async with contextlib.AsyncExitStack() as stack:
+        stores = await stack.enter_async_context(remote_stores(config.access))
         if config.bucket is None:
             copies = BlobFolder(folder / "blobs", config.reserve_bytes)
             server = BlobServer(config, name, copies, gatekeeper, quotas)
-            stores = await stack.enter_async_context(remote_stores(config.access))
             server.repairer = Repairer(name, copies, stores)
-            others = [store for store in stores if store.name != name]
-            server.counter = CopyCounter(others, config.access.stores, config_path)
             upkeep = server.repairer.keep_whole
         else:
             from winnow.farm.blobs.bucket import BlobBucket  # its library takes 16 MB
@@ -353,6 +333,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             bucket = BlobBucket(config.bucket)
             server = BlobServer(config, name, bucket, gatekeeper, quotas)
             upkeep = partial(bucket.keep_trying_to_write, name)
+        members = following_the_launcher(stores, folder, config.access.farm_id)
+        server.members = gatekeeper.members = members
         runner = web.AppRunner(
             server.application(),
             access_log=None,

@@ -19,6 +19,7 @@ import logging
 import math
 import random
 import time
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -31,6 +32,7 @@ from winnow.farm.machines.keys import REVOKED_LOG, Revoked, machine_proved_by
 from winnow.farm.store.bus import BEACON, CONNECTION_ERRORS, dial, hang_up
 from winnow.farm.store.calls import Caller, LedgerCall, Read, Reply, Write
 from winnow.farm.store.interface import EMPTY, StoreError
+from winnow.farm.store.members import Members
 from winnow.farm.tasks import keep_running
 
 READ_EVERY_S = 2.0
@@ -50,6 +52,7 @@ class Gatekeeper:
     """Decides which workers may connect to one store, for its files and for its NATS messaging."""
 
     def __init__(self, access: Access, store: StoreAddress) -> None:
+        self.members: Callable[[], Members] = lambda: Members.of(access)
         self._access = access
         self._store = store
         self._revoked = Revoked()
@@ -68,19 +71,18 @@ class Gatekeeper:
 
     async def run(self) -> None:
         """Keeps the list of revoked machines fresh and answers NATS's logins, until cancelled."""
-        for_bus = [self._keep_guarding_the_bus()] if self._store in self._access.voters else []
-        await keep_running(self._keep_reading(), *for_bus)
+        await keep_running(self._keep_reading(), self._keep_guarding_the_bus())
 
     async def _keep_reading(self) -> None:
         call = LedgerCall(requests=(Read(REVOKED_LOG, EMPTY, None),))
-        voters = self._access.voters
-        source = random.choice(voters)
+        source = random.choice(self.members().voters)
         async with contextlib.aclosing(Caller(self._access)) as caller:
             while True:
                 asked_s = time.monotonic()
                 try:
                     reply = await caller.ask(source, "call", call, Reply, READ_EVERY_S)
                 except StoreError:
+                    voters = self.members().voters
                     # Every other try goes to its own store, which is not among any that are frozen.
                     is_own_turn = self._store in voters and source != self._store
                     source = self._store if is_own_turn else random.choice(voters)
@@ -94,9 +96,10 @@ class Gatekeeper:
     async def _keep_guarding_the_bus(self) -> None:
         """Answers the logins of this store's NATS server, and disconnects revoked machines.
 
-        It connects again and again, since that server runs only while the store may vote on the
-        replicated log.
+        Only voters have such a server. It may be restarted, so this connects again and again.
         """
+        while self._store not in self.members().voters:
+            await asyncio.sleep(READ_EVERY_S)
         while True:
             with contextlib.suppress(*CONNECTION_ERRORS):
                 client = await dial(self._access, self._store, "system")

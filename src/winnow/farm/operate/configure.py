@@ -2,7 +2,7 @@
 
 import collections
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -10,15 +10,17 @@ import msgspec
 from msgspec import Struct, structs
 
 from winnow.farm import config
-from winnow.farm.config import REPLICAS, Access, Identity, Right, StoreAddress
+from winnow.farm.config import Access, Identity, Right
 from winnow.farm.machines import keys
-from winnow.farm.operate import certificates
+from winnow.farm.operate import certificates, store_list
 from winnow.farm.operate.certificates import Authority
 from winnow.farm.service import write_private
 from winnow.trace.errors import BadInputError
 
 LOOPBACK = "127.0.0.1"
 FIRST_PORT = 9640
+STORE_PORTS_FROM = 10  # above the first port. Those before are the coordinators'
+LOCAL_STORES = (LOOPBACK,) * store_list.VOTERS
 
 STORE_FILE = "store.json"
 COORDINATOR_FILE = "coordinator.json"
@@ -88,17 +90,22 @@ class Farm(Struct):
             self.machine_keys.setdefault(host, keys.new_key(self.store.access, host))
 
     def add_stores(self, hosts: Sequence[str]) -> None:
-        """Adds a store on each of these hosts to the configuration.
+        """Adds a store on each of these hosts. The sixth votes, and later ones hold only blobs."""
+        self._use_stores(store_list.with_more(self.store.access.stores, hosts, self._store_port))
+        self.use_six_voters()
 
-        The new stores hold only files, such as traces, and no copy of the replicated log. The
-        existing ones keep their addresses.
-        """
-        old, authority = self.store.access.stores, self.store.access.authority
-        every = _store_addresses([*(store.host for store in old), *hosts], old[0].client_port)
-        _require_a_machine_each(structs.replace(self.store.access, stores=every))
-        self._tell_every_role(stores=old + every[len(old) :])
-        if authority is not None and self.authority_key is not None:
-            self.issue_certificates(Authority(authority, self.authority_key))
+    def use_six_voters(self) -> None:
+        if len(self.store.access.stores) < store_list.VOTERS:
+            raise BadInputError("the farm has only five stores (--add-stores HOST adds the sixth)")
+        self._tell_every_role(voter_count=store_list.VOTERS)
+
+    def replace_store(self, name: str, host: str | None = None) -> None:
+        """Issues a store's next identity. Once that has started, the old machine counts no more."""
+        stores = self.store.access.stores
+        self._use_stores(store_list.with_a_replacement(stores, name, host, self._store_port))
+
+    def set_zones(self, zones: Mapping[str, str]) -> None:
+        self._tell_every_role(stores=store_list.with_zones(self.store.access.stores, zones))
 
     def renew_secrets(self) -> None:
         """Replaces every password, key and token, and the CA if it is the farm's own.
@@ -173,6 +180,16 @@ class Farm(Struct):
     def _store_hosts(self) -> set[str]:
         return {store.host for store in self.store.access.stores}
 
+    @property
+    def _store_port(self) -> int:
+        return min(store.client_port for store in self.store.access.stores)
+
+    def _use_stores(self, stores: store_list.Stores) -> None:
+        _require_a_machine_each(structs.replace(self.store.access, stores=stores))
+        self._tell_every_role(stores=stores)
+        if (authority := self.store.access.authority) and self.authority_key is not None:
+            self.issue_certificates(Authority(authority, self.authority_key))
+
     def _tell_every_role(self, **changes: object) -> None:
         for role in (self.store, self.coordinator, self.worker):
             role.access = structs.replace(role.access, **changes)
@@ -189,10 +206,11 @@ def require_no_secrets(folder: Path) -> None:
 
 
 def new_farm(
-    store_hosts: Sequence[str] = (LOOPBACK,) * REPLICAS,
+    store_hosts: Sequence[str] = LOCAL_STORES,
     coordinator_hosts: Sequence[str] = (LOOPBACK,) * 3,
     first_port: int = FIRST_PORT,
     tls: bool = False,
+    zones: Mapping[str, str] | None = None,
 ) -> Farm:
     """Makes the configuration of a new farm on these hosts, with fresh secrets.
 
@@ -206,7 +224,8 @@ def new_farm(
         )
         for index, host in enumerate(coordinator_hosts)
     )
-    farm_id, stores = secrets.token_hex(4), _store_addresses(store_hosts, first_port + 10)
+    stores = store_list.new_list(store_hosts, first_port + STORE_PORTS_FROM, zones or {})
+    farm_id = secrets.token_hex(4)
     tokens = tuple(config.Token(right, right, _secret()) for right in get_args(Right))
     farm = Farm(
         config.StoreConfig(Access(farm_id, stores, "store", ""), ""),
@@ -214,6 +233,8 @@ def new_farm(
         config.WorkerConfig(Access(farm_id, stores, "worker", "")),
     )
     _require_a_machine_each(farm.store.access)
+    if len(stores) >= store_list.VOTERS:
+        farm.use_six_voters()
     farm.renew_passwords()
     if tls:
         farm.issue_certificates(Authority.new())
@@ -242,14 +263,3 @@ def _require_a_machine_each(access: Access) -> None:
 def _secret() -> str:
     # Only letters and digits, since it goes into URLs, shells and NATS's configuration.
     return secrets.token_hex(24)
-
-
-def _store_addresses(hosts: Sequence[str], first_port: int) -> tuple[StoreAddress, ...]:
-    if len(hosts) < REPLICAS:
-        raise BadInputError(f"a farm needs {REPLICAS} stores or more, and {len(hosts)} were named")
-    addresses = []
-    for index, host in enumerate(hosts):
-        port = first_port + 4 * hosts[:index].count(host)
-        name = f"store{index + 1}"
-        addresses.append(StoreAddress(name, host, *range(port, port + 4)))
-    return tuple(addresses)

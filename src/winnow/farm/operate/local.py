@@ -126,7 +126,7 @@ class LocalFarm:
         tls: bool = False,
         coordinators: int = 3,
         bucket: BucketConfig | None = None,
-        stores: int = 5,
+        stores: int = len(configure.LOCAL_STORES),
     ) -> None:
         try:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -2,15 +2,17 @@
 
 import asyncio
 import contextlib
+import functools
 import ssl
 import time
 from collections.abc import Mapping, Sequence
 
 import httpx
 
-from winnow.farm.config import COPIES, QUORUM, Access
+from winnow.farm.config import COPIES, Access
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.store.calls import HAS_AN_OLD_FILE, OTHER_RELEASE, Caller, Report
+from winnow.farm.store.calls import OTHER_RELEASE, Caller, Report
+from winnow.farm.store.members import Members
 
 READY_S = 60.0
 # The stores check the ledger as they start, and the coordinators read it. They get time for that
@@ -35,11 +37,17 @@ async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
     deadline_s = time.monotonic() + max(wait_s, LEAST_WAIT_S)
     async with contextlib.aclosing(Caller(access)) as caller:
         while True:
-            reports = await caller.reports(access.stores)
+            reports = await caller.reports(caller.access.stores)
             is_hopeless = any(report.detail == OTHER_RELEASE for report in reports.values())
-            if all_whole(access, reports) or is_hopeless or time.monotonic() > deadline_s:
+            if all_whole(caller.access, reports) or is_hopeless or time.monotonic() > deadline_s:
                 return reports
             await asyncio.sleep(0.1)
+
+
+def as_reported(access: Access, reports: Mapping[str, Report]) -> Access:
+    """Adds the replacements and additions that the stores know of, and this file does not."""
+    lists = (report.members for report in reports.values())
+    return functools.reduce(Members.merged_with, lists, Members.of(access)).applied_to(access)
 
 
 def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
@@ -60,8 +68,7 @@ def awaiting_a_restart(access: Access, reports: Mapping[str, Report]) -> list[st
         return None
     unwhole = {name: report.detail for name, report in reports.items() if not report.is_whole}
     is_curable = (
-        detail == HAS_AN_OLD_FILE or (access.has_bucket and detail.startswith(_NO_WRITES))
-        for detail in unwhole.values()
+        access.has_bucket and detail.startswith(_NO_WRITES) for detail in unwhole.values()
     )
     return list(unwhole) if all(is_curable) else None
 
@@ -105,7 +112,7 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
                 if node.role == "coordinator"
                 and (complaint := await _probe(http, config.coordinator.url_of(node.name)))
             }
-            has_quorum = sum(store.name in serving for store in access.voters) >= QUORUM
+            has_quorum = sum(store.name in serving for store in access.voters) >= access.quorum
             if has_quorum and not late_coordinators:
                 usable_since_s = usable_since_s or time.monotonic()
                 # While one store is paused, the others cannot know that they lack nothing.

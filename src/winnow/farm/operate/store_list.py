@@ -1,0 +1,77 @@
+"""Makes and changes a configuration's list of stores: their names, ports, zones and identities."""
+
+import itertools
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from msgspec import structs
+
+from winnow.farm.config import StoreAddress
+from winnow.farm.operate.zones import voters_first
+from winnow.farm.store.members import with_a_new_identity
+from winnow.trace.errors import BadInputError
+
+FEWEST_STORES = 5
+VOTERS = 6  # of a farm that has so many stores
+# A farm that is all on one machine gets these zones, so that it behaves like a real one.
+PRETEND_ZONES = ("a", "b", "c")
+
+Stores = tuple[StoreAddress, ...]
+
+
+def new_list(hosts: Sequence[str], first_port: int, zones: Mapping[str, str]) -> Stores:
+    if len(hosts) < FEWEST_STORES:
+        raise BadInputError(
+            f"a farm needs {FEWEST_STORES} stores or more, and {len(hosts)} were named"
+            f" (it takes {VOTERS}, in three zones, to survive the most)"
+        )
+    order = voters_first([zones.get(host, "") for host in hosts], VOTERS)
+    stores = with_more((), [hosts[index] for index in order], first_port)
+    if len({*hosts}) == 1 and len(hosts) >= VOTERS and not zones:
+        zones = dict(zip((each.name for each in stores), itertools.cycle(PRETEND_ZONES)))
+    return with_zones(stores, zones)
+
+
+def with_more(stores: Stores, hosts: Sequence[str], first_port: int) -> Stores:
+    for host in hosts:
+        ports = _free_ports(stores, host, first_port)
+        zones_there = Counter(store.zone for store in stores if store.host == host)
+        zone = min(zones_there, key=zones_there.__getitem__, default="")
+        added = StoreAddress(f"store{len(stores) + 1}", host, *ports, zone=zone)
+        stores = (*stores, with_a_new_identity(added))
+    return stores
+
+
+def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: int) -> Stores:
+    """Gives the store of this name, or on this host, a new identity and perhaps another host."""
+    found = [store for store in stores if store.name == name]
+    found = found or [store for store in stores if store.host == name]
+    if len(found) != 1:
+        names = ", ".join(store.name for store in stores)
+        raise BadInputError(f"{name!r} names no one store (the stores are {names})")
+    old = new = found[0]
+    if host is not None and host != old.host:
+        ports = _free_ports(stores, host, first_port)
+        new = StoreAddress(old.name, host, *ports, zone=old.zone, incarnation=old.incarnation)
+    return tuple(with_a_new_identity(new) if store == old else store for store in stores)
+
+
+def with_zones(stores: Stores, zones: Mapping[str, str]) -> Stores:
+    """`zones` is by host or by store. Afterwards either every store has a zone, or none has."""
+    if strangers := zones.keys() - {name for each in stores for name in (each.name, each.host)}:
+        raise BadInputError(f"--zones names {min(strangers)}, which is none of the stores")
+    stores = tuple(
+        structs.replace(each, zone=zones.get(each.host) or zones.get(each.name) or each.zone)
+        for each in stores
+    )
+    if 0 < len(without := [each.host for each in stores if not each.zone]) < len(stores):
+        raise BadInputError(
+            f"{without[0]} has no zone, though other stores have (add --zones {without[0]}=ZONE)"
+        )
+    return stores
+
+
+def _free_ports(stores: Stores, host: str, first_port: int) -> tuple[int, int, int, int]:
+    taken = {store.client_port for store in stores if store.host == host}
+    port = next(port for port in itertools.count(first_port, 4) if port not in taken)
+    return port, port + 1, port + 2, port + 3

@@ -1,0 +1,51 @@
+"""Spreads a new farm's voters over its zones, and says whether the loss of a zone is survived."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from winnow.farm.config import COPIES, Access
+from winnow.farm.store.calls import Report
+
+
+def voters_first(zones: Sequence[str], voter_count: int) -> list[int]:
+    """Orders some machines, of which `zones` are the zones, so that the first ones may be voters.
+
+    It gives their indexes. The voters are taken from each zone in turn, and otherwise the machines
+    keep their order. So a, a, a, b, b, c, c gives 0, 1, 3, 4, 5, 6 as six voters, and then 2.
+    """
+    in_turns = sorted(range(len(zones)), key=lambda index: zones[:index].count(zones[index]))
+    return sorted(in_turns[:voter_count]) + sorted(in_turns[voter_count:])
+
+
+def risks_by_zone(access: Access, reports: Mapping[str, Report]) -> dict[str, str]:
+    """For each zone, why the farm might not survive its loss just now, or "" if it would."""
+    zones = sorted({store.zone for store in access.stores} - {""})
+    return {zone: _risk_of_losing(zone, access, reports) for zone in zones}
+
+
+def overfull_zones(access: Access) -> list[str]:
+    """The zones that have so many of the voters that the others are no quorum."""
+    voters = Counter(store.zone for store in access.voters if store.zone)
+    return [zone for zone, count in voters.items() if access.voter_count - count < access.quorum]
+
+
+def _risk_of_losing(zone: str, access: Access, reports: Mapping[str, Report]) -> str:
+    outside = {
+        store: report
+        for store in access.stores
+        if store.zone != zone and (report := reports.get(store.name)) and report.is_serving
+    }
+    voters = sum(store in outside for store in access.voters)
+    if voters < access.quorum:
+        return f"the other zones have {voters} of the {access.quorum} voters that must serve"
+    if access.has_bucket:
+        return ""
+    if sum(not report.nearly_full for report in outside.values()) < COPIES:
+        return f"fewer than {COPIES} stores in the other zones have room"
+    zones = {store.name: store.zone for store in access.stores}
+    for report in outside.values():
+        if any(zones.get(each.name) != each.zone for each in report.members.stores):
+            return f"{report.name} goes by other zones (restart it with this configuration)"
+    if not all(report.is_whole for report in outside.values()):
+        return "until the other zones' stores are whole, it may have a blob's only copy"
+    return ""
