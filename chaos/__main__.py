@@ -49,7 +49,7 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument(
         "--restore", action="store_true", help="at the end, wipe the stores and restore a backup"
     )
-    parser.add_argument("--stores", type=int, default=5, help="those past five hold only blobs")
+    parser.add_argument("--stores", type=int, default=6, help="those past six hold only blobs")
     parser.add_argument("--bucket", action="store_true", help="keep the blobs in an S3 server")
     parser.add_argument("--tls", action="store_true", help="on every connection")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")

@@ -283,6 +283,7 @@ class Counted(_Event, frozen=True):
     blobs: int  # that had been acknowledged
     too_few: dict[str, int]  # the number of copies of each that had under three
     ledgers: dict[str, LedgerHead]
+    misplaced: list[str] = []  # the blobs that were in too few zones
 
 
 class BackedUp(_Event, frozen=True):

@@ -5,6 +5,7 @@ the loopback and use plain folders, which rules out partitions, power loss, and 
 """
 
 import asyncio
+import itertools
 import json
 import os
 import random
@@ -41,13 +42,15 @@ LIMITS = {"memory_bytes": 2**30, "disk_bytes": 2**28, "files": 5000, "threads": 
 _INSIDE = "CHAOS_IS_ISOLATED"
 # With its own process namespace, nothing that the run starts can outlive it.
 _ISOLATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
-_LEADER = re.compile(rb"\] (\S+ \S+) \[INF\] JetStream cluster new stream leader for 'ledger")
+_LEADER = re.compile(rb"leads epoch (\d+)")
+_ZONES = "abc"
 _LOG_TAIL_BYTES = 2**19
 _PORTS = 50
 _COPIES = 3
 # So that a wrong clock has something to delete. Only `one-wrong-clock` skews any by as much.
 _RETENTION_DAYS = 30
 _HEALING_S = 180
+_SPREADING_S = 30
 # What a coordinator says of the stores may be two seconds old.
 _STALENESS_S = 2.5
 
@@ -79,7 +82,7 @@ class Lab:
         folder: Path,
         workers: int,
         is_isolated: bool,
-        stores: int = 5,
+        stores: int = 6,
         has_bucket: bool = False,
         has_tls: bool = False,
     ) -> None:
@@ -93,6 +96,9 @@ class Lab:
             network.build_router()
         self._is_stuck = False
         self.machines: list[Machine] = []
+        self._cables = 0
+        # A farm of five is as one from before there were zones.
+        self._zones = itertools.cycle(_ZONES if stores > 5 else [""])
         self.stores = self._add("store", stores)
         self.coordinators = self._add("coordinator", 3)
         self.workers = self._add("worker", workers)
@@ -206,7 +212,18 @@ class Lab:
             held = [ids | each.disk.blob_ids() for ids, each in zip(held, self.stores, strict=True)]
         counts = {blob: sum(blob in ids for ids in held) for blob in scarce}
         too_few = {blob: count for blob, count in counts.items() if count < _COPIES}
-        return Counted(at_s, len(blobs), too_few, self.ledgers())
+        # Repair may still be bringing a copy to the third zone, but the second cannot wait.
+        misplaced, deadline_s = self._in_fewer_zones(blobs, 2), time.monotonic() + _SPREADING_S
+        while (late := self._in_fewer_zones(blobs, 3)) and time.monotonic() < deadline_s:
+            time.sleep(1)
+        return Counted(at_s, len(blobs), too_few, self.ledgers(), sorted(misplaced | late))
+
+    def _in_fewer_zones(self, blobs: list[str], wanted: int) -> set[str]:
+        held: dict[str, set[str]] = {store.zone: set() for store in self.stores}
+        for store in self.stores * 2:  # a copy may move to a store that was looked at
+            held[store.zone] |= store.disk.blob_ids()
+        wanted = min(wanted, len(held))
+        return {blob for blob in blobs if sum(blob in ids for ids in held.values()) < wanted}
 
     def settings(self, role: Role) -> dict[str, Any]:
         settings: dict[str, Any] = json.loads((self.folder / f"config/{role}.json").read_text())
@@ -228,29 +245,47 @@ class Lab:
         """The number of one of a store's four ports. It is the same on every store's machine."""
         return int(self.settings("store")["access"]["stores"][0][f"{kind}_port"])
 
-    def leader(self) -> Machine:
-        """The store that last said in its log that it leads the ledger."""
+    @property
+    def voters(self) -> list[Machine]:
+        return self.stores[:6]
 
-        def claimed_at(store: Machine) -> bytes:
+    def leader(self, among: list[Machine] | None = None) -> Machine:
+        """The store that has said in its log that it leads the latest epoch."""
+
+        def last_led(store: Machine) -> int:
             with store.log.open("rb") as log:
                 log.seek(max(0, store.log.stat().st_size - _LOG_TAIL_BYTES))
-                claims = _LEADER.findall(log.read())
-            return max(claims, default=b"")
+                return max(map(int, _LEADER.findall(log.read())), default=0)
 
-        return max(self.stores, key=claimed_at)
+        return max(among or self.voters, key=last_led)
+
+    def replace(self, old: Machine) -> Machine:
+        """Gives a store's place to a new machine, as an operator would, and starts that."""
+        new = self._build(old.name, "store", f"{old.name}-{self._cables}", old.zone)
+        command = [*WINNOW, "configure", "-o", str(self.folder / "config")]
+        command += ["--replace-store", f"{old.name}={new.address}"]
+        subprocess.run(command, check=True, capture_output=True)
+        new.disk.prepare()
+        new.start()
+        for machines in (self.machines, self.stores):
+            machines[machines.index(old)] = new
+        return new
 
     def _add(self, role: Role, count: int) -> list[Machine]:
         for name in (f"{role}{number + 1}" for number in range(count)):
-            root, number = self.folder / "disks" / name, len(self.machines) + 1
-            if self.is_isolated:
-                inside = network.plug_in(number, self.folder / "networks" / name)
-                inside += only_seeing(root)
-                address = network.address_of(number)
-                machine = Machine(name, role, address, inside, ImageDisk(root), self.folder)
-            else:
-                machine = Machine(name, role, "127.0.0.1", (), Disk(root), self.folder)
-            self.machines.append(machine)
+            zone = next(self._zones) if role == "store" else ""
+            self.machines.append(self._build(name, role, name, zone))
         return self.machines[-count:]
+
+    def _build(self, name: str, role: Role, label: str, zone: str) -> Machine:
+        """`label` names the machine's disk and network, which a replacement must not share."""
+        root = self.folder / "disks" / label
+        if not self.is_isolated:
+            return Machine(name, role, "127.0.0.1", (), Disk(root), self.folder, zone)
+        self._cables += 1
+        inside = network.plug_in(self._cables, self.folder / "networks" / label) + only_seeing(root)
+        address = network.address_of(self._cables)
+        return Machine(name, role, address, inside, ImageDisk(root), self.folder, zone)
 
     def _configure(self) -> None:
         config = self.folder / "config"
@@ -259,6 +294,8 @@ class Lab:
         command += ["--stores", ",".join(each.address for each in self.stores)]
         command += ["--coordinators", ",".join(each.address for each in self.coordinators)]
         command += ["--workers", ",".join(each.name for each in self.workers)]
+        if zones := ",".join(f"{each.name}={each.zone}" for each in self.stores if each.zone):
+            command += ["--zones", zones]
         command += ["--tls"] if self.has_tls else []
         if self.bucket:
             command += ["--bucket", self.bucket.bucket.url]

@@ -23,18 +23,20 @@ _SKEW = Path(__file__).with_name("skew")
 
 class Machine:
     def __init__(
-        self, name: str, role: Role, address: str, inside: tuple[str, ...], disk: Disk, lab: Path
+        self, name: str, role: Role, address: str, inside: tuple[str, ...], disk: Disk, lab: Path, zone: str = ""
     ) -> None:
         self.name = name
         self.role = role
         self.address = address
+        self.zone = zone
         self.disk = disk
+        self.namespace = lab / "networks" / disk.root.name
         self.log = lab / "logs" / f"{name}.log"
         self.replay_lines: set[bytes] = set()
         # A worker has a folder of its own, with its machine's key beside the shared file.
-        config = lab / "config" / (name if role == "worker" else "") / f"{role}.json"
+        self.config = lab / "config" / (name if role == "worker" else "") / f"{role}.json"
         self._command = [*inside, *WINNOW, role, "--name", name]
-        self._command += ["--config", str(config), "--dir", str(disk.folder)]
+        self._command += ["--dir", str(disk.folder)]
         self._clock = lab / "clocks" / name
         self._clock.write_bytes(struct.pack("q", 0))
         self._lock = threading.RLock()
@@ -45,7 +47,7 @@ class Machine:
         env = os.environ | {"PYTHONPATH": path, "CHAOS_CLOCK": str(self._clock)}
         with self._lock, self.log.open("ab") as log:
             self._process = self._process or subprocess.Popen(
-                self._command,
+                [*self._command, "--config", str(self.config)],
                 env=env,
                 stdin=subprocess.DEVNULL,
                 stdout=log,

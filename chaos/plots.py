@@ -20,6 +20,7 @@ from chaos.aimed import (
     reverts,
     routes,
     unreadable,
+    zones,
 )
 from chaos.lab import RESERVE_BYTES
 from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of
@@ -32,6 +33,7 @@ class Plot(NamedTuple):
     needs_root: bool = False
     has_bucket: bool | None = None  # if it is only for farms with one, or only for those without
     has_tls: bool | None = None  # likewise
+    needs_six: bool = False  # five voters would not bear it
     is_long: bool = False  # it is played only when it is asked for by name
 
 
@@ -55,20 +57,22 @@ def _cold_start_on_bad_disks(stage: Stage) -> None:
 
 
 def _destroy_the_holders(stage: Stage) -> None:
-    """Only three stores hold the latest traces. Two of them lose their disks, and one is away.
+    """Only a quorum holds the latest traces. Two of those lose their disks, and the rest are away.
 
     The four that are then running know nothing of those traces, and must not act as a quorum.
     """
     stores = stage.stores_led_by_the_leader()
-    doomed, witness, laggards = stores[:2], stores[2:3], stores[3:]
+    doomed, witnesses, laggards = stores[:2], stores[2:-2], stores[-2:]
     stage.back_up(doomed)
     with stage.out_of_reach(laggards):
         stage.wait(6, 9)
         stage.await_acknowledgement()
-        witness[0].pause()
+        for witness in witnesses:
+            witness.pause()
         with stage.killed(doomed):
-            witness[0].kill()
-            stage.note("kill", witness)
+            for witness in witnesses:
+                witness.kill()
+            stage.note("kill", witnesses)
             stage.spoil(doomed)
             # Coordinators and workers may remember how far the stores had got. Make them forget.
             if stage.rng.random() < 0.5:
@@ -76,7 +80,7 @@ def _destroy_the_holders(stage: Stage) -> None:
                     for coordinator in stage.lab.coordinators:
                         coordinator.disk.wipe()
     stage.wait(12, 16)
-    witness[0].start()
+    stage.start_one_by_one(witnesses)
 
 
 def _kill_the_sources(stage: Stage) -> None:
@@ -85,7 +89,7 @@ def _kill_the_sources(stage: Stage) -> None:
     with stage.killed(stores[-1:], "empty-disk"):
         stores[-1].disk.wipe()
     stage.wait(1, 5)
-    sources = stores[: stage.rng.choice((1, 2, 2, 4))]
+    sources = stores[: stage.rng.choice((1, 2, 2, len(stores) - 1))]
     with stage.killed(sources):
         if stage.rng.random() < 0.5:
             sources[0].disk.wipe()
@@ -96,7 +100,7 @@ def _kill_the_sources(stage: Stage) -> None:
 def _lose_the_quorum(stage: Stage) -> None:
     """Takes three or more stores away. Half the time, the leader is among those that are left."""
     stores = stage.stores_led_by_the_leader()
-    count = stage.rng.choice((3, 3, 3, 4, 5))
+    count = stage.rng.choice((3, 3, 3, 4, len(stores)))
     lost = stage.rng.choice((stores[:count], stores[-count:]))
     with stage.out_of_reach(lost), stage.spell("no-ledger", lost):
         stage.hold_a_spell("no-quorum", lost, REFUSING_S)
@@ -105,13 +109,17 @@ def _lose_the_quorum(stage: Stage) -> None:
 def _freeze_a_process_on_three(stage: Stage) -> None:
     """Freezes one process on each of three stores.
 
-    Their other processes still answer, and must not be taken for a quorum.
+    Their other processes still answer, and must not be taken for a quorum. The ledger does not need
+    NATS, though, so without three NATS servers work must go on.
     """
     stores = stage.stores_led_by_the_leader()
     lost, part = stage.rng.choice((stores[:3], stores[-3:])), stage.any_part(stores[0])
-    lost += stage.lab.stores[5:] if part == "blobs" else []
+    lost += stage.lab.stores[len(stores) :] if part == "blobs" else []
     with stage.partly_paused(lost, part):
-        stage.hold_a_spell("no-quorum", lost, REFUSING_S)
+        if part == "nats":
+            stage.hold_a_spell("two-lost", lost, TWO_LOST_S)
+        else:
+            stage.hold_a_spell("no-quorum", lost, REFUSING_S)
 
 
 def _freeze_the_bucket(stage: Stage) -> None:
@@ -182,7 +190,7 @@ def _split(stage: Stage) -> None:
 
 
 def _split_then_lose_two(stage: Stage) -> None:
-    """As a split heals, two of the three that went on are lost. The old leader is needed again."""
+    """As a split heals, two of those that went on are lost. The old leader is needed again."""
     stores = stage.stores_led_by_the_leader()
     # Everyone else still reaches the old leader, and fills its log with writes that cannot commit.
     with stage.partitioned(stores[:2], stores[2:]):
@@ -193,9 +201,9 @@ def _split_then_lose_two(stage: Stage) -> None:
 
 
 def _bridge(stage: Stage) -> None:
-    """Two pairs of stores cannot reach each other, and both reach the fifth."""
-    stores = stage.rng.sample(stage.stores, 5)
-    with stage.partitioned(stores[:2], stores[3:]):
+    """Two pairs of stores cannot reach each other, and both reach the rest."""
+    stores = stage.shuffled_stores()
+    with stage.partitioned(stores[:2], stores[-2:]):
         stage.wait(10, 20)
 
 
@@ -219,7 +227,7 @@ PLOTS = {
     "pass-old-disks-for-new": Plot(epochs.pass_old_disks_for_new),
     "boot-a-stale-majority": Plot(epochs.boot_a_stale_majority),
     "strike-the-start-of-an-epoch": Plot(epochs.strike_the_start),
-    "go-on-with-three": Plot(epochs.go_on_with_three),
+    "go-on-without-two": Plot(epochs.go_on_without_two),
     "power-cut-a-return": Plot(epochs.cut_the_power_of_a_return, needs_root=True),
     "restart-three-beside-two-slow": Plot(hangs.restart_three_beside_two_slow),
     "freeze-launchers-for-good": Plot(hangs.freeze_launchers_for_good),
@@ -241,7 +249,7 @@ PLOTS = {
     "back-up-beside-deletions": Plot(backups.back_up_beside_deletions),
     "pause-stores-in-turns": Plot(routes.pause_stores_in_turns),
     "pause-nats-in-turns": Plot(routes.pause_nats_in_turns),
-    "deaden-a-ledger-route": Plot(routes.deaden_a_ledger_route, has_tls=False),
+    "deaden-a-ledger-route": Plot(routes.deaden_a_ledger_route, needs_root=True),
     "deaden-a-bus-route": Plot(routes.deaden_a_bus_route, has_tls=False),
     "reset-logins": Plot(routes.reset_logins, needs_root=True),
     "damage-inodes": Plot(unreadable.damage_inodes, needs_root=True, has_bucket=False),
@@ -259,5 +267,10 @@ PLOTS = {
     "cut-coordinators-from-the-blobs": Plot(half_lost.cut_from_the_blobs, needs_root=True),
     "sicken-a-worker": Plot(half_lost.sicken_a_worker),
     "outlast-every-limit": Plot(half_lost.outlast_every_limit, needs_root=True, is_long=True),
+    "lose-a-zone-and-more": Plot(zones.lose_a_zone_and_then_another_store, needs_six=True),
+    "revert-as-two-are-lost": Plot(reverts.revert_as_two_are_lost, needs_root=True, needs_six=True),
+    "blackout-with-one-gone": Plot(zones.cut_the_power_with_a_store_gone, needs_root=True, needs_six=True),
+    "an-old-machine-returns": Plot(zones.bring_back_a_replaced_machine, needs_root=True, needs_six=True),
+    "split-in-halves": Plot(zones.split_in_halves, needs_root=True, needs_six=True),
     "run-nights-in-a-row": Plot(nights.run_nights_in_a_row),
 }

@@ -48,7 +48,7 @@ class Stage:
         rng: random.Random,
     ) -> None:
         self.lab = lab
-        self.stores = lab.stores[:5]  # those that hold the ledger
+        self.stores = lab.voters  # those that hold the ledger
         self.rng = rng
         self.load = load
         self.await_acknowledgement = load.await_acknowledgement
@@ -81,6 +81,9 @@ class Stage:
     def others(self, machines: Machines) -> list[Machine]:
         return [machine for machine in self.lab.machines if machine not in machines]
 
+    def shuffled_stores(self) -> list[Machine]:
+        return self.rng.sample(self.stores, len(self.stores))
+
     def stores_led_by_the_leader(self) -> list[Machine]:
         leader = self.lab.leader()
         followers = [store for store in self.stores if store is not leader]
@@ -100,6 +103,13 @@ class Stage:
             machine.pause()
             machine.disk.back_up()
             machine.resume()
+
+    def start_one_by_one(self, machines: Machines) -> None:
+        """Leaves the farm time to go on with each, before the next can bring what it knows."""
+        for machine in machines:
+            machine.start()
+            if machine is not machines[-1]:
+                self.wait(6, 8)
 
     def spoil(self, machines: Machines) -> None:
         """Gives each stopped machine its old disk, or an empty one."""

@@ -27,7 +27,7 @@ def back_up_among_faults(stage: Stage) -> None:
 
     It may be refused. If it says that it succeeded, it must be complete.
     """
-    stores = stage.rng.sample(stage.stores, 5)
+    stores = stage.shuffled_stores()
     with ExitStack() as faults:
         if stage.rng.random() < 0.3:
             faults.enter_context(stage.out_of_reach(stores[:2]))

@@ -46,7 +46,7 @@ def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
 
     It must have just been started again when the block ends.
     """
-    stores = stage.rng.sample(stage.stores, 5)
+    stores = stage.shuffled_stores()
     laggard, spoilt, sources = stores[0], stores[1:3], stores[3:]
     first = max(0, len(stage.load.traces) - _EARLIER_TRACES)
     stage.back_up(spoilt)
@@ -68,10 +68,11 @@ def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
         with stage.killed([store for store in stage.lab.stores if store is not laggard]):
             stage.load.probe(missed, patience_s=20)
     # After this, the only disk that was there throughout is the one that was interrupted.
-    if stage.await_health():
-        with stage.killed(sources, "empty-disk"):
-            for store in sources:
-                store.disk.wipe()
+    for wiped in (sources[:2], sources[2:]):
+        if wiped and stage.await_health():
+            with stage.killed(wiped, "empty-disk"):
+                for store in wiped:
+                    store.disk.wipe()
 
 
 def _is_for(stage: Stage, store: Machine, trace: str) -> bool:
@@ -80,7 +81,8 @@ def _is_for(stage: Stage, store: Machine, trace: str) -> bool:
     def place(each: Machine) -> bytes:
         return hashlib.sha256(f"{each.name} {trace}".encode()).digest()
 
-    return store in sorted(stage.lab.stores, key=place)[:3]
+    neighbours = [each for each in stage.lab.stores if each.zone == store.zone]
+    return store in sorted(neighbours, key=place)[: 1 if store.zone else 3]
 
 
 def cut_power(stage: Stage, store: Machine) -> None:

@@ -38,7 +38,7 @@ def be_a_year_wrong(stage: Stage) -> None:
 
 
 def be_wrong_on_two_stores(stage: Stage) -> None:
-    """Sets two stores' clocks wrong. Coordinators have heard all five, and must outvote them."""
+    """Sets two stores' clocks wrong. Coordinators have heard them all, and must outvote them."""
     wrong = stage.rng.sample(stage.stores, 2)
     _set_clocks(stage, stage.lab.machines, 0)
     for hours in (-_YEAR_H, +_YEAR_H):
@@ -52,7 +52,7 @@ def be_wrong_on_two_stores(stage: Stage) -> None:
 def be_wrong_beside_two_lost(stage: Stage) -> None:
     """Sets one store's clock wrong while two are lost.
 
-    The coordinators restart, and then know only three clocks.
+    The coordinators restart, and then lack two of the clocks.
     """
     wrong, *lost = stage.rng.sample(stage.stores, 3)
     _set_clocks(stage, stage.lab.machines, 0)

@@ -59,7 +59,8 @@ def revoke_and_restart(stage: Stage) -> None:
             _try(stage, f"a revoked token read at {url}", token, f"{url}/v1/traces/{{}}")
 
     try_both()
-    absent = stage.rng.sample(stage.stores, 1)
+    # Four stores that have all restarted are too few to go on.
+    absent = stage.rng.sample(stage.stores, len(stage.stores) - 4)
     with stage.killed(absent):
         with stage.killed([each for each in stage.stores + lab.coordinators if each not in absent]):
             have_started = [each.watch_for(b" listens at ") for each in lab.coordinators]
@@ -78,7 +79,7 @@ def revoke_what_is_connected(stage: Stage) -> None:
     line = manifest_of(data).encode()
     body = b"%b\n%b" % (line, data)
     with ExitStack() as opened:
-        buses = [opened.enter_context(log_in(stage, store, key)) for store in stores[:5]]
+        buses = [opened.enter_context(log_in(stage, store, key)) for store in stores[: len(stage.stores)]]
         uploads = [
             opened.enter_context(_begin_upload(stage, store, key, digest(line), len(body)))
             for store in stores

@@ -1,5 +1,6 @@
-"""Plots against cold starts and `winnow stores --go-on`. None makes more than two disks bad."""
+"""Plots against cold starts and `winnow stores --go-on`."""
 
+import shutil
 import socket
 import time
 from contextlib import suppress
@@ -16,8 +17,8 @@ _WORDS = 3
 
 def pass_old_disks_for_new(stage: Stage) -> None:
     """With two stores down, two more go back to disks that were copied as they ran."""
-    stores = stage.rng.sample(stage.stores, 5)
-    down, copied, witness = stores[:2], stores[2:4], stores[4:]
+    stores = stage.shuffled_stores()
+    down, copied, witnesses = stores[:2], stores[2:4], stores[4:]
     with stage.killed(down):
         stage.wait(10, 12)
         if stage.rng.random() < 0.5:
@@ -26,7 +27,7 @@ def pass_old_disks_for_new(stage: Stage) -> None:
                 for store in copied:
                     store.disk.back_up()
                 stage.wait(14, 14)
-                for store in (*copied, *witness):
+                for store in (*copied, *witnesses):
                     store.kill()
         else:
             stage.back_up(copied)
@@ -45,26 +46,28 @@ def pass_old_disks_for_new(stage: Stage) -> None:
         # They remember how far the ledger had got, and no promise may rest on that.
         for coordinator in stage.lab.coordinators:
             coordinator.disk.wipe()
-    for machine in stage.others(witness):
+    for machine in stage.others(witnesses):
         machine.start()
     stage.wait(6, 12)
-    witness[0].start()
+    stage.start_one_by_one(witnesses)
 
 
 def boot_a_stale_majority(stage: Stage) -> None:
-    """One old disk starts with two stores and a coordinator that had been down."""
-    stores = stage.rng.sample(stage.stores, 5)
-    old, holders, coordinator = stores[2], stores[3:], stage.rng.choice(stage.lab.coordinators)
-    stage.back_up([old])
+    """Old disks make up a quorum with two stores, and a coordinator, that had been down."""
+    stores = stage.shuffled_stores()
+    old, holders, coordinator = stores[2:-2], stores[-2:], stage.rng.choice(stage.lab.coordinators)
+    stage.back_up(old)
     with stage.killed([*stores[:2], coordinator]):
         stage.wait(10, 14)
         stage.await_acknowledgement()
-        old.kill()
-        old.disk.restore()
-        stage.note("old-disk", [old])
+        for store in old:
+            store.kill()
+            store.disk.restore()
+        stage.note("old-disk", old)
         away = stage.out_of_reach(holders)
         away.__enter__()
-    old.start()
+    for store in old:
+        store.start()
     _await_coordinators(stage)
     stage.hold_a_spell("no-quorum", holders, REFUSING_S)
     away.__exit__(None, None, None)
@@ -96,16 +99,16 @@ def strike_the_start(stage: Stage) -> None:
         stage.wait(3, 8)
 
 
-def go_on_with_three(stage: Stage) -> None:
-    """Tells the farm to go on with three stores. Their disks are sound, so nothing may be lost."""
+def go_on_without_two(stage: Stage) -> None:
+    """Tells the farm to go on without two stores. No disk is bad, so nothing may be lost."""
     stores = stage.stores_led_by_the_leader()
-    absent, laggards, witness = stores[:2], stores[2:4], stores[4:]
+    absent, laggards, witnesses = stores[:2], stores[2:4], stores[4:]
     with stage.killed(laggards):
         stage.wait(3, 6)
         stage.await_acknowledgement()
         away = stage.out_of_reach(absent)
         away.__enter__()
-        with stage.killed(witness):
+        with stage.killed(witnesses):
             pass
     stage.hold_a_spell("no-quorum", absent, REFUSING_S)
     _give_the_word(stage)
@@ -115,7 +118,7 @@ def go_on_with_three(stage: Stage) -> None:
 
 def cut_the_power_of_a_return(stage: Stage) -> None:
     """A store loses power as it fetches the ledger. Later its copy is the only one to be had."""
-    store, *others = stage.rng.sample(stage.stores, 5)
+    store, *others = stage.shuffled_stores()
     with stage.killed([store], "empty-disk"):
         store.disk.wipe()
     for words in (b"it is fetching the ledger", b"caught up, and serving"):
@@ -130,9 +133,12 @@ def cut_the_power_of_a_return(stage: Stage) -> None:
             return
         with stage.killed(others[:2]):
             with stage.killed(others[2:], "empty-disk"):
-                for other in others[2:]:
+                for other in others[2:4]:
                     other.disk.wipe()
-            until(lambda: len(stage.lab.ledgers()) == 3, patience_s=30)
+                # A third keeps its blobs, since some have no other copy left.
+                for other in others[4:]:
+                    shutil.rmtree(other.disk.folder / "ledger")
+            until(lambda: len(stage.lab.ledgers()) == len(stage.stores) - 2, patience_s=30)
             _give_the_word(stage)
 
 

@@ -3,7 +3,8 @@
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from contextlib import contextmanager
 
 from chaos.history import Stuck
@@ -18,18 +19,22 @@ _SIGTERM_PATIENCE_S = 20
 
 
 def restart_three_beside_two_slow(stage: Stage) -> None:
-    """Restarts three stores again and again, while the other two run very slowly.
+    """Restarts three stores, or four of six, again and again, while the other two run slowly.
 
     Each restart ends the epoch, so the two slow stores are stopped in the middle of a step.
     """
-    slow, restarted = stage.stores[3:], stage.stores[:3]
+    slow, restarted = stage.stores[-2:], stage.stores[:-2]
     with _slowed(stage, slow):
         for _ in range(_RESTARTS):
             with stage.killed(restarted):
                 has_started = [store.watch_for(b"starting epoch") for store in slow]
-            if not all(until(each, patience_s=60) for each in has_started):
+            if not until(partial(_any_of, has_started), patience_s=60):
                 return
             stage.wait(1, 3)
+
+
+def _any_of(checks: list[Callable[[], bool]]) -> bool:
+    return any(check() for check in checks)
 
 
 def restart_any_three(stage: Stage) -> None:
@@ -44,7 +49,7 @@ def restart_any_three(stage: Stage) -> None:
         if stage.rng.random() < 0.5:
             stage.wait(0, 4)
         elif not _takes_a_trace(stage):
-            stage.recorder.add(Stuck("five stores run, and no trace gets in", time.time()))
+            stage.recorder.add(Stuck("all stores run, and no trace gets in", time.time()))
             return
 
 

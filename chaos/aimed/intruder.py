@@ -20,7 +20,7 @@ def try_to_hide_traces(stage: Stage) -> None:
     traces = stage.rng.sample(stage.load.traces, min(_VICTIMS, len(stage.load.traces)))
     for store in access["stores"]:
         _misuse_http(stage.lab.blobs_url(store), key, traces)
-    for store in access["stores"][:5]:
+    for store in access["stores"][: len(stage.stores)]:
         _misuse_the_bus(stage, store, key, traces)
     stage.note("intruder", stage.lab.stores)
     # Long enough for repair to spread whatever harm was done.

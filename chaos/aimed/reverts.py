@@ -13,13 +13,16 @@ from pathlib import Path
 from chaos import network
 from chaos.disks import Disk
 from chaos.machine import Machine
-from chaos.stage import Stage, until
+from chaos.stage import TWO_LOST_S, Stage, until
 
 
 def revert_beside_two_laggards(stage: Stage) -> None:
-    """Reverts a store, and cuts off the only two stores that still have the latest writes."""
-    reverted, *others = stage.rng.sample(stage.stores, 5)
-    laggards, holders = others[:2], others[2:]
+    """Reverts a store, and cuts off two stores that have the latest writes.
+
+    Of five stores, no other then has those writes. Of six, just one does.
+    """
+    reverted, *others = stage.shuffled_stores()
+    laggards, holders = others[:2], others[-2:]
     with ExitStack() as lagging:
         with _undone(stage, reverted):
             lagging.enter_context(stage.partitioned(laggards, stage.others(laggards)))
@@ -38,10 +41,10 @@ def revert_beside_two_laggards(stage: Stage) -> None:
 def revert_the_leader_among_restarts(stage: Stage) -> None:
     """Reverts the leader, which wakes up believing that it still leads.
 
-    Meanwhile one lagging store restarts, and so do both that have the latest writes.
+    Meanwhile one lagging store restarts, and so do two that have the latest writes.
     """
     reverted, *others = stage.stores_led_by_the_leader()
-    laggards, holders = others[:2], others[2:]
+    laggards, holders = others[:2], others[-2:]
     with ExitStack() as holders_away:
         with ExitStack() as lagging, _undone(stage, reverted):
             lagging.enter_context(stage.partitioned(laggards, stage.others(laggards)))
@@ -54,12 +57,27 @@ def revert_the_leader_among_restarts(stage: Stage) -> None:
         stage.wait(18, 22)
 
 
+def revert_as_two_are_lost(stage: Stage) -> None:
+    """For 2 s, only four stores get the writes. One of those forgets them, and two are lost.
+
+    The reverted store has also stood still while its twin started, which takes some seconds more.
+    """
+    stores = stage.stores_led_by_the_leader()
+    (reverted, *lost), laggards = stage.rng.sample(stores[:4], 3), stores[4:]
+    with ExitStack() as losing:
+        with ExitStack() as lagging, _undone(stage, reverted):
+            lagging.enter_context(stage.partitioned(laggards, stage.others(laggards)))
+            stage.wait(2, 2)
+            losing.enter_context(stage.out_of_reach(lost))
+        stage.hold_a_spell("two-lost", lost, TWO_LOST_S)
+
+
 @contextmanager
 def _undone(stage: Stage, store: Machine) -> Iterator[None]:
     """When the block ends, the store's disk and memory are as they were when it began."""
     lab = stage.lab
     store.pause()
-    own_namespace = lab.folder / "networks" / store.name
+    own_namespace = store.namespace
     with tempfile.TemporaryDirectory(dir=lab.folder) as scratch:
         disk = Disk(Path(scratch))
         subprocess.run(["cp", "-a", store.disk.folder, disk.folder], check=True)

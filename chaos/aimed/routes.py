@@ -29,9 +29,9 @@ _AS_A_RESET = struct.pack("ii", 1, 0)
 
 
 def pause_stores_in_turns(stage: Stage) -> None:
-    """Two stores and the other three are paused in turns, so that each wakes amid handshakes.
+    """Two stores and the others are paused in turns, so that each wakes amid handshakes.
 
-    Two are lost a moment after the last turn. The other three need every route between them.
+    Two are lost a moment after the last turn. The others need every route between them.
     """
     _pause_in_turns(stage, stage.paused)
 
@@ -44,7 +44,7 @@ def pause_nats_in_turns(stage: Stage) -> None:
 def _pause_in_turns(
     stage: Stage, paused: Callable[[Machines], AbstractContextManager[None]]
 ) -> None:
-    stores = stage.rng.sample(stage.stores, 5)
+    stores = stage.shuffled_stores()
     frozen, awake = stores[:2], stores[2:]
     for _ in range(_TURNS):
         with paused(frozen):
@@ -55,17 +55,20 @@ def _pause_in_turns(
 
 
 def deaden_a_ledger_route(stage: Stage) -> None:
-    """The ledger's route between two stores leads nowhere. Once all are whole, two others go."""
-    _, holder, peer, *lost = stage.stores_led_by_the_leader()
-    with _dead_route(stage, holder, peer, "ledger"):
-        if stage.await_health():
-            _lose(stage, lost)
+    """The leader's connections to one store lead nowhere for a while. Later, two others go."""
+    leader, peer, *others = stage.stores_led_by_the_leader()
+    flows = [(leader.address, peer.address), (peer.address, leader.address)]
+    with network.cut(flows, stage.lab.store_port("ledger")):
+        stage.note("dead-route", [leader, peer], "ledger")
+        stage.hold_a_spell("two-lost", [peer], TWO_LOST_S)
+    if stage.await_health():
+        _lose(stage, others[-2:])
 
 
 def deaden_a_bus_route(stage: Stage) -> None:
     """The bus's route between two stores leads nowhere, and all nodes are driven to those two."""
     lab, (leader, holder, peer, *rest) = stage.lab, stage.stores_led_by_the_leader()
-    with _dead_route(stage, holder, peer, "bus"):
+    with _dead_route(stage, holder, peer):
         if not stage.await_health():
             return
         callers = lab.coordinators + lab.workers
@@ -82,7 +85,7 @@ def reset_logins(stage: Stage) -> None:
     with stage.killed(stores), ThreadPoolExecutor() as pool:
         stage.wait(1, 1)
         listeners = [
-            network.listen_in(lab.folder / "networks" / each.name, each.address, port)
+            network.listen_in(each.namespace, each.address, port)
             for each in stores
         ]
         resets = [pool.submit(_greet_and_reset, stage, each, is_over) for each in listeners]
@@ -119,7 +122,7 @@ def _lose(stage: Stage, stores: list[Machine]) -> None:
 
 
 @contextmanager
-def _dead_route(stage: Stage, holder: Machine, peer: Machine, account: str) -> Iterator[None]:
+def _dead_route(stage: Stage, holder: Machine, peer: Machine) -> Iterator[None]:
     """The holder's NATS server takes a connection that leads nowhere for its route to the peer.
 
     A race after a pause leaves NATS in that state now and then. This brings it about every time.
@@ -130,7 +133,6 @@ def _dead_route(stage: Stage, holder: Machine, peer: Machine, account: str) -> I
     )
     with stage.lab.connect(peer.address, port) as line, line.makefile("rb") as greeting:
         info = json.loads(greeting.readline().removeprefix(b"INFO "))
-    info |= {"route_account": account} if account == "ledger" else {}
     login = {"verbose": False, "name": info["server_id"], "cluster": info["cluster"]}
     login |= {"user": info["cluster"], "pass": password}
 
@@ -146,7 +148,7 @@ def _dead_route(stage: Stage, holder: Machine, peer: Machine, account: str) -> I
             route.sendall(f"CONNECT {json.dumps(login)}\r\nINFO {json.dumps(info)}\r\n".encode())
             pool.submit(swallow, route)
             time.sleep(0.5)
-        stage.note("dead-route", [holder, peer], account)
+        stage.note("dead-route", [holder, peer], "bus")
         time.sleep(_NOTICING_S)
         yield
         with suppress(OSError):

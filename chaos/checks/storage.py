@@ -12,6 +12,8 @@ def whole_stores_have_the_same_ledger_and_three_copies(history: History) -> Iter
     for count in history.of(Counted):
         for blob, copies in count.too_few.items():
             yield f"at {clock(count.at_s)} every store was whole, and {copies} had blob {blob}"
+        for blob in count.misplaced:
+            yield f"at {clock(count.at_s)} every store was whole, and a zone lacked blob {blob}"
         for store, head in count.ledgers.items():
             if digests.setdefault((head.epoch, head.version), head.digest) != head.digest:
                 yield f"at {clock(count.at_s)}, {store} differed from another at {head}"

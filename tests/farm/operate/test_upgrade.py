@@ -1,8 +1,8 @@
 """A farm of five stores that release 2683dbf has left behind opens whole, and gets its sixth.
 
 The archive has the configuration and the folders of a real `winnow up` farm of that release. It had
-minimized one trace, saved another, and made a token. Its coordinators and workers were killed in the
-middle of a second search. `expected.json` has what its clients had been told.
+minimized one trace, saved another, and made a token. Its coordinators and workers were killed in
+the middle of a second search. `expected.json` has what its clients had been told.
 """
 
 import hashlib

@@ -48,6 +48,8 @@ from winnow.farm.config import COPIES, Access
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, is_blob_id, manifest_of
 
+# New work is promised its refusal within 5 s, however many stores have to be asked in turn.
+REFUSE_WITHIN_S = 4.3
 # A download goes on from the chunk at which it stalled. So a path that carries this much between
 # two stalls is only as bad as a slow link.
 MOST_REHEARSED_BYTES = 16 * CHUNK_BYTES
@@ -212,7 +214,11 @@ class StoredBlobs:
                 reason = f"its disk is nearly full ({free}): make room, or set a retention"
                 raise CallFailedError(store.name, reason)
 
-        await self._on_enough("", ask)
+        try:
+            async with asyncio.timeout(REFUSE_WITHIN_S):
+                await self._on_enough("", ask)
+        except TimeoutError:
+            raise UnavailableError("no storage quorum: too few stores answer in time") from None
 
     async def are_in_reach(self) -> bool:
         """A path may carry an echo and stall later. So once a transfer has got no answer, the

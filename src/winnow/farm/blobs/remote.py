@@ -187,7 +187,7 @@ class RemoteStore:
 
     async def ask_for_members(self) -> None:
         """Merges the store's list of the farm's stores into the caller's."""
-        async with self._call("GET", "members", timeout=aiohttp.ClientTimeout(STOCK_S)) as response:
+        async with self._call("GET", "members") as response:
             await response.read()
 
     async def echo(self) -> None:
