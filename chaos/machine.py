@@ -23,7 +23,14 @@ _SKEW = Path(__file__).with_name("skew")
 
 class Machine:
     def __init__(
-        self, name: str, role: Role, address: str, inside: tuple[str, ...], disk: Disk, lab: Path, zone: str = ""
+        self,
+        name: str,
+        role: Role,
+        address: str,
+        inside: tuple[str, ...],
+        disk: Disk,
+        lab: Path,
+        zone: str = "",
     ) -> None:
         self.name = name
         self.role = role

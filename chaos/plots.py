@@ -269,8 +269,12 @@ PLOTS = {
     "outlast-every-limit": Plot(half_lost.outlast_every_limit, needs_root=True, is_long=True),
     "lose-a-zone-and-more": Plot(zones.lose_a_zone_and_then_another_store, needs_six=True),
     "revert-as-two-are-lost": Plot(reverts.revert_as_two_are_lost, needs_root=True, needs_six=True),
-    "blackout-with-one-gone": Plot(zones.cut_the_power_with_a_store_gone, needs_root=True, needs_six=True),
-    "an-old-machine-returns": Plot(zones.bring_back_a_replaced_machine, needs_root=True, needs_six=True),
+    "blackout-with-one-gone": Plot(
+        zones.cut_the_power_with_a_store_gone, needs_root=True, needs_six=True
+    ),
+    "an-old-machine-returns": Plot(
+        zones.bring_back_a_replaced_machine, needs_root=True, needs_six=True
+    ),
     "split-in-halves": Plot(zones.split_in_halves, needs_root=True, needs_six=True),
     "run-nights-in-a-row": Plot(nights.run_nights_in_a_row),
 }

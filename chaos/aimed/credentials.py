@@ -79,7 +79,9 @@ def revoke_what_is_connected(stage: Stage) -> None:
     line = manifest_of(data).encode()
     body = b"%b\n%b" % (line, data)
     with ExitStack() as opened:
-        buses = [opened.enter_context(log_in(stage, store, key)) for store in stores[: len(stage.stores)]]
+        buses = [
+            opened.enter_context(log_in(stage, store, key)) for store in stores[: len(stage.stores)]
+        ]
         uploads = [
             opened.enter_context(_begin_upload(stage, store, key, digest(line), len(body)))
             for store in stores

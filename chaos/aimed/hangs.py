@@ -4,8 +4,8 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
-from functools import partial
 from contextlib import contextmanager
+from functools import partial
 
 from chaos.history import Stuck
 from chaos.machine import send_signal

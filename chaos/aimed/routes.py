@@ -84,10 +84,7 @@ def reset_logins(stage: Stage) -> None:
     port, is_over = lab.store_port("client"), threading.Event()
     with stage.killed(stores), ThreadPoolExecutor() as pool:
         stage.wait(1, 1)
-        listeners = [
-            network.listen_in(each.namespace, each.address, port)
-            for each in stores
-        ]
+        listeners = [network.listen_in(each.namespace, each.address, port) for each in stores]
         resets = [pool.submit(_greet_and_reset, stage, each, is_over) for each in listeners]
         with stage.killed(lab.coordinators + lab.workers):
             stage.wait(0, 0.5)

@@ -26,9 +26,9 @@ async def rig(tmp_path: Path) -> AsyncIterator[BlobRig]:
         yield running
 
 
-def a_trace_for(rig: BlobRig, *names: str) -> bytes:
+def a_trace_for(rig: BlobRig, *names: str, start: int = 0) -> bytes:
     zones = {store.name: store.zone for store in rig.farm.store.access.stores}
-    traces = (b"trace %d" % number for number in range(1000))
+    traces = (b"trace %d" % number for number in range(start, start + 1000))
     return next(data for data in traces if {*names} <= {*homes_of(blob_id(data), zones, zones)})
 
 
@@ -53,11 +53,12 @@ async def replacing(
 async def require_three_true_copies(
     rig: BlobRig, old: tuple[str, ...], told: tuple[str, ...]
 ) -> None:
-    data = a_trace_for(rig, *old)
-    async with replacing(rig, old, told):
+    async with replacing(rig, old, told) as new:
+        await new.start(*old)
         for is_worker in (False, True):
             async with rig.client(is_worker) as outdated:
-                assert len(rig.copies(await outdated.put(data)).keys() - {*old}) >= COPIES
+                name = await outdated.put(a_trace_for(rig, *old, start=1000 * is_worker))
+                assert len(rig.copies(name).keys() - {*old} | new.copies(name).keys()) >= COPIES
 
 
 async def test_a_replaced_machine_counts_as_no_copy(rig: BlobRig) -> None:
