@@ -240,7 +240,7 @@ async def test_a_store_whose_own_slots_are_stuck_is_not_whole(
     assert "can take no trace" in supervisor.complaint()
 
 
-@pytest.mark.parametrize(("full", "is_whole"), [(2, True), (3, False)])
+@pytest.mark.parametrize(("full", "is_whole"), [(3, True), (4, False)])
 def test_a_farm_that_has_no_room_for_a_trace_is_not_whole(full: int, is_whole: bool) -> None:
     access = new_farm().store.access
     reports = {
