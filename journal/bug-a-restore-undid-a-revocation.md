@@ -12,8 +12,12 @@
 
 **Cost.** `restore --replace` downloads the farm's ledger once, and needs room for it among the temporary files. If it cannot, it warns and goes on. A restore no longer takes back a machine that was revoked by mistake: give that a new key.
 
+## Dated keys
+
+A host's name still did not revoke a key of which the ledger had no record: a second one that was never used, one that `--forget-missing` had dropped, or one from after a backup. Keys are made without the farm, and had no date, so such a key looked just like the one with which the machine is later taken back. To revoke the host itself would shut that out too. To refuse a silent host would refuse the ordinary case, in which a machine that was broken into is first switched off.
+
+An identity now ends in the second at which it was made, and to revoke a host records the farm's time. A key with no date counts as older than any. A counter for each host was no option, since an operator deletes the old key's file to make the next. `test_a_hosts_name_revokes_its_keys_so_far_and_no_later_one` guards it.
+
 ## What is left
 
-A host's name still does not revoke a key of which the ledger has no record, if it has one of another key of that host. That is a second key that has not been used yet, one whose workers `--forget-missing` has dropped, or one from after a backup if the farm's own ledger is gone. The command prints the identities that it has revoked, and an identity can always be revoked.
-
-Keys are made without the farm, and have no date. So such a key looks just like the one with which the machine is later taken back, which must work. To revoke the host itself would shut that out too. To refuse a host that is silent would refuse the ordinary case, in which a machine that was broken into is first switched off. A fix needs a new form of key, and was not built. `test_a_hosts_name_revokes_a_second_key_of_which_the_farm_has_not_heard` shows it.
+An unknown key escapes if the clock that dated it was so far ahead that its date has not come when the host is revoked. Known keys are revoked by their identities too, whatever their dates.
