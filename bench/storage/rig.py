@@ -49,14 +49,10 @@ class Rig:
         await bring_up(self.farm, [node for node in self.farm.plan(0) if node.role == "store"])
 
     async def add_store(self) -> None:
-        """The others are restarted in turn, as an operator would, so that they know of it."""
+        """Adds a store that holds only blobs, even if it is the sixth."""
         grown = self.farm.config()
         grown.add_stores([configure.LOOPBACK])
-        grown.save(self.farm.config_folder)
-        for node in self.farm.nodes():
-            await self.stop(node.name)
-            self.start(node.name)
-            await self.serving(node.name)
+        self.reconfigure(stores=grown.store.access.stores)
         await self.up()
 
     def client(

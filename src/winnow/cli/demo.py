@@ -46,7 +46,7 @@ def demo(
     with tempfile.TemporaryDirectory(prefix="winnow-demo-") as farm, interrupted_by_sigterm():
         shell = _Shell()
         try:
-            shell.step(f"Starting five stores, three coordinators and {workers} workers")
+            shell.step(f"Starting six stores, three coordinators and {workers} workers")
             up = shell.run("up", "--dir", farm, "--workers", workers, "--detach")
             shell.env |= {"WINNOW_URL": up["url"], "WINNOW_TOKEN": up["token"]}
             shell.step("Fuzzing the sample controller, and minimizing what fails")

@@ -7,6 +7,7 @@ never take one back. Start reading at `client.py`.
     remote.py     the calls that one store's blob server answers
     client.py     saves on three stores, and reads from any
     hedging.py    asks further stores in place of those that fail or lag
+    membership.py counts only the copies on the farm's present stores
     server.py     one store's blob server
     folder.py     keeps its copies on its own disk
     watching.py   notices when someone else removes them

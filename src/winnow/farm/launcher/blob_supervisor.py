@@ -15,7 +15,6 @@ from pathlib import Path
 from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.config import Access
 from winnow.farm.launcher.watchdog import STUCK_S, child, work_of
-from winnow.farm.store.calls import HAS_AN_OLD_FILE
 
 ASK_EVERY_S = 0.5
 ANSWER_S = 3.0
@@ -46,8 +45,6 @@ class BlobSupervisor:
             return self.stock.fault
         if self.stock.fault:
             return f"it cannot use {self.stock.fault} in blobs/: check its file system"
-        if self.stock.is_behind:
-            return HAS_AN_OLD_FILE
         if lost := self.stock.lost:
             return f"LOST: every copy of {lost:,} of its blobs is damaged or gone (see its log)"
         if self.stock.lacking is None:

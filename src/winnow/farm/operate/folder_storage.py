@@ -1,6 +1,6 @@
 """The farm's storage in one folder, for a coordinator and workers that share one process.
 
-It offers what five stores offer (see store/interface.py), but keeps a single copy of everything:
+It offers what the stores offer (see store/interface.py), but keeps a single copy of everything:
 the ledger in an SQLite file, and each blob in a file that is named by its id. A write is synced
 before it is confirmed, and a blob is checked against its id whenever it is read.
 """

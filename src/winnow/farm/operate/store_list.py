@@ -51,6 +51,9 @@ def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: 
         raise BadInputError(f"{name!r} names no one store (the stores are {names})")
     old = new = found[0]
     if host is not None and host != old.host:
+        hosts = {store.host.lower() for store in stores}
+        if host.lower() in hosts and len(hosts) == len(stores):
+            raise BadInputError(f"{host} has a store already, and each needs a machine of its own")
         ports = _free_ports(stores, host, first_port)
         new = StoreAddress(old.name, host, *ports, zone=old.zone, incarnation=old.incarnation)
     return tuple(with_a_new_identity(new) if store == old else store for store in stores)

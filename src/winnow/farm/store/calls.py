@@ -33,7 +33,6 @@ OTHER_RELEASE = (
     "it runs a release of Winnow that cannot work with this one, so every node must stop before"
     " any is upgraded (see docs/operations.md, Upgrading)"
 )
-HAS_AN_OLD_FILE = "a store was added that it does not know: restart it with the new store.json"
 
 Answered = TypeVar("Answered")
 
