@@ -8,8 +8,7 @@ from msgspec import Meta, Struct
 
 from winnow.trace.errors import BadInputError
 
-REPLICAS = 5  # the stores that hold the ledger
-QUORUM = 3  # how many of them must agree
+FEWEST_STORES = 5  # of a farm that survives the loss of any two
 COPIES = 3  # of each blob
 
 Right = Literal["read", "submit", "admin"]  # of a token. Each includes those before it
@@ -76,7 +75,7 @@ class Access(Struct, forbid_unknown_fields=True):
         Copies are placed by store, so that machine would hold two of some blobs' three.
         """
         hosts = [store.host.lower().rstrip(".") for store in self.stores]
-        if len({*hosts[:REPLICAS]}) < REPLICAS:
+        if len({*hosts[: self.voter_count]}) < FEWEST_STORES:
             return None
         return next((host for host in hosts if hosts.count(host) > 1), None)
 

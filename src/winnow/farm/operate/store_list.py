@@ -6,12 +6,11 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import structs
 
-from winnow.farm.config import StoreAddress
+from winnow.farm.config import FEWEST_STORES, StoreAddress
 from winnow.farm.operate.zones import voters_first
 from winnow.farm.store.members import with_a_new_identity
 from winnow.trace.errors import BadInputError
 
-FEWEST_STORES = 5
 VOTERS = 6  # of a farm that has so many stores
 # A farm that is all on one machine gets these zones, so that it behaves like a real one.
 PRETEND_ZONES = ("a", "b", "c")
