@@ -26,5 +26,6 @@ def test_no_skips_refuses_a_test_that_did_not_run_and_accepts_one_that_failed_as
     test = f"import pytest\n\n@pytest.mark.{mark}\ndef test_it():\n    {body}\n"
     (tmp_path / "test_it.py").write_text(test)
     command = [sys.executable, "-m", "pytest", "--no-skips", "test_it.py"]
+    command += ["-o", f"pythonpath={CONFTEST.parents[1]}"]
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
     assert done.returncode == status, done.stdout

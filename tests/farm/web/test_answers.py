@@ -44,7 +44,7 @@ def test_a_queued_failure_waits_for_look_alikes_only_if_one_is_being_searched(
     ledger = MemoryStorage(contents).ledger
     asyncio.run(save(ledger, failure("queued", None, **alike)))
     alone = _get(farm, "/jobs/queued").text
-    assert "There are no workers" in alone
+    assert "It waits for a worker" in alone and "There are no workers" in alone
     asyncio.run(save(ledger, failure("first", None, state="running", owner="other", **alike)))
     assert "It waits for the results of failures" in _get(farm, "/jobs/queued").text
 

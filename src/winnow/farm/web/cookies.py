@@ -8,7 +8,6 @@ expires, when its browser signs out, and when its token is revoked.
 import hmac
 import re
 import secrets
-import time
 
 from winnow.farm.api.common import Context
 from winnow.farm.records.tokens import TokenHolder, derived
@@ -19,12 +18,16 @@ _FORM = re.compile(r"(?P<stamp>(?P<expiry>[0-9]{1,12})-[0-9a-f]{32})\.[0-9a-f]{6
 
 
 def new_cookie(farm: Context, holder: TokenHolder) -> str:
-    return _signed(farm, holder, f"{int(time.time()) + LASTS_S}-{secrets.token_hex(16)}")
+    return _signed(
+        farm, holder, f"{int(farm.storage.ledger.unix_s()) + LASTS_S}-{secrets.token_hex(16)}"
+    )
 
 
 def holder_of_cookie(farm: Context, cookie: str) -> TokenHolder | None:
     parts = _FORM.fullmatch(cookie)
-    if parts is None or int(parts["expiry"]) < time.time() or farm.tokens.is_signed_out(cookie):
+    if parts is None or int(parts["expiry"]) < farm.storage.ledger.unix_s():
+        return None
+    if farm.tokens.is_signed_out(cookie):
         return None
     for holder in farm.tokens.holders():
         if hmac.compare_digest(cookie, _signed(farm, holder, parts["stamp"])):
