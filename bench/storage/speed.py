@@ -16,7 +16,7 @@ from bench.storage import bulk, load
 from bench.storage.clients import in_processes
 from bench.storage.crowd import GET_READY_S, PROCESSES, fetch_in_a_crowd
 from bench.storage.probe import probing
-from bench.storage.rig import STORES, Rig, patiently, running_stores
+from bench.storage.rig import Rig, patiently, running_stores
 from winnow.farm.store.interface import EMPTY
 from winnow.farm.store.lease import Lease
 
@@ -52,6 +52,19 @@ async def ledger(rig: Rig, options: argparse.Namespace) -> None:
     print(f"  {load.spread(latencies_s)}; {max(cpu for _, cpu in results):.0%} of a client's core")
 
 
+async def lone(rig: Rig, options: argparse.Namespace) -> None:
+    """One append at a time, so that none shares a batch."""
+    latencies_s: list[float] = []
+    async with rig.client() as storage:
+        lease = await Lease.take(storage.ledger, "lone", EMPTY, b"claim")
+        deadline_s = time.monotonic() + options.seconds
+        while (began_s := time.monotonic()) < deadline_s:
+            await lease.append([os.urandom(300)])
+            latencies_s.append(time.monotonic() - began_s)
+    print(f"lone: {len(latencies_s) / options.seconds:,.0f} appends a second")
+    print(f"  {load.spread(latencies_s)}")
+
+
 async def ingest(rig: Rig, options: argparse.Namespace) -> None:
     await bulk.fill(rig.farm.config().coordinator.access, int(options.gigabytes * 1e9))
 
@@ -82,27 +95,29 @@ async def refill(rig: Rig, options: argparse.Namespace) -> None:
     await rig.serving("store2", timeout_s=3600)
     print(f"crash: serving again in {time.monotonic() - began_s:.1f} s")
 
-    await rig.kill(*STORES)
+    await rig.kill(*rig.stores)
     began_s = time.monotonic()
-    rig.start(*STORES)
-    await rig.serving(*STORES, timeout_s=3600)
+    rig.start(*rig.stores)
+    await rig.serving(*rig.stores, timeout_s=3600)
     print(f"power cut: all serving again in {time.monotonic() - began_s:.0f} s")
     await bulk.read_back(access, blob_ids, only="store2")
 
 
 def peak_memory_mib(rig: Rig) -> int:
     statuses = [
-        Path(f"/proc/{pid}/status").read_text() for name in STORES for pid in rig.server_pids(name)
+        Path(f"/proc/{pid}/status").read_text()
+        for name in rig.stores
+        for pid in rig.server_pids(name)
     ]
     return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
 
 
-PARTS = {"ledger": ledger, "ingest": ingest, "crowd": crowd, "refill": refill}
+PARTS = {"ledger": ledger, "lone": lone, "ingest": ingest, "crowd": crowd, "refill": refill}
 
 
 async def run(options: argparse.Namespace) -> None:
-    async with running_stores(options.dir) as rig:
-        for _ in range(options.stores - len(STORES)):
+    async with running_stores(options.dir, voter_count=options.voters) as rig:
+        for _ in range(options.stores - options.voters):
             await rig.add_store()
         for part in options.parts:
             await PARTS[part](rig, options)
@@ -116,7 +131,8 @@ def main() -> None:
     parser.add_argument("--gigabytes", type=float, default=1)
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--put-pause", type=float, default=0.1, help="between puts, in a refill")
-    parser.add_argument("--stores", type=int, default=len(STORES))
+    parser.add_argument("--stores", type=int, default=0, help="if there are more than voters")
+    parser.add_argument("--voters", type=int, default=6, choices=(5, 6))
     uvloop.run(run(parser.parse_args()))
 
 

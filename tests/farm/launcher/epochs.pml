@@ -19,6 +19,7 @@
  *   HANGS       of a launcher
  *   UNFIT       1 if stores may be left out of an epoch's start, for their disks
  *   SLOW_RETURNS 1 if anything may happen between a store's fresh write and its catching up
+ *   SLOW_FENCES 1 if a store may answer a fence, and vote again before the others answer it
  *   GROWTH      1 if a sixth voter is added
  *   REPLACEMENT 1 if a voter is replaced, while its old machine runs on
  *
@@ -351,6 +352,8 @@ inline begin(is_word) {
         if
         :: MAY_ANSWER(i) -> answer_the_fence(store[i])
         :: MAY_ANSWER(i) && !is_calm && unheard < 2 -> unheard++
+        /* It answered long before the others, and has returned to the old epoch since. */
+        :: MAY_ANSWER(i) && SLOW_FENCES && store[i].state == running -> store[i].takes_part = true
         :: else
         fi
     }
@@ -394,6 +397,7 @@ inline take_the_step() {
 }
 
 #define IS_THERE(s) (store[s].state != gone)
+#define IS_STUCK(s) (store[s].state == stuck)
 #define IS_SURE(s) store[s].is_sure
 #define RUNS_WITH(it, s) (store[s].state == running && store[s].epoch == store[it].epoch)
 #define HAS_A_QUORUM(it) (RUNS_WITH(it, 0) + RUNS_WITH(it, 1) + RUNS_WITH(it, 2) + \
@@ -411,7 +415,7 @@ active proctype convener() {
         is_set_up = true; done()
     }
     do
-    :: atomic { step == idle && (is_calm -> COUNT(HAS_A_QUORUM) == 0 : try <= TRIES) ->
+    :: atomic { step == idle && (is_calm -> COUNT(HAS_A_QUORUM) + COUNT(IS_STUCK) == 0 : try <= TRIES) ->
         begin(false); done() }
 #if WORDS
     :: atomic { step == idle && !is_calm && try <= TRIES && words < WORDS ->

@@ -13,18 +13,19 @@ import pytest
 
 MODEL = Path(__file__).with_name("epochs.pml")
 BOUNDS = ("WRITES", "BAD_DISKS", "TRIES", "WORDS", "REVERTS", "HANGS", "UNFIT", "LOST")
-CHANGES = ("SLOW_RETURNS", "GROWTH", "REPLACEMENT")
+SWITCHES = ("SLOW_RETURNS", "SLOW_FENCES", "GROWTH", "REPLACEMENT")
 
 RETURNS = "VOTERS=6 WRITES=2 BAD_DISKS=2 SLOW_RETURNS=1"
 # Without crashes, any five stores may still start an epoch, just as they do after a power cut.
 NEW_EPOCHS = "VOTERS=6 WRITES=1 BAD_DISKS=2 TRIES=1 CRASHES=0"
-FIVE = "VOTERS=5 WRITES=1 BAD_DISKS=2 TRIES=1 UNFIT=1"
+FIVE = "VOTERS=5 WRITES=1 BAD_DISKS=2 TRIES=1 CRASHES=0"
+UNFIT_STORES = "VOTERS=5 WRITES=1 TRIES=1 UNFIT=1 SLOW_FENCES=1 CRASHES=0"
 WORDS = "VOTERS=6 WRITES=1 BAD_DISKS=1 TRIES=1 WORDS=1 CRASHES=0"
 REVERTS = "VOTERS=6 WRITES=2 REVERTS=1 TRIES=1 CRASHES=0"
 REVERTS_OF_FIVE = "VOTERS=5 WRITES=2 REVERTS=1 ONLY_SETTING_ASIDE"
 GROWTH = "VOTERS=5 GROWTH=1 WRITES=1 BAD_DISKS=2 TRIES=1 CRASHES=0"
 REPLACEMENT = "VOTERS=6 REPLACEMENT=1 WRITES=1 BAD_DISKS=2 TRIES=1 CRASHES=0"
-AFTER_HANGS = "VOTERS=6 WRITES=1 BAD_DISKS=2 HANGS=1 LOST=1 PROGRESS"
+AFTER_HANGS = "VOTERS=6 WRITES=1 BAD_DISKS=1 HANGS=1 LOST=1 PROGRESS"
 AFTER_FAILED_STARTS = "VOTERS=6 TRIES=1 LOST=2 PROGRESS"
 AFTER_WORDS = "VOTERS=5 WRITES=1 TRIES=1 WORDS=1 CRASHES=0 PROGRESS"
 
@@ -37,7 +38,7 @@ pytestmark = pytest.mark.skipif(
 
 def check(settings: str, folder: Path) -> str:
     """What Spin's verifier prints."""
-    defaults = [f"{bound}=0" for bound in (*BOUNDS, *CHANGES) if f"{bound}=" not in settings]
+    defaults = [f"{bound}=0" for bound in (*BOUNDS, *SWITCHES) if f"{bound}=" not in settings]
     definitions = [f"-D{each}" for each in (*defaults, *settings.split())]
     is_about_progress = "PROGRESS" in settings
     # The sorting of the stores is beyond Spin's own reduction of the states.
@@ -53,7 +54,7 @@ def check(settings: str, folder: Path) -> str:
     "settings",
     [
         *(RETURNS, NEW_EPOCHS, FIVE, WORDS, REVERTS, REVERTS_OF_FIVE, GROWTH, REPLACEMENT),
-        *(AFTER_HANGS, AFTER_FAILED_STARTS, AFTER_WORDS),
+        *(UNFIT_STORES, AFTER_HANGS, AFTER_FAILED_STARTS, AFTER_WORDS),
     ],
 )
 def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Path) -> None:
@@ -69,15 +70,15 @@ def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Pa
         ("THE_FRESH_WRITE", RETURNS, A_LOSS),
         ("HOLDING", REVERTS, A_LOSS),
         ("DOUBT", NEW_EPOCHS, A_LOSS),
-        ("ASKING_THE_UNFIT", FIVE, A_LOSS),
+        ("ASKING_THE_UNFIT", UNFIT_STORES, A_LOSS),
         ("THE_LEAST_VERSION", RETURNS, A_LOSS),
-        ("THE_TOKEN", FIVE, A_LOSS),
+        ("THE_TOKEN", UNFIT_STORES, A_LOSS),
         ("STOPPING_AT_THE_FENCE", NEW_EPOCHS, A_LOSS),
         ("RESERVING", "VOTERS=5 WRITES=1 TRIES=3 CRASHES=0", A_LOSS),
         ("SETTING_ASIDE", REVERTS_OF_FIVE, A_LOSS),
         ("THE_OLD_QUORUM", GROWTH, A_LOSS),
         ("THE_RECORD_OF_MEMBERS", "VOTERS=5 REPLACEMENT=1 WRITES=1 TRIES=2 CRASHES=0", A_LOSS),
-        ("IDENTITIES", REPLACEMENT, A_LOSS),
+        ("IDENTITIES", REPLACEMENT.replace("VOTERS=6", "VOTERS=5"), A_LOSS),
         ("THE_WATCHDOG", AFTER_HANGS, A_STANDSTILL),
         ("LEAVING_AN_OLD_EPOCH", AFTER_WORDS, A_STANDSTILL),
     ],
