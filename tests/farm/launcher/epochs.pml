@@ -204,6 +204,9 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #if GROWTH && !defined(WITHOUT_THE_OLD_QUORUM)
 #define SUFFICE_FOR_THE_BEST \
     (list_of[best_epoch] || SUFFICE(0, COUNT(TAKES_PART_OF_OLD), in_doubt - is_sixth_in_doubt))
+/* A replaced machine may still run, so a quorum of the former voters must learn of its successor. */
+#elif REPLACEMENT && !defined(WITHOUT_THE_OLD_QUORUM)
+#define SUFFICE_FOR_THE_BEST (list_of[best_epoch] || COUNT(TAKES_PART_OF_OLD) >= QUORUM_OF(0))
 #else
 #define SUFFICE_FOR_THE_BEST true
 #endif

@@ -8,7 +8,7 @@ from msgspec import structs
 from winnow.farm.config import StoreAddress
 from winnow.farm.launcher.quorum import obstacle
 from winnow.farm.store.calls import Epoch, Head, Report
-from winnow.farm.store.members import Members
+from winnow.farm.store.members import Members, with_a_new_identity
 
 STORES = tuple(StoreAddress(f"store{number}", "a", 1, 2, 3, 4) for number in range(1, 7))
 FIVE, SIX = Members(STORES, 5), Members(STORES, 6)
@@ -16,7 +16,7 @@ FIVE, SIX = Members(STORES, 5), Members(STORES, 6)
 
 def reports_of(states: str, voter_count: int | None = None) -> dict[str, Report]:
     """Each store is `s`ure, has `r`estarted, is `e`mpty or `d`amaged, or is absent (`-`)."""
-    sound = Head(Epoch(0, 4, "", voter_count or len(states)), 900, "a")
+    sound = Head(Epoch(0, 4, "", SIX.voters_identities[: voter_count or len(states)]), 900, "a")
     named = {store.name: state for store, state in zip(STORES, states, strict=False)}
     sure = frozenset(name for name, state in named.items() if state == "s")
     return {
@@ -81,3 +81,10 @@ def test_a_store_is_not_taken_for_sure_until_two_others_are_in_touch_with_it() -
 def test_a_sixth_voter_is_no_witness_to_what_three_of_five_have_acknowledged() -> None:
     assert "waiting for store1" in str(obstacle(SIX, reports_of("-rrrre", voter_count=5)))
     assert obstacle(SIX, reports_of("--ssse", voter_count=5)) is None
+
+
+def test_a_new_machine_is_admitted_only_by_a_quorum_of_the_former_voters() -> None:
+    """Or its predecessor and the two absent stores could later go on with one empty disk."""
+    replaced = Members((with_a_new_identity(STORES[0]), *STORES[1:]), 6)
+    assert "waiting for store5, store6" in str(obstacle(replaced, reports_of("esss--")))
+    assert obstacle(replaced, reports_of("errrr-")) is None

@@ -203,10 +203,12 @@ async def test_the_old_machine_of_a_store_that_holds_only_blobs_takes_none(six: 
 async def test_a_store_moves_back_to_its_first_host_while_another_is_lost(six: Rig) -> None:
     await save_things(six)
     await replace(six, "store1")
-    await six.kill("store1", "store5", "store6")
+    await six.kill("store1", "store5")
     six.wipe("store1")
     give_a_new_host(six, "store1", LOOPBACK)
     six.start("store1")
+    await restart_in_turn(six, "store2", "store3", "store4")
+    await voting(six, "store1")
     assert await entries_of(six) == ENTRIES
 
 

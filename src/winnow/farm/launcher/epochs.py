@@ -39,6 +39,7 @@ from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
 from winnow.farm.launcher.quorum import (
     count_contacts,
     has_a_slow_disk,
+    lack_of_former_voters,
     most_advanced,
     obstacle,
     sure_among,
@@ -190,6 +191,9 @@ async def start_epoch(
 
     # An unfit store is asked too. Its refusal proves that it has not voted since it was fenced.
     stores = await _those_that_can(caller, stores, reserve)
+    reason = lack_of_former_voters(members, heads.get(best or ""), (each.name for each in stores))
+    if reason and not fence.is_decreed:
+        raise UnavailableError(reason)
     stores = await _those_that_can(caller, stores, adopt)
     leader = leader_among({store.name: fenced[store.name] for store in stores}, convener)
     sure = frozenset(() if fence.is_decreed else sure_among(reports))
@@ -212,7 +216,7 @@ def _epoch_after(fenced: Mapping[str, Fenced], fence: Fence) -> Epoch:
         farm_time = int(statistics.median_low(report.unix_s or 0 for report in reports))
         in_force = max(in_force + 1, farm_time)
     number = max(each.number for each in taken) + 1
-    return Epoch(in_force, number, fence.token, fence.members.voter_count)
+    return Epoch(in_force, number, fence.token, fence.members.voters_identities)
 
 
 async def _those_that_can(

@@ -15,11 +15,14 @@ disks. So the rule is
 
 Two quorums of six share two stores. So there, four that are sure have each write twice, and one of
 them may have forgotten it without knowing, as a VM does that is reverted with its memory.
+
+A list with a new machine in it also needs a quorum of the former voters. Otherwise the replaced
+machine, which may still run, could go on with those that have never heard of its successor.
 """
 
 import collections
 import statistics
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from winnow.farm.config import quorum_of
 from winnow.farm.store.calls import Epoch, Head, Report
@@ -64,7 +67,21 @@ def obstacle(members: Members, reports: Mapping[str, Report]) -> str | None:
         return f"{members.quorum} stores must be able to write: waiting for {others}"
     if best is not None and best_head not in fit.values():
         return f"only a store that cannot write has the last writes: waiting for {best}"
-    return None
+    return lack_of_former_voters(members, best_head, fit)
+
+
+def lack_of_former_voters(members: Members, best: Head | None, names: Iterable[str]) -> str | None:
+    """Why these stores are too few to change the voters from those of the best copy's epoch."""
+    if best is None or best == Head():
+        return None
+    present, former = {members.named(name).identity for name in names}, best.epoch.voters
+    if len(present.intersection(former)) >= (quorum := quorum_of(len(former))):
+        return None
+    absent = [each.name for each in members.voters if each.identity in set(former) - present]
+    return (
+        f"{quorum} of the former stores must admit the new ones:"
+        f" waiting for {', '.join(absent) or 'an operator'}"
+    )
 
 
 def _lack_of_proof(

@@ -49,7 +49,12 @@ class Epoch(Struct, frozen=True, order=True):
     decree: int = 0
     number: int = 0
     token: str = ""  # random; names the attempt that started it
-    voter_count: int = 5
+    # The identities of its voters. The default is what they were before epochs had this field.
+    voters: tuple[str, ...] = tuple(f"store{number}/0/" for number in range(1, 6))
+
+    @property
+    def voter_count(self) -> int:
+        return len(self.voters)
 
 
 class Head(Struct, frozen=True):
