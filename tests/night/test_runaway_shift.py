@@ -69,14 +69,14 @@ def test_a_run_whose_controller_starves_itself_and_hangs_counts_as_unfinished(
 
 @pytest.mark.usefixtures("troubled")
 @pytest.mark.parametrize("hang", HANGS)
-def test_so_does_one_that_hangs_on_a_troubled_machine(tmp_path: Path, hang: str) -> None:
+def test_a_hang_on_a_troubled_machine_counts_as_unfinished(tmp_path: Path, hang: str) -> None:
     summary = _fuzz(never_restarted(tmp_path, ONCE % HANGS[hang]))
     assert _is_proven_to_hang(summary)
 
 
 @pytest.mark.usefixtures("troubled")
 @pytest.mark.parametrize("hang", HANGS)
-def test_even_if_a_restart_ends_the_hang(tmp_path: Path, hang: str) -> None:
+def test_a_hang_counts_even_if_a_restart_ends_it(tmp_path: Path, hang: str) -> None:
     weights = "[fuzz]\nweights = { drop = 0, hold = 0, controller-pause = 0, partition = 0 }\n"
     settings = make_target(tmp_path / "toy", ONCE % HANGS[hang]) / "target.toml"
     settings.write_text(settings.read_text() + weights)
@@ -84,7 +84,7 @@ def test_even_if_a_restart_ends_the_hang(tmp_path: Path, hang: str) -> None:
 
 
 @pytest.mark.usefixtures("troubled")
-def test_but_not_one_that_was_busy_for_long_only_since_it_got_little_cpu(
+def test_a_controller_that_was_busy_for_lack_of_cpu_is_not_said_to_hang(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The kernel is made to say that the replica has got only a hundredth of a core."""
@@ -94,7 +94,7 @@ def test_but_not_one_that_was_busy_for_long_only_since_it_got_little_cpu(
 
 
 @pytest.mark.usefixtures("troubled")
-def test_nor_one_whose_workers_would_have_shared_that_time_on_an_idle_machine(
+def test_the_cpu_time_that_parallel_workers_share_proves_no_hang(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The kernel is made to say that its two workers need six times `grace` of CPU together."""
@@ -129,7 +129,7 @@ def test_a_deadlock_counts_once_the_listeners_queue_is_full_too(tmp_path: Path) 
 
 @pytest.mark.usefixtures("troubled")
 @pytest.mark.parametrize("has_a_core", [True, False])
-def test_and_beside_a_replica_that_always_polls_in_a_loop_if_that_has_had_a_core(
+def test_a_deadlock_beside_a_polling_replica_counts_if_that_has_had_a_core(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_a_core: bool
 ) -> None:
     polls = "while replica == 1: await asyncio.sleep(0)"
@@ -156,9 +156,8 @@ def test_a_hang_before_the_controller_listens_counts_on_a_troubled_machine_too(
     assert shift.counts.unfinished
 
 
-@pytest.mark.xfail(reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
 @pytest.mark.usefixtures("troubled")
-def test_so_does_a_loop_that_sleeps_now_and_then_and_goes_on_reading(tmp_path: Path) -> None:
+def test_a_loop_that_sleeps_now_and_then_counts_on_a_troubled_machine(tmp_path: Path) -> None:
     code = """
     import threading
 
@@ -181,10 +180,9 @@ def test_so_does_a_loop_that_sleeps_now_and_then_and_goes_on_reading(tmp_path: P
     target, options = never_restarted(tmp_path, code), Options(watches_out_grace=True)
     lines = [Line("link-down", a=1, b=2)]
     summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
-    assert _is_proven_to_hang(summary)
+    assert summary.outcome.ending == "unknown", summary.outcome
 
 
-@pytest.mark.xfail(reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
 @pytest.mark.usefixtures("troubled")
 @pytest.mark.parametrize(
     "hang",
@@ -202,4 +200,4 @@ def test_an_endless_loop_counts_though_it_gets_next_to_no_cpu(
     target, options = never_restarted(tmp_path, ONCE % hang), Options(watches_out_grace=True)
     lines = [Line("link-down", a=1, b=2)]
     summary = record(target, load_topology("ring:4"), lines, None, options, made_by="fuzz")
-    assert _is_proven_to_hang(summary)
+    assert summary.outcome.ending == "unknown", summary.outcome

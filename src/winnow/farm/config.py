@@ -131,6 +131,9 @@ class Webhook(Section, frozen=True):
 
     url: Annotated[str, Meta(pattern="^https?://")]
     secret: str = ""  # the key with which each message is signed
+    # This tells a chat of each night's verdict. It is off because such a post has no `bug`, which a
+    # receiver may rely on. Turn it on if yours goes by `event`. See journal/control-runs.md.
+    nights: bool = False
 
 
 class CoordinatorConfig(Struct, forbid_unknown_fields=True):

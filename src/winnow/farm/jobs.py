@@ -137,6 +137,7 @@ class Night(Struct, frozen=True, kw_only=True):
     failures: int = 0  # those whose jobs have ended
     terms: NightTerms = NightTerms()
     judged_failures: int = 0  # how many failing traces it had when it got its verdict
+    announced: str = ""  # the name of the verdict that the webhook has accepted
 
 
 class Replaying(Struct, frozen=True):

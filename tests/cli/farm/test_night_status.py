@@ -16,6 +16,7 @@ from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, as_json
 from tests.farm.triage.failures import failure, save
 from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
+from winnow.farm.api.shapes import NightRequest
 from winnow.farm.client import Client
 from winnow.farm.jobs import Job
 from winnow.farm.operate.local import LocalFarm
@@ -25,6 +26,7 @@ from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 # ruff: noqa: F811
 
@@ -228,3 +230,16 @@ def test_a_failure_that_a_pause_may_have_brought_about_leaves_a_night_unjudged(
         asyncio.run(put(replace(searched, job=name, state=state, part_of=night, owner=None)))
         said = _night(target, *NO_FUZZING, status=3)
         assert [each["freeze"] for each in said["bugs"]] == [freeze]
+
+
+def test_workers_that_get_sigterm_in_mid_shift_report_their_runs(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    client, target = Client.from_environment(), load_target(toy_target(tmp_path / "sound"))
+    request = NightRequest(target, {"ring": load_topology("ring:4")}, 3600, seed=1, events=100)
+    night = client.start_night(request, "key").job
+    wait_until(lambda: any(job.state == "done" for job in _jobs("campaign")), 120)
+    time.sleep(10)  # which is half of the next shift
+    before = client.night(night).clean_runs
+    _signal_workers(farm, signal.SIGTERM)
+    wait_until(lambda: client.night(night).clean_runs > before, 60)

@@ -15,7 +15,7 @@ from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
 from winnow.farm.messages import Failed, Outcome, Replay, Task
 from winnow.farm.store.bus import SILENCE_S
-from winnow.farm.worker.node import Permit
+from winnow.farm.worker.node import Permit, Worker
 from winnow.minimize.search import Search
 
 
@@ -197,7 +197,11 @@ def test_and_for_as_long_as_sick_workers_keep_calling(monkeypatch: pytest.Monkey
     assert longest_wait_of_a_slow_job_s(15.0, monkeypatch, keep_calling=True) <= 30
 
 
-@pytest.mark.xfail(reason="a search waits for each replay of a batch, however slow", strict=True)
+@pytest.mark.xfail(
+    reason="a search waits for each replay of a batch, however slow",
+    strict=True,
+    raises=AssertionError,
+)
 def test_a_worker_on_which_the_controller_never_starts_holds_no_search_for_30_s(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -225,3 +229,35 @@ def test_a_worker_on_which_the_controller_never_starts_holds_no_search_for_30_s(
     world.run(story())
     starts_s = [each.at_s for each in world.sightings if each.event == "start"]
     assert max(later - each for each, later in pairwise(starts_s)) <= 30
+
+
+def test_a_worker_takes_no_task_until_its_control_run_is_fine(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, serve, mended_s = World(seed=0), Worker.serve, 100
+
+    async def join(worker: Worker, performer: StandinPerformer) -> None:
+        performer.is_healthy = False
+        await serve(worker, performer)
+
+    async def check_health(self: StandinPerformer) -> None:
+        self.is_healthy = (
+            current_machine() is not world.workers[0].machine or world.now_s > mended_s
+        )
+
+    async def has_worked_on_a_search(key: str) -> bool:
+        trace = standin_trace(Planted(Bug(6, (frozenset([2, 4]),)), 0.5), "look", key)
+        job = await world.submit(trace, key)
+        await world.until(lambda: world.job(job).state == "done", within_s=30)
+        return any(each.worker == world.workers[0].machine.name for each in world.sightings)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        assert not await has_worked_on_a_search("before")
+        await asyncio.sleep(mended_s + 10)
+        assert await has_worked_on_a_search("after")
+
+    monkeypatch.setattr(Worker, "serve", join)
+    monkeypatch.setattr(StandinPerformer, "check_health", check_health)
+    world.run(story())

@@ -163,7 +163,9 @@ def test_a_night_is_not_clean_if_the_stores_had_no_room_for_its_failure(
 
 
 @pytest.mark.parametrize("arrives", ["nothing", "another trace", "the trace"])
-def test_nor_if_the_farm_has_refused_its_failure(world: World, arrives: str) -> None:
+def test_a_night_is_not_clean_if_the_farm_has_refused_its_failure(
+    world: World, arrives: str
+) -> None:
     """The stores lack the upload, as after a restore. The worker sends it again much later."""
     trace = standin_trace(PLANTED, "look", "run")
 

@@ -215,7 +215,7 @@ def _checked_on(
     machines: str,
     spoils: Callable[[str], bool],
     *,
-    is_control_fine: bool,
+    starts: bool,
     times: list[int],
     seed: int = 1,
 ) -> list[Attempt]:
@@ -228,7 +228,7 @@ def _checked_on(
         if not (isinstance(task.work, Replay) and spoils(machines[at])):
             return await honest(self, task, permit)
         spoilt = Attempt("inconclusive", "", reason="no switch", cause=Reason.HANG)
-        return Replayed(spoilt) if is_control_fine else Failed("it lacks a library", "task")
+        return Replayed(spoilt) if starts else Failed("it lacks a library", "task")
 
     async def story() -> list[Attempt]:
         world.workers += map(world.new_worker, machines)
@@ -250,43 +250,73 @@ def _checked_on(
     return world.run(story())
 
 
+@pytest.mark.parametrize("starts", [False, True], ids=["it never starts", "it drops its switches"])
 def test_one_unfit_machine_spoils_none_of_the_many_short_jobs_of_a_check(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, starts: bool
 ) -> None:
     times = [1, 1, 2, 5, 7] * 6
-    attempts = _checked_on(monkeypatch, "abcd", "a".__eq__, is_control_fine=False, times=times)
+    attempts = _checked_on(monkeypatch, "abcd", "a".__eq__, starts=starts, times=times)
     assert not any(attempt.is_unknown for attempt in attempts)
 
 
+@pytest.mark.parametrize("starts", [False, True], ids=["it never starts", "it drops its switches"])
 def test_a_build_is_not_blamed_for_two_machines_on_which_it_never_starts(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, starts: bool
 ) -> None:
     times = [1, 2, 5, 7] * 3
-    attempts = _checked_on(
-        monkeypatch, "abcde", "ab".__contains__, is_control_fine=False, times=times
-    )
+    attempts = _checked_on(monkeypatch, "abcde", "ab".__contains__, starts=starts, times=times)
     assert not any(attempt.is_unknown for attempt in attempts)
 
 
+@pytest.mark.parametrize("is_sick", [False, True])
+def test_a_held_answer_outlasts_its_coordinator(
+    monkeypatch: pytest.MonkeyPatch, is_sick: bool
+) -> None:
+    """The build drops its switches in the first replay, and the coordinator dies in the retry."""
+    world, honest, machines = World(seed=1), StandinPerformer.perform, list[object]()
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Replay):
+            machines.append(current_machine())
+            if len(machines) == 2:
+                world.coordinators[0].machine.is_dead = True
+            elif len(machines) == 1 or (is_sick and machines[-1] is machines[0]):
+                return Replayed(Attempt("inconclusive", "", cause=Reason.HANG))
+        return await honest(self, task, permit)
+
+    async def story() -> list[Attempt]:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        receipt = await world.ask(lambda each: each.frontend.submit(TRACE, "", False, "test"))
+        request = ReplayRequest(receipt.trace, times=1)
+        job = await world.ask(lambda each: each.frontend.start_replays(request, "key", "test"))
+        await world.until(lambda: len(machines) > 1, within_s=60)
+        world.coordinators = [world.new_coordinator()]
+        await world.until(lambda: world.job(job.job).state == "done", within_s=100)
+        return await world.ask(lambda each: each.frontend.attempts(job))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    assert [each.is_unknown for each in world.run(story())] == [not is_sick]
+
+
+@pytest.mark.parametrize("starts", [False, True])
 @pytest.mark.parametrize("spoilt", [[True], [True, True], [True, False, True]])
-def test_a_build_is_blamed_for_a_passing_failure_on_a_worker_whose_control_is_fine(
-    monkeypatch: pytest.MonkeyPatch, spoilt: list[bool]
+def test_a_build_is_blamed_for_a_failure_that_the_same_machine_does_not_keep_repeating(
+    monkeypatch: pytest.MonkeyPatch, starts: bool, spoilt: list[bool]
 ) -> None:
     outcomes = iter(spoilt)
     (attempt,) = _checked_on(
-        monkeypatch, "abcd", lambda _: next(outcomes, False), is_control_fine=True, times=[1]
+        monkeypatch, "abcd", lambda _: next(outcomes, False), starts=starts, times=[1]
     )
     assert attempt.is_unknown
 
 
 @pytest.mark.parametrize("machines", ["abc", "abcd", "abcdef"])
-@pytest.mark.parametrize("is_control_fine", [False, True])
 def test_a_build_is_blamed_for_failing_on_every_machine(
-    monkeypatch: pytest.MonkeyPatch, machines: str, is_control_fine: bool
+    monkeypatch: pytest.MonkeyPatch, machines: str
 ) -> None:
-    attempts = _checked_on(
-        monkeypatch, machines, lambda _: True, is_control_fine=is_control_fine, times=[1, 2, 5, 7]
-    )
+    attempts = _checked_on(monkeypatch, machines, lambda _: True, starts=True, times=[1, 2, 5, 7])
     assert all(attempt.is_unknown for attempt in attempts)
 
 

@@ -14,11 +14,14 @@ from pathlib import Path
 
 import pytest
 import trustme
+from msgspec.structs import replace
 
 from tests.farm.store.memory import MemoryStorage
+from tests.farm.test_night_complaints import JOB
 from tests.farm.triage.failures import failure, save
 from winnow.farm.config import Webhook
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.jobs import Job, JobVerdict
 from winnow.farm.tasks import stop
 from winnow.farm.triage.webhook import keep_announcing
 from winnow.minimize.search import Limits
@@ -58,13 +61,15 @@ def _receiver(
             server.shutdown()
 
 
-async def _announce_until(url: str, is_over: Callable[[Coordinator], bool]) -> None:
+async def _announce_until(url: str, is_over: Callable[[Coordinator], bool], *nights: Job) -> None:
     storage = MemoryStorage()
-    await save(storage.ledger, *(failure(f"job{n}", f"shape {n}") for n in range(BUGS)))
+    await save(storage.ledger, *(failure(f"job{n}", f"shape {n}") for n in range(BUGS)), *nights)
     coordinator = Coordinator("test", storage, 0.1, Limits())
     await coordinator.triage.refresh()
     serving = asyncio.create_task(coordinator.serve())
-    announcing = asyncio.create_task(keep_announcing(coordinator, Webhook(url=url), "http://farm"))
+    announcing = asyncio.create_task(
+        keep_announcing(coordinator, Webhook(url=url, nights=bool(nights)), "http://farm")
+    )
     try:
         async with asyncio.timeout(120):
             while not is_over(coordinator):
@@ -112,3 +117,15 @@ async def test_a_receiver_that_takes_six_seconds_is_told_once() -> None:
     with _receiver(heard, delay_s=6.0) as url:
         await _announce_until(url, _has_told_all)
     assert len(heard) == BUGS
+
+
+async def test_a_receiver_that_asks_for_nights_is_told_each_verdict_once() -> None:
+    night = replace(JOB, verdict=JobVerdict("unjudged", 3), ended_unix_s=time.time())
+    heard: list[str] = []
+
+    def has_told_of_it(coordinator: Coordinator) -> bool:
+        return any(job.night and job.night.announced for job in coordinator.catalog.nights())
+
+    with _receiver(heard) as url:
+        await _announce_until(url, has_told_of_it, night)
+    assert heard.count("night-unjudged") == 1

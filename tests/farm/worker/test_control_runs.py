@@ -3,7 +3,6 @@
 import asyncio
 from pathlib import Path
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -18,12 +17,10 @@ from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.farm.worker.spare import Spare
 from winnow.replay.attempt import Subsequence
-from winnow.trace.events import Header, Summary, Trace
-from winnow.trace.file import encode_trace, parse_cover
+from winnow.trace.file import parse_cover
 from winnow.trace.outcome import Reason
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
-from winnow.trace.topologies.topology_file import load_topology
 
 
 def _in_short(outcome: Outcome) -> str:
@@ -133,29 +130,21 @@ def test_a_run_that_passes_limits_which_are_lower_than_usual_is_lost(
 @pytest.mark.parametrize(
     ("script", "expected"),
     [
-        ("new:exits responder:clean old:clean", "failed-start"),
-        ("new:hangs responder:clean", "hang"),
-        ("new:hangs responder:hangs", "made again, by the worker's fault"),
-        (
-            "new:deaf responder:clean old:deaf new:deaf new:deaf new:deaf",
-            "made again, by the task's fault",
-        ),
+        ("new:exits responder:clean", "made again, by the task's fault"),
+        ("new:exits responder:exits", "made again, by the worker's fault"),
     ],
 )
-def test_the_recorded_build_is_the_control_for_a_replay_that_checks_another(
+def test_a_replay_that_does_not_start_is_put_down_to_a_worker_whose_control_fails(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, script: str, expected: str
 ) -> None:
     async def load(performer: SandboxedPerformer, *_given: object) -> None:
         await performer._children.enter("job")
 
     async def replay() -> Outcome:
-        blobs, header = (
+        blobs, work = (
             MemoryStorage().blobs,
-            Header("run", "fuzz", 0, OLD, load_topology("ring:4")),
+            Replay("0" * 64, 0, Subsequence(()), True, is_whole=True),
         )
-        trace = await blobs.put(encode_trace(Trace(header, [], Summary(0, 0, 0, 0, 0), {})))
-        build = await blobs.put(msgspec.msgpack.encode(NEW))
-        work = Replay(trace, 0, Subsequence(()), keep_log=True, is_whole=True, build=build)
         performer = _performer(blobs, tmp_path)
         try:
             return await performer.perform(Task("task", "job", work, 120), _permit)

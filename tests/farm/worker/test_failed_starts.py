@@ -30,7 +30,9 @@ def test_in_a_shared_network_a_start_is_lost_if_another_program_takes_the_port(
     assert failure.value.outcome.ending == "lost"
 
 
-def test_but_its_own_dying_process_is_no_other_program(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_controllers_own_dying_process_is_no_other_program(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     """A process that is ending shows no descriptors, and may still hold its port."""
     monkeypatch.setenv("WINNOW_NETWORK", "shared")
     listens = (

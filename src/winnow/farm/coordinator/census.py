@@ -99,5 +99,13 @@ class Census:
             " some, or set `trust_one_machine` in coordinator.json."
         )
 
+    def machines_but(self, machine: str) -> set[str]:
+        return {place.machine for place in self._seen_s} - {machine}
+
+    def all_but(self, wanted: Place) -> frozenset[str]:
+        """The names that bar every known worker but one from a task."""
+        beside = {place.worker for place in self._seen_s if place.machine == wanted.machine}
+        return frozenset(self.machines_but(wanted.machine) | beside - {wanted.worker})
+
     def has_others_than(self, shunned: Collection[str]) -> bool:
         return any(not place.is_among(shunned) for place in self._seen_s)

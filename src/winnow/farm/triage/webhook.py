@@ -1,4 +1,5 @@
-"""Posts to the configured webhook when a bug is first minimized, is fixed, or comes back.
+"""Posts to the configured webhook when a bug is first minimized, is fixed, or comes back, and
+if the operator wants that, when a night has its verdict.
 
 An announcement is sent first and recorded as sent afterwards. So a crash between the two sends it
 twice, and never loses it. Otherwise it is sent once, because only one coordinator is responsible
@@ -9,17 +10,19 @@ import asyncio
 import hashlib
 import hmac
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from html import escape
 from http.cookiejar import DefaultCookiePolicy
 
 import httpx
 import msgspec
+from msgspec.structs import replace
 
 from winnow.farm.config import Webhook
 from winnow.farm.coordinator.admission import home_of
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.jobs import Job, JobVerdict
 from winnow.farm.store.interface import StoreError
 from winnow.farm.triage.records import Bug, News
 
@@ -28,6 +31,7 @@ logger = logging.getLogger(__name__)
 LOOK_EVERY_S = 1.0
 LONGEST_PAUSE_S = 60.0
 POST_WITHIN_S = 10.0
+NIGHTS_ARE_NEWS_FOR_S = 7 * 86_400
 
 
 async def keep_announcing(coordinator: Coordinator, webhook: Webhook, address: str) -> None:
@@ -42,6 +46,8 @@ async def keep_announcing(coordinator: Coordinator, webhook: Webhook, address: s
             try:
                 post = partial(_post, http, webhook, address)
                 went_well = await _announce(coordinator, post, accepted)
+                if webhook.nights:
+                    went_well &= await _announce_nights(coordinator, http, webhook, address)
             except StoreError as error:
                 logger.warning("the webhook must wait: %s", error)
                 went_well = False
@@ -82,14 +88,45 @@ async def _post(
     http: httpx.AsyncClient, webhook: Webhook, address: str, news: News, bug: Bug
 ) -> bool:
     """Posts one announcement about a bug to the webhook. Returns True if that accepted it."""
-    url = f"{address}/bugs/{bug.bug}"
-    text = _in_words(news, bug)
+    told = {"event": news.event, "url": f"{address}/bugs/{bug.bug}", "bug": bug}
+    return await _send(http, webhook, news.key, _in_words(news, bug), told)
+
+
+async def _announce_nights(
+    coordinator: Coordinator, http: httpx.AsyncClient, webhook: Webhook, address: str
+) -> bool:
+    """Posts each recent night's verdict, and again if it changes. False if any was refused."""
+
+    def as_announced(verdict: JobVerdict, job: Job) -> Job:
+        assert job.night is not None
+        return replace(job, night=replace(job.night, announced=verdict.name))
+
+    if not coordinator.peers.has_settled(asyncio.get_running_loop().time()):
+        return True
+    went_well, since_unix_s = True, coordinator.storage.ledger.unix_s() - NIGHTS_ARE_NEWS_FOR_S
+    for job in coordinator.catalog.nights():
+        verdict = job.verdict
+        if not (verdict and job.night) or verdict.name == job.night.announced:
+            continue
+        is_ours = home_of(job.job, coordinator.present()) == coordinator.session
+        if not is_ours or (job.ended_unix_s or 0) < since_unix_s:
+            continue
+        text = f"Night of {job.target}, build {job.build}. {verdict.headline}"
+        url = f"{address}/jobs/{job.job}"
+        told = {"event": "night", "url": url, "job": job.job, "verdict": verdict}
+        if await _send(http, webhook, f"{job.job}-{verdict.name}", text, told):
+            await coordinator.catalog.update(job.job, partial(as_announced, verdict))
+        else:
+            went_well = False
+    return went_well
+
+
+async def _send(
+    http: httpx.AsyncClient, webhook: Webhook, key: str, text: str, told: Mapping[str, object]
+) -> bool:
     # A chat service would take "<!channel>" from a controller's log for markup.
-    text = escape(text, quote=False)
-    body = msgspec.json.encode(
-        {"event": news.event, "text": f"{text} {url}", "url": url, "bug": bug}
-    )
-    headers = {"Content-Type": "application/json", "Idempotency-Key": news.key}
+    body = msgspec.json.encode({**told, "text": f"{escape(text, quote=False)} {told['url']}"})
+    headers = {"Content-Type": "application/json", "Idempotency-Key": key}
     if secret := webhook.secret:
         signature = hmac.new(secret.encode(), body, hashlib.sha256).hexdigest()
         headers["X-Winnow-Signature"] = f"sha256={signature}"
@@ -102,7 +139,7 @@ async def _post(
     except Exception as error:  # httpx lets errors of TLS and of encodings through as they are
         complaint = type(error).__name__  # the URL may be a secret, so it is not logged
     if complaint:
-        logger.warning("the webhook did not take bug %s: %s", bug.bug, complaint)
+        logger.warning("the webhook did not take %s: %s", key, complaint)
     return not complaint
 
 

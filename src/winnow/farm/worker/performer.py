@@ -12,10 +12,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
     MAX_OUTLINE_BYTES,
     Assemble,
@@ -61,7 +58,7 @@ from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
-from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
+from winnow.trace.outcome import OutcomeTally, Reason
 from winnow.trace.targets.build import decode_build
 from winnow.trace.targets.target import Target
 
@@ -70,7 +67,6 @@ logger = logging.getLogger(__name__)
 MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
-_FAULTS_OF_A_START = (Reason.FAILED_START, Reason.DISCONNECTED, Reason.INVARIANT_FAILED)
 
 
 class SandboxedPerformer:
@@ -132,10 +128,8 @@ class SandboxedPerformer:
             match task.work:
                 case Survey(trace):
                     return await self._survey(task, trace)
-                case Replay(is_whole=True):
-                    return await self._check_build(task, task.work, permit)
                 case Replay():
-                    return await self._replay_for_a_search(task, task.work, permit)
+                    return await self._replay_with_control(task, task.work, permit)
                 case Assemble():
                     return await self._assemble(task, task.work)
                 case Audit():
@@ -166,34 +160,23 @@ class SandboxedPerformer:
                 study = await self._blobs.put(answer.file)
         return Surveyed(packed, study=study)
 
-    async def _replay_for_a_search(self, task: Task, replay: Replay, permit: Permit) -> Outcome:
-        try:
-            return await self._replay(task, replay, permit)
-        except ChildFailedError as error:
-            if error.outcome and error.outcome.reason is Reason.FAILED_START:
-                await self._controls.require_health()
-            raise
-
-    async def _check_build(self, task: Task, replay: Replay, permit: Permit) -> Outcome:
-        """Makes a replay on which a verdict on a build rests. If that ends unknown, it is put to a
-        control run, for which the build that recorded the trace is known to start.
+    async def _replay_with_control(self, task: Task, replay: Replay, permit: Permit) -> Outcome:
+        """Raises OSError if the replay could not be judged and a control run then fails too. A
+        search has many such replays and blames no build, so only its failed starts are checked.
         """
         try:
             answer = await self._replay(task, replay, permit)
-        except ChildFailedError as error:
-            if error.outcome is None:
+        except ChildKilledError as error:
+            if not replay.is_whole:
                 raise
-            reason = self._children.with_advice(str(error))[-MAX_REASON_LENGTH:]
-            attempt = Attempt("inconclusive", "", reason=reason, cause=error.outcome.reason)
-            answer = Replayed(replace(attempt, has_run=isinstance(error, ChildKilledError)))
-        if isinstance(answer, Replayed) and answer.attempt.is_unknown and answer.attempt.cause:
-            trace, cause = await self._cache.get(replay.trace), answer.attempt.cause
-            header = (await asyncio.to_thread(parse_cover, trace)).header
-            plan = recorded = CampaignPlan(header.target, header.topology)
-            if replay.build:
-                plan = replace(plan, target=decode_build(await self._cache.get(replay.build)))
-            unknown = RunOutcome(cause, answer.attempt.reason, cause in _FAULTS_OF_A_START)
-            await self._controls.confirm(unknown, plan, recorded)
+            # The check of a build would take a failed task for a build that does not start.
+            return Replayed(Attempt("inconclusive", "", reason=str(error)[-MAX_REASON_LENGTH:]))
+        except ChildFailedError as error:
+            if error.outcome and error.outcome.ending == "unknown":
+                await self._controls.require_health()
+            raise
+        if replay.is_whole and isinstance(answer, Replayed) and answer.attempt.is_unknown:
+            await self._controls.require_health()
         return answer
 
     async def _replay(self, task: Task, replay: Replay, permit: Permit) -> Outcome:

@@ -4,19 +4,31 @@ The verdicts of `winnow fixed`, `regress` and `bisect` rest on such replays, so 
 same rules as those that certify a minimized trace (see audits.py). Each counts only once another
 machine has checked its log, and one machine makes at most two in five.
 
-A replay in which the controller does not start, hangs or drops its switches counts against the
-build, since its worker has put that to a control run (worker/control.py). A task that fails says
-nothing of the build, and is made again, unless such tasks fail on all machines.
+A replay in which the controller does not start, or drops its switches, counts against the build.
+Its worker has shown that some controller runs there (worker/control.py), but may lack what this one
+needs. To make it again elsewhere would let a build pass that fails once in ten times. Nor may the
+worker start the build as a control by itself, since every start of it must be in the job's log. So
+the answer is *held*, and that same worker is *retried*, in replays that never count:
+
+    each retry comes to nothing too, until the worker is a suspect (setbacks.py)   it is dropped
+    a retry is judged, a third machine fails too, or the worker stays away         it counts
+
+Once one such answer has counted, all do. Held answers are in the job's log, so that a change of
+coordinator cannot make them vanish.
 """
+
+import math
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from winnow.farm.coordinator.audits import Unchecked
-from winnow.farm.coordinator.census import Census
+from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY, Census
+from winnow.farm.coordinator.health.setbacks import IN_A_ROW, MOST_SICK_MACHINES
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Audit, Audited, Failed, Outcome, Place, Replay, Replayed, Work
-from winnow.farm.records.history import Entry
+from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replayed, Work
+from winnow.farm.records.history import Entry, Probed
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.outcome import Reason
@@ -25,7 +37,20 @@ from winnow.trace.outcome import Reason
 # installation of a build and a whole night's run. Whoever cannot wait for it cancels the job.
 REPLAY_LIMIT_S = 3600.0
 
+# A held answer counts once its worker has not come for a retry in this time.
+RETRY_WITHIN_S = 120.0
+
 _WHOLE = Subsequence(())
+
+
+@dataclass
+class _Held:
+    """The answers that one machine has against the build, while that machine is retried."""
+
+    place: Place
+    since_s: float = math.inf  # when the latest replay of its worker ended
+    answers: dict[int, Replayed] = field(default_factory=dict)  # by their numbers
+    retries: int = 0
 
 
 class ReplayRun(LoggedRun):
@@ -41,6 +66,11 @@ class ReplayRun(LoggedRun):
         self._next_number = 0
         self._running: set[int] = set()
         self._ended: list[Attempt] = []
+        self._held: dict[str, _Held] = {}  # by machine
+        self._retries: dict[int, Place] = {}  # those that are running, by their numbers
+        self._doubted: set[str] = set()  # the machines that have ever had an answer held
+        self._is_build_blamed = False  # whether an answer against it has counted
+        self._judging: set[Place] = set()  # the workers whose replays have come to a verdict
 
     @property
     def is_over(self) -> bool:
@@ -48,31 +78,39 @@ class ReplayRun(LoggedRun):
 
     @property
     def orphans(self) -> list[int]:
-        return sorted(self._running)
+        return sorted(self._running.difference(*(it.answers for it in self._held.values())))
 
     @property
     def _missing(self) -> int:
         """How many more replays may start. While the trace cannot be read, one at a time tries."""
-        missing = self._wanted.times - len(self._ended) - len(self._running)
-        missing = max(missing, 0)
+        missing = self._wanted.times - len(self._ended) - len(self._running - self._retries.keys())
+        missing = max(missing, 0)  # an earlier coordinator's retry looks like any other replay
         if "trace" in self.absences:
             return min(missing, int(self._may_try("trace") and not self.tasks))
         return missing
 
     def _wants(self) -> tuple[int, int]:
-        return self._missing + len(self._audits.waiting) * self._may_try("trace"), 0
+        others = len(self._audits.waiting) + len(self._to_retry)
+        return self._missing + others * self._may_try("trace"), 0
+
+    @property
+    def _to_retry(self) -> list[Place]:
+        return [it.place for it in self._held.values() if it.place not in self._retries.values()]
 
     def _bars_of_other_tasks(self) -> list[frozenset[str]]:
-        return [self._barred_from_replaying()] if self._missing else []
+        bars = [self._barred_from_replaying()] if self._missing else []
+        return [*bars, *map(self._census.all_but, self._to_retry)]
 
     def _barred_from_replaying(self) -> frozenset[str]:
         return self._audits.barred_from_batch(self._makers.values(), self._wanted.times)
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         number = self._next_number
-        if audit := self._audits.hand_out(place):
+        if place in self._to_retry:
+            self._retries[number] = place
+        elif audit := self._audits.hand_out(place):
             return audit, CHORE_LIMIT_S
-        if not self._missing or place.is_among(self._barred_from_replaying()):
+        elif not self._missing or place.is_among(self._barred_from_replaying()):
             return None
         self._record(Started(number, _WHOLE))
         # A verdict on a fix is about the real thing, as a certificate is, so no time is skipped.
@@ -81,9 +119,12 @@ class ReplayRun(LoggedRun):
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
+            case Replay(), Replayed(attempt) if work.number in self._retries:
+                self._end_retry(work, is_judged=attempt.outcome != "inconclusive")
             case Replay(), Replayed(attempt) if attempt.outcome == "inconclusive":
-                self._end(work, replace(outcome, log=None))  # nobody has checked the log
+                self._take_unjudged(work, replace(outcome, log=None))  # nobody has checked the log
             case Replay(), Replayed(attempt, str() as log):
+                self._judging.add(self._makers[work.number])
                 audit = Audit(
                     self._trace,
                     log,
@@ -108,16 +149,56 @@ class ReplayRun(LoggedRun):
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
         assert isinstance(work, Replay)
-        self._record(Lost(work.number, reason))
-
-    def _give_up(self, why: str, last: Failed) -> None:
-        """That no machine can install or start the build is the answer of each missing replay."""
+        # If it was tried, most likely the build does not start, and that is an answer too.
         attempt = Attempt(
-            "inconclusive", "", reason=last.reason, has_run=False, cause=Reason.FAILED_START
+            "inconclusive", "", reason=reason, has_run=False, cause=Reason.FAILED_START
         )
-        for number in range(self._next_number, self._next_number + self._missing):
-            self._record(Started(number, _WHOLE))
-            self._record(Ended(number, attempt))
+        if work.number in self._retries:
+            self._end_retry(work, is_judged=False)
+        elif was_tried:
+            self._take_unjudged(work, Replayed(attempt))
+        else:
+            self._record(Lost(work.number, reason))
+
+    def _take_unjudged(self, replay: Replay, replayed: Replayed) -> None:
+        machine = self._makers[replay.number].machine
+        if replayed.attempt.is_unknown and self._may_spare(machine):
+            self._record(Probed(replay.number, replayed))
+        else:
+            self._end(replay, replayed)
+
+    def _may_spare(self, machine: str) -> bool:
+        """Whether that machine may be sick. The others must be enough to make all the replays."""
+        others = self._census.machines_but(machine) - self._doubted
+        has_enough = len(others) >= min(self._wanted.times, MACHINES_TO_CERTIFY)
+        is_among_few = len(self._doubted | {machine}) <= MOST_SICK_MACHINES
+        return machine in self._held or (has_enough and is_among_few and not self._is_build_blamed)
+
+    def _end_retry(self, replay: Replay, is_judged: bool) -> None:
+        place = self._retries.pop(replay.number)
+        if is_judged:
+            self._judging.add(place)
+        if held := self._held.get(place.machine):
+            held.retries, held.since_s = held.retries + 1, self._now_s
+        self._record(Lost(replay.number, "it only tested whether its machine is sick"))
+
+    def tell_time(self, now_s: float) -> None:
+        super().tell_time(now_s)
+        for held in list(self._held.values()):
+            held.since_s = min(held.since_s, now_s)
+            is_away = held.place in self._to_retry and now_s - held.since_s > RETRY_WITHIN_S
+            if self._is_build_blamed or held.place in self._judging:
+                self._count(held)
+            elif self.health.is_suspect("replay", held.place):
+                for number, replayed in list(held.answers.items()):
+                    why = f"{held.place.machine} keeps failing: {replayed.attempt.reason}"
+                    self._record(Lost(number, why))
+            elif is_away or held.retries > IN_A_ROW:
+                self._count(held)
+
+    def _count(self, held: _Held) -> None:
+        for number, replayed in list(held.answers.items()):
+            self._end(Replay(self._trace, number, _WHOLE, keep_log=True), replayed)
 
     def _apply(self, entry: Entry) -> None:
         super()._apply(entry)
@@ -125,12 +206,26 @@ class ReplayRun(LoggedRun):
             case Started(number):
                 self._next_number = number + 1
                 self._running.add(number)
+            case Probed(number, Replayed() as answer):
+                place = self._makers[number]
+                self._held.setdefault(place.machine, _Held(place)).answers[number] = answer
+                self._doubted.add(place.machine)
             case Ended(number, attempt):
-                self._running.discard(number)
+                self._close(number)
                 self._ended.append(attempt)
+                is_unjudged = attempt.outcome == "inconclusive"
+                self._is_build_blamed |= is_unjudged and attempt.is_unknown
+                if not is_unjudged and number in self._makers:
+                    self._judging.add(self._makers[number])
             case Lost(number):  # it no longer counts against its machine's two in five
-                self._running.discard(number)
+                self._close(number)
                 self._makers.pop(number, None)
+
+    def _close(self, number: int) -> None:
+        self._running.discard(number)
+        for held in self._held.values():
+            held.answers.pop(number, None)
+        self._held = {machine: held for machine, held in self._held.items() if held.answers}
 
     def _progress(self) -> JobProgress:
         replays = len(self._ended)
