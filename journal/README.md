@@ -85,6 +85,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 ## Storage
 
 - [Blobs without consensus](blobs-without-consensus.md)
+- [Blobs in zones, counted by identity](blobs-in-zones.md)
 - [A ledger that waits when it cannot know](a-ledger-that-waits.md)
 - [What the check found on the second storage](checking-the-second-storage.md)
 - [Stores that are stuck, and stores that go back in time](stuck-and-reverted-stores.md)
@@ -262,6 +263,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A restore to a new farm brought back the tokens that a rotation had voided](bug-a-restore-revived-voided-tokens.md)
 - [A result stated a rate that only the search's own load gave it](bug-a-rate-that-needed-the-searchs-own-load.md)
 - [A restore undid a machine's revocation, and to repeat that did not help](bug-a-restore-undid-a-revocation.md)
+- [A frozen store held up repair](bug-a-frozen-store-held-up-repair.md)
 - [A result that was certified after a revocation could rest on the revoked machine's hits](bug-revoked-machine-in-an-open-batch.md)
 - [A result's rate counted starved replays that hit, and not those that missed](bug-a-rate-counted-starved-hits.md)
 - [A retention of -1 days deleted every trace](bug-a-negative-retention-deleted-every-trace.md)
