@@ -89,6 +89,9 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A ledger that waits when it cannot know](a-ledger-that-waits.md)
 - [What the check found on the second storage](checking-the-second-storage.md)
 - [Stores that are stuck, and stores that go back in time](stuck-and-reverted-stores.md)
+- [Four of six, under a leader of our own](four-of-six.md)
+- [An identity for each store](an-identity-for-each-store.md)
+- [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
 
 ## The farm
 

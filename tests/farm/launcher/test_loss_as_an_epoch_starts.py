@@ -9,7 +9,8 @@ import pytest
 from bench.storage.rig import until
 from tests.farm.launcher.voters import running_voters
 from winnow.farm.launcher import convener, leader
-from winnow.farm.store.calls import Head
+from winnow.farm.store.calls import Head, Read
+from winnow.farm.store.interface import StoreError
 
 pytestmark = pytest.mark.anyio
 
@@ -103,3 +104,28 @@ async def test_a_leader_whose_disk_is_slow_hands_over_to_another_store(
         async with asyncio.timeout(120):
             while not any(farm.report(name).leads for name in others):
                 await farm.write(slow, str(time.monotonic_ns()))
+
+
+async def test_a_leader_that_can_call_the_others_but_cannot_be_called_is_replaced(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        deaf, other, *_ = await farm.whole()
+
+        async def block_its_port(name: str, _: str) -> None:
+            if name == deaf:
+                await asyncio.Future()
+
+        farm.before_a_call = block_its_port
+        await farm.write(other, "after", RESUMPTION_S)
+
+
+async def test_a_batch_that_no_store_can_apply_does_not_stop_the_ledger_for_good(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        first, *_ = await farm.whole()
+        await farm.write(first, "before")
+        with pytest.raises(StoreError):
+            await farm.call(first, Read("entry.before", 2**63, None))  # which is beyond SQLite
+        assert await farm.entries(first, RESUMPTION_S) == ["before"]

@@ -1,4 +1,4 @@
-"""The farm's storage: a log replicated on five stores (the ledger), files named by their hash
+"""The farm's storage: a log replicated on the stores (the ledger), files named by their hash
 (blobs), and messaging between nodes (the bus).
 
 `interface` is what the rest of the farm sees. `client` implements it on real stores, and the tests
