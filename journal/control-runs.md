@@ -28,7 +28,7 @@ Four simulated workers, half of which are replaced every minute, one run of each
 | 7 s, for 15 minutes | SIGTERM | Every finished run is counted. It passes |
 | 7 s | killed | One run is lost for each of 26 deaths, about 6%. It passes, and says so |
 | 35 s | killed | Over 15% are lost. It is unjudged |
-| as long as a shift, for 2 hours | SIGTERM | 7% of the time is judged. It is unjudged |
+| as long as a shift, for 2 hours | SIGTERM | 7% of the time is judged, or 16% if the victims are drawn at random. It is unjudged, where the release before passed both with no complaint |
 
 The limits alone turn the last case from a pass into "unjudged". Reporting is what lets the first two pass under those limits.
 What the fuzzer has *learned* in a shift is still lost with a killed worker. It is too large for a call, and costs only time.

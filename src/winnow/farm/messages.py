@@ -207,6 +207,7 @@ class Fuzz(_Tagged, frozen=True):
     is_one_run: bool = True  # if so, the run hands in its trace even if it is clean
     control: str | None = None  # the plan of another build of this controller, which starts
     usual_limits: JobLimits | None = None  # a run that passes lower ones is lost
+    keeps_failed_start: bool = False  # a lost start may end the job, so its trace is wanted too
 
 
 Work = Survey | Replay | Assemble | Audit | Fuzz

@@ -158,3 +158,22 @@ def test_muting_a_bug_changes_a_nights_verdict_only_when_its_request_is_repeated
         return [each.verdict.name for each in (muted, repeated) if each.verdict]
 
     assert world.run(story()) == ["failed", "passed"]
+
+
+def test_a_worker_cannot_swamp_a_nights_counts_with_runs_that_it_has_made_up(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    honest, lies = StandinPerformer.perform, [OutcomeTally({CLEAN.reason: 2**53})] * 2
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        answer = await honest(self, task, permit)
+        assert isinstance(answer, Fuzzed)
+        return replace(answer, outcomes=lies.pop()) if lies else answer
+
+    async def story() -> NightReport:
+        await world.start(coordinators=1, workers=3)
+        return await _ended(world, await _start(world, replace(REQUEST, seconds=100)))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    report = world.run(story())
+    assert 0 < report.clean_runs == report.coverage.runs < 100

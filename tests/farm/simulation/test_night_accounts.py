@@ -306,7 +306,8 @@ def test_a_build_that_does_not_start_fails_a_night_only_if_it_starts_on_no_machi
         unfit = [each.machine for each in world.workers[:unfit_machines]]
         if isinstance(task.work, Fuzz) and current_machine() in unfit:
             await asyncio.sleep(1)
-            return Failed("it kept no switch", "task", True, blob_id(b"its trace"))
+            trace = blob_id(b"its trace") if task.work.keeps_failed_start else None
+            return Failed("it kept no switch", "task", True, trace)
         return await honest(self, task, permit)
 
     async def story() -> NightReport:

@@ -95,7 +95,7 @@ def test_a_first_build_that_fails_four_starts_in_a_row_is_left_to_the_other_work
 ) -> None:
     """A correct build gives the very same starts on a machine that lacks one of its libraries."""
     script_runs(monkeypatch, "new:exits responder:clean new:exits new:exits new:exits")
-    (outcome,) = fuzz_each([NEW], tmp_path)
+    (outcome,) = fuzz_each([NEW], tmp_path, keeps_failed_start=True)
     assert isinstance(outcome, Failed) and outcome.is_failed_start and outcome.trace
 
 

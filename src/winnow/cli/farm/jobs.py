@@ -130,6 +130,7 @@ def status(
     if wait:
         job = follow(client, job, lambda job: note(describe(job)))
     text, result = describe(job), msgspec.structs.asdict(job)
+    text += f"\n{job.verdict.headline}" if job.verdict and job.verdict.headline else ""
     text += f"\n{job.doubt}" if job.doubt else ""
     if history:
         result["history"] = log = patiently(partial(client.history, job_id), later_s)

@@ -102,6 +102,8 @@ class Fuzzing:
         except _ERRORS as error:
             if not (self._has_runs_to_tell or isinstance(error, CannotStartError)):
                 raise
+            if not (self._has_runs_to_tell or self._work.keeps_failed_start):
+                self._trace = None
             await self._save_files_if_quick()
             if not self._has_runs_to_tell:
                 return Failed(str(error), "task", is_failed_start=True, trace=self._answer.log)
@@ -122,6 +124,7 @@ class Fuzzing:
         if is_early and all(run.ending == "lost" for run in self._runs):
             # This counts against the job, which so ends if no machine can bear its controller.
             raise ChildFailedError(f"no verdict: {self._runs[-1].detail}")
+        self._answer = replace(self._answer, is_cut_short=is_early and not work.is_one_run)
 
     async def _make_runs_in_one_child(self, plan: CampaignPlan, book: bytes | None) -> bool:
         """Returns True if a run has cost the child, so that the shift needs another."""
@@ -226,6 +229,7 @@ class Fuzzing:
         except _ERRORS as error:
             self._runs[-1] = RunOutcome(Reason.TESTBED_FAILED, str(error))
             self._answer = replace(self._answer, is_undelivered=False)
+            self._counts[-1] = ShiftCounts()  # or the night would wait for this failure
             raise
         receipt = await self._worker.outbox.send(self._task.job, trace)
         self._answer = replace(self._answer, is_undelivered=receipt is None)

@@ -26,6 +26,7 @@ from msgspec.structs import replace
 
 from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import Census
+from winnow.farm.coordinator.health.job import STRIKES_TO_FAIL
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.coordinator.job_runs.run_account import RunAccount
 from winnow.farm.jobs import HELD_UP, OPEN_STATES, Job, JobVerdict
@@ -122,6 +123,7 @@ class CampaignRun(JobRun):
         self._account.begin_task(self._now_s)
         control = self._catalog.good_builds.control_for(self.job)
         work = Fuzz(campaign, control=control, usual_limits=self._census.health.usual_limits())
+        work = replace(work, keeps_failed_start=self.health.strikes + 1 >= STRIKES_TO_FAIL)
         # The night is looked up only now, since it may have learned more while this job waited.
         if (night := self._night()) and night.night:
             seconds = shift_seconds(night, self._farm_time())

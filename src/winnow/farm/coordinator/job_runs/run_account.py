@@ -6,6 +6,8 @@ from winnow.trace.outcome import OutcomeTally
 # Clean runs are written to the job's record this often, which 600 workers make 10 writes a second.
 # A coordinator's death loses at most so many seconds of each shift's clean runs.
 RECORD_EVERY_S = 60.0
+# No task makes so many runs. A worker that claims more could make the totals overflow.
+_MOST_RUNS = 10**5
 
 
 class RunAccount:
@@ -29,6 +31,8 @@ class RunAccount:
         """Returns whether the job's record must be written. A run that may speak against the build
         is written at once, so that it outlasts this coordinator.
         """
+        if runs.total > _MOST_RUNS:
+            return False
         if runs.judged > self._open.judged:
             self._open_s += now_s - self._run_began_s
         if runs.total > self._open.total:
