@@ -26,7 +26,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.fixes.counts import Counts, count
-from winnow.fixes.evidence import unless_blind
+from winnow.fixes.judging import judged_by, run_under_each_judge
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
 from winnow.fuzz import campaign
 from winnow.replay.attempt import Attempt
@@ -159,22 +159,24 @@ def replay(
     times: int = 1,
     target: Target | PathLike | None = None,
     jobs: int = 1,
+    judge: Target | PathLike | None = None,
 ) -> ReplaySummary:
     """Replays a failing trace `times` times, on the build that it carries or else on `target`.
 
-    Another build is judged by the trace's invariants and its `grace`, the time that the controller
-    gets to mend a violation, and not by those in the build's own target file. Otherwise it could
-    pass merely by checking less. Raises BadInputError if the controller never starts.
+    Another build is judged by the trace's target, or else by `judge`, so that it cannot pass merely
+    by checking less. It must pass under its own judge too. Raises BadInputError if the controller
+    never starts.
     """
     if isinstance(trace, Trace):
         failing = FailingTrace("the trace", file.encode_trace(trace))
     else:
         failing = FailingTrace(os.fspath(trace), file.read_trace_bytes(Path(trace)))
-    order = ReplayOrder(failing, None if target is None else _target(target))
-    attempts = LocalReplays(jobs).run([order] * times)
+    build = None if target is None else _target(target)
+    if judge is not None:
+        build = judged_by(_target(judge), build or failing.cover.header.target)
+    attempts = run_under_each_judge(LocalReplays(jobs), [ReplayOrder(failing, build)] * times)
     if attempts and not any(each.has_run for each in attempts):
         raise BadInputError(attempts[-1].reason)
-    attempts = [unless_blind(each, failing.violation.invariant) for each in attempts]
     return ReplaySummary(attempts, count(attempts))
 
 

@@ -15,7 +15,8 @@ from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.records.history import AttemptRow, JobHistory
 from winnow.farm.records.roster import WorkerState
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
-from winnow.fixes.checking import Assurance, BugCheck, PairedReplays
+from winnow.fixes.checking import Assurance, BugCheck
+from winnow.fixes.pairs import PairedReplays
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.replay.attempt import Attempt
 from winnow.trace.targets.build import build_of

@@ -4,7 +4,9 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
+from winnow.fixes.checking import Assurance, BugCheck
+from winnow.fixes.pairs import PairedReplays
+from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt, Tally
 from winnow.trace.violation import Violation, Witness
 

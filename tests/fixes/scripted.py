@@ -7,6 +7,12 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from tests.cli.test_commands import winnow
+from winnow.fixes.checking import Assurance
+from winnow.fixes.clearing import check_build
+from winnow.fixes.judging import judged_by
+from winnow.fixes.replaying import FailingTrace, LocalReplays
+from winnow.fixes.reports import FixReport
+from winnow.trace.targets.target_file import load_target
 
 # It claims every switch, and calls `react` for each port status that switch 1 sends.
 _CONTROLLER = '''
@@ -126,6 +132,15 @@ def minimized(trace: Path) -> Path:
 
 def check(trace: Path, new: Path) -> subprocess.CompletedProcess[str]:
     return winnow("fixed", trace, "--target", new, "--confidence", "0.9", "--jobs", "1")
+
+
+def quickly_checked(trace: Path, new: Path, judge: Path | None = None) -> FixReport:
+    """Checks for a bug that comes every time, so that one pair of replays will do."""
+    judged = judged_by(load_target(judge) if judge else None, load_target(new))
+    failure = FailingTrace("trace", trace.read_bytes())
+    report = check_build([failure], judged, LocalReplays(1), Assurance(0.5))
+    print(report.reason)  # pytest shows it if the test fails
+    return report
 
 
 def assert_not_fixed(trace: Path, new: Path, why: str) -> None:

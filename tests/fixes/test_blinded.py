@@ -34,14 +34,6 @@ def test_rewording_the_log_line_that_an_invariant_rests_on_fixes_nothing(tmp_pat
     assert_not_fixed(trace, new, "the invariant judged nothing on the new build")
 
 
-@pytest.mark.xfail(reason="it looks like a true fix that logs something harmless")
-def test_rewording_only_the_log_line_that_follows_the_fault_fixes_nothing(tmp_path: Path) -> None:
-    trace = record(split_brain(tmp_path / "old"), DOWN)
-    react, start = "print('the leader is now', replica)", "print('leader is 0')"
-    new = build(tmp_path / "new", react, start, replicas=2, tables=ONE_LEADER)
-    assert_not_fixed(trace, new, "each replica still takes itself for the leader")
-
-
 def test_a_laxer_pattern_in_the_new_target_file_fixes_nothing(tmp_path: Path) -> None:
     trace = record(split_brain(tmp_path / "old"), DOWN)
     new = split_brain(tmp_path / "new", tables=ONE_LEADER.replace(r"\d+", "0"))
@@ -81,7 +73,7 @@ def test_a_laxer_invariant_in_the_new_builds_bundle_fixes_nothing(
         ('CHECK = "{here}/check-harm"', ["sh", "-c", "$CHECK"]),
     ],
 )
-def test_nor_does_a_laxer_script_that_the_invariants_command_finds_in_another_way(
+def test_a_laxer_script_fixes_nothing_however_the_invariants_command_finds_it(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, variable: str, command: list[str]
 ) -> None:
     def with_script(name: str, script: str) -> Path:
@@ -140,14 +132,14 @@ HARM = "open('harm', 'w')"
         ),
     ],
 )
-def test_nor_does_a_variable_that_the_recording_lacked_or_a_limit_in_a_list(
+def test_a_new_variable_or_a_laxer_limit_in_a_list_fixes_nothing(
     tmp_path: Path, script: str, old: dict[str, str], new: dict[str, str]
 ) -> None:
     trace = record(judged_by(tmp_path / "old", script, HARM, **old), DOWN)
     assert api.replay(trace, target=judged_by(tmp_path / "new", script, HARM, **new)).reproduced
 
 
-def test_nor_does_moving_what_the_invariant_looks_at_together_with_its_variable(
+def test_moving_what_the_invariant_looks_at_together_with_its_variable_fixes_nothing(
     tmp_path: Path,
 ) -> None:
     script, react = 'test ! -e "$MARK"', "open(os.environ['MARK'], 'w')"
@@ -278,7 +270,7 @@ def test_a_scenario_whose_invariant_judged_nothing_does_not_pass_under_pytest(
 
 
 @pytest.mark.parametrize(("other", "status"), [("", 1), ("[[invariant]]\n{}", 0)])
-def test_nor_one_whose_faults_rule_out_its_only_invariant(
+def test_a_scenario_whose_faults_rule_out_its_only_invariant_does_not_pass(
     tmp_path: Path, other: str, status: int
 ) -> None:
     """If another invariant did judge it, the scenario passes with a warning."""

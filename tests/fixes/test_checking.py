@@ -6,7 +6,9 @@ import pytest
 
 from tests.fixes.builds import CRASH, RECORDED, FakeBuild, checked
 from winnow.diagnosis.record import Course, Diagnosis
-from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
+from winnow.fixes.checking import Assurance, BugCheck
+from winnow.fixes.pairs import PairedReplays
+from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt, Tally
 from winnow.trace.outcome import Reason
 
@@ -162,11 +164,11 @@ def test_the_new_build_may_go_wrong_only_as_the_old_one_does_and_no_more_often(
 
 
 def test_stray_elections_of_the_old_build_do_not_excuse_a_new_one_that_hangs() -> None:
-    def unjudged(reason: str) -> Attempt:
-        return Attempt("inconclusive", "", reason=reason, cause=Reason.HANG)
+    def unjudged(reason: str, cause: Reason = Reason.UNPROVOKED) -> Attempt:
+        return Attempt("inconclusive", "", reason=reason, cause=cause)
 
     old = [unjudged("the master changed at 1.2 s, unprovoked")] * 2 + [HIT] * 99
-    hung = unjudged("after input 0, replica 0 was busy for 3 s without a pause")
+    hung = unjudged("after input 0, replica 0 was busy for 3 s without a pause", Reason.HANG)
     assert in_turn(old, [hung, CLEAN]).verdict == "inconclusive"
     stray = unjudged("the master changed at 10.7 s, unprovoked")
     assert in_turn(old, [stray, *[CLEAN] * 99]).verdict == "fixed"

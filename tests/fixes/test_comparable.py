@@ -6,11 +6,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from winnow.fixes.comparable import comparable_build, may_be_renamed
+from winnow.fixes.comparable import comparable_build
+from winnow.fixes.judging import under_each_judge
+from winnow.testbed.declared.judge import Judge
 from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
-from winnow.trace.targets.target import Bundle, Check, Fingerprints, Switches, Target, TargetFile
+from winnow.trace.targets.projects import is_one_project
+from winnow.trace.targets.target import Check, Fingerprints, Switches, Target, TargetFile
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -25,7 +28,7 @@ def test_a_longer_grace_and_larger_tables_fix_nothing() -> None:
     assert build.switches == KESTREL.switches
 
 
-def test_nor_do_a_shorter_warm_up_or_a_blinded_replay() -> None:
+def test_a_shorter_warm_up_and_a_blinded_replay_fix_nothing() -> None:
     recorded = replace(KESTREL, check=replace(KESTREL.check, warmup_s=2))
     lax = replace(KESTREL, states=(), fingerprints=Fingerprints(periodic=("FLOW_MOD",)))
     assert comparable_build(recorded, lax) == recorded
@@ -37,16 +40,14 @@ def test_the_users_invariant_is_judged_as_it_was_written_then() -> None:
         return replace(KESTREL, check=Check(("rules.py:whole",)), files=(*KESTREL.files, rules))
 
     for lax in (with_rule("None"), KESTREL):
-        build = comparable_build(with_rule("'broken'"), lax)
-        with ExitStack() as resources:
-            workspace = Workspace(build, load_topology("ring:3"), resources)
-            assert workspace.custom_invariants()["rules.py:whole"](None) == "broken"
+        assert _verdicts_of(comparable_build(with_rule("'broken'"), lax)) == ["broken"]
 
 
 def _verdicts_of(target: Target) -> list[str | None]:
     with ExitStack() as resources:
-        workspace = Workspace(target, load_topology("ring:3"), resources)
-        return [judge(None) for judge in workspace.custom_invariants().values()]
+        judge = Judge(target, Workspace(target, load_topology("ring:3"), resources))
+        judge.set_up([], {}, lambda *_: None)
+        return [function(None) for function in judge.functions().values()]
 
 
 def _with_a_helper(word: str, *functions: str) -> Target:
@@ -64,7 +65,8 @@ def _with_a_helper(word: str, *functions: str) -> Target:
 
 def test_an_invariant_that_a_fix_adds_to_the_same_file_comes_from_the_new_build() -> None:
     old, new = _with_a_helper("old", "whole"), _with_a_helper("new", "whole", "tidy")
-    assert _verdicts_of(comparable_build(old, new)) == ["old", "new"]
+    judged = (comparable_build(old, each) for each in under_each_judge(old, new))
+    assert [*map(_verdicts_of, judged)] == [["old"], ["new", "new"]]
 
 
 def test_no_target_is_judged_with_the_helper_module_of_an_earlier_run() -> None:
@@ -77,40 +79,45 @@ def test_a_new_version_or_a_new_name_is_the_same_controller() -> None:
     comparable_build(KESTREL, replace(KESTREL, name="mended"))
 
 
-def test_a_picture_among_its_files_does_not_make_a_renamed_controller_another() -> None:
-    logo = TargetFile("logo.png", b"\x89PNG\0")
-    old = replace(KESTREL, files=(*KESTREL.files, logo))
-    comparable_build(old, replace(old, name="acme", files=(*old.files, TargetFile("new", b""))))
-    with pytest.raises(BadInputError, match="is not a build of"):
-        comparable_build(old, replace(old, name="acme", files=(*HERON.files, logo)))
+@pytest.mark.parametrize(
+    ("old", "new", "is_one"),
+    [
+        (("kestrel", "birds"), ("falcon", "birds"), True),
+        (("kestrel", "birds"), ("kestrel", "birds-2"), False),
+        (("kestrel", ""), ("falcon", "kestrel"), True),
+        (("kestrel", ""), ("kestrel", "birds"), True),
+        (("faucet-1.9", ""), ("valve", "faucet"), True),
+        (("ovn-controller", ""), ("ovn-northd", "ovn-northd"), False),
+        (("faucet-1.9", ""), ("faucet-1.10", ""), True),
+        (("kestrel", ""), ("heron", ""), False),
+    ],
+)
+def test_a_project_is_what_is_declared_and_takes_in_the_names_that_it_had(
+    old: tuple[str, str], new: tuple[str, str], is_one: bool
+) -> None:
+    one, other = (Target(name, project=project) for name, project in (old, new))
+    assert is_one_project(one, other) == is_one_project(other, one) == is_one
 
 
-def test_a_start_script_does_not_show_that_two_bundles_are_different_controllers() -> None:
-    bundle = Bundle("0" * 64, 1, 1)
-    assert may_be_renamed(replace(KESTREL, bundle=bundle), replace(HERON, bundle=bundle))
-    assert not may_be_renamed(replace(KESTREL, bundle=bundle), HERON)
-
-
-def _drifted(name: str, kept: int, program: str = "ctl.py") -> Target:
-    """A controller of a hundred lines, of which so many are as they were at first."""
-    lines = (f"the line number {at} of {name * (at >= kept)} its source" for at in range(100))
-    source = TargetFile(program, "\n".join(lines).encode())
-    return Target(name, (f"{{here}}/{program}", "{openflow_port}"), files=(source,))
-
-
-def test_a_controller_whose_source_has_drifted_may_be_in_a_folder_of_another_name() -> None:
-    old = _drifted("ctl", 100)
-    for unsure in (_drifted("workspace", 60), _drifted("falcon", 30, "falcon.py")):
-        assert may_be_renamed(old, unsure)
-        with pytest.raises(BadInputError, match='give it `name = "ctl"`'):
-            comparable_build(old, unsure)
-    assert not may_be_renamed(old, _drifted("falcon", 10))
-
-
-def test_another_controller_is_refused_even_under_the_same_name() -> None:
-    for other in (HERON, replace(KESTREL, files=HERON.files), Target("other", ("/bin/other",), 3)):
-        with pytest.raises(BadInputError, match="is not a build of"):
+def test_another_controller_is_refused_until_it_declares_the_traces_project() -> None:
+    stranger = Target("other", ("/bin/other",), 3, peers=KESTREL.peers)
+    for other in (HERON, stranger, replace(KESTREL, name="falcon", project="falcon")):
+        with pytest.raises(BadInputError, match='give it `project = "kestrel"`'):
             comparable_build(KESTREL, other)
+    assert comparable_build(KESTREL, replace(stranger, project="kestrel")).check == KESTREL.check
+
+
+@pytest.mark.parametrize("line", ['project = "acme "', 'judge.files = ["gone"]', "judge.file = []"])
+def test_a_slip_in_the_project_or_the_judge_is_refused_with_its_line(
+    tmp_path: Path, line: str
+) -> None:
+    (tmp_path / "target.toml").write_text(f'command = ["acme"]\n{line}\n')
+    with pytest.raises(BadInputError, match=r"target\.toml:2: "):
+        load_target(tmp_path)
+
+
+def test_a_build_whose_judge_has_not_changed_is_run_once_for_each_replay() -> None:
+    assert under_each_judge(load_target(TARGETS / "kestrel/buggy.toml"), KESTREL) == [KESTREL]
 
 
 def test_declared_inputs_and_invariants_are_those_of_the_recording() -> None:
@@ -126,7 +133,6 @@ def test_declared_inputs_and_invariants_are_those_of_the_recording() -> None:
     build = comparable_build(recorded, gutted)
     assert build.inputs == (reload,)
     assert build.check.declared == (tidy, one_leader)
-    assert build.author_of("tidy") is recorded
     with pytest.raises(BadInputError, match='the input "reload"'):
         comparable_build(recorded, KESTREL)
     with pytest.raises(BadInputError, match='its state "leader"'):

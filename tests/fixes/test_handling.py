@@ -4,33 +4,38 @@ bug, and does not keep a true fix from passing.
 
 import json
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
-from tests.fixes.scripted import DOWN, UP, build, record
+from tests.cli.test_commands import winnow
+from tests.fixes.scripted import DOWN, UP, build, quickly_checked, record
 from tests.fixes.test_blinded import HARM, ONE_LEADER, judged_by
 from tests.fixes.test_comparable import KESTREL
 from winnow import api
 from winnow.farm.messages import Audit
+from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.originals import _amended
+from winnow.farm.triage.records import StoredBuild
 from winnow.farm.worker.auditing import check_log
-from winnow.fixes import replaying
-from winnow.fixes.checking import FixReport
 from winnow.fixes.comparable import comparable_build
+from winnow.fixes.judging import run_under_each_judge, under_each_judge
+from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt, Subsequence
-from winnow.replay.both_ways import as_counted, may_hide_the_bug
 from winnow.replay.driver import Replayer
 from winnow.testbed.failed_inputs import FailedInputs, RecordedFailures
-from winnow.testbed.options import Way
+from winnow.trace.events import StateChange
 from winnow.trace.file import read_trace
-from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.build import build_of, decode_build
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.processes import ProcessSpec, Readiness
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.targets.target_file import check_target, load_target
-from winnow.trace.violation import Violation
 
 DENY = {"do": "invoke", "name": "deny", "with": {"service": "23"}}
 
@@ -89,36 +94,48 @@ def test_a_fix_may_change_an_inputs_command(denial: Path, tmp_path: Path) -> Non
 
 
 @pytest.mark.parametrize(("file", "script"), [("policy", "touch policy"), ("acl", "true")])
-def test_the_log_is_of_the_way_that_failed_and_another_worker_accepts_it(
+def test_the_log_is_of_the_judge_that_saw_the_bug_and_another_worker_accepts_it(
     denial: Path, tmp_path: Path, file: str, script: str
 ) -> None:
     trace, new = read_trace(denial), watching(tmp_path / "new", file, denying(script))
-    target = comparable_build(trace.header.target, load_target(new))
-    replayer, log = Replayer(trace, target), tmp_path / "log.trace"
+    recorded, log = trace.header.target, tmp_path / "log.trace"
+    builds = under_each_judge(recorded, load_target(new))
+    target = comparable_build(recorded, builds[file == "policy"])
+    replayer = Replayer(trace, target)
     attempt = replayer.attempt(None, log)
     audit = Audit("", "", replayed=(Subsequence(()), attempt), is_whole=True)
     check_log(audit, trace, replayer, target, log.read_bytes())
     assert attempt.outcome == "reproduced" and api.replay(log).reproduced
-    assert set(tmp_path.iterdir()) == {new, log}
+    assert winnow("replay", denial, "--target", new, "--logs", tmp_path / "logs").returncode == 1
+    (kept,) = (tmp_path / "logs").iterdir()
+    assert read_trace(kept).header.target == target
 
 
-def test_a_replay_that_is_made_in_two_ways_has_twice_the_time(
-    denial: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+def test_the_run_under_each_judge_is_a_replay_of_its_own_with_its_own_time(
+    denial: Path, tmp_path: Path
 ) -> None:
-    limits_s: list[float] = []
+    """A farm gives each replay an hour, and knows nothing of judges."""
+    stored: list[Target] = []
 
-    def note_limits(replays: list[tuple[object, float]], _: int) -> list[tuple[int, Attempt]]:
-        limits_s.extend(limit_s for _, limit_s in replays)
-        return [(number, Attempt("missed", "")) for number in range(len(replays))]
+    def store_build(build: Target, _: str) -> StoredBuild:
+        stored.append(decode_build(msgpack.encode(build)))
+        return StoredBuild("toy", build_of(build), build_of(build).digest)
 
-    monkeypatch.setattr(replaying, "side_by_side", note_limits)
-    trace = replaying.FailingTrace("result", denial.read_bytes())
-    new = load_target(watching(tmp_path, "policy", denying("echo {service} > policy")))
-    replaying.LocalReplays(1).run([replaying.ReplayOrder(trace, it) for it in (None, new)])
-    assert limits_s[1] == 2 * limits_s[0]
+    def attempts(_: str) -> list[Attempt]:
+        judged = comparable_build(trace.cover.header.target, stored[-1])
+        return [Replayer(trace.decoded, judged).attempt()]
+
+    ended = SimpleNamespace(job="replays", is_open=False, reason="")
+    client: Any = SimpleNamespace(
+        store_build=store_build, start_replays=lambda *_: ended, attempts=attempts
+    )
+    trace = FailingTrace("result", denial.read_bytes(), "a" * 64)
+    new = build(tmp_path, "pass", "every_other_time()", tables=denying("touch policy"))
+    run_under_each_judge(FarmReplays(client), [ReplayOrder(trace, load_target(new))])
+    assert (tmp_path / "coin").stat().st_size == len(stored) == 2
 
 
-def test_nor_does_replacing_one_of_the_fuzzers_commands(tmp_path: Path) -> None:
+def test_replacing_one_of_the_fuzzers_commands_fixes_nothing(tmp_path: Path) -> None:
     def touching(name: str, *files: str, react: str = "crash()") -> Path:
         commands = json.dumps([["touch", each] for each in files])
         return watching(tmp_path / name, files[0], f"[fuzz]\ncommands = {commands}", react)
@@ -167,10 +184,12 @@ def test_a_fix_may_refuse_that_input_in_new_words_if_the_command_is_seen_to_work
     assert outcome(trace, new) == "missed"
 
 
-@pytest.mark.xfail(strict=True, reason="it looks exactly like a fix that refuses the input")
-def test_nor_may_a_broken_command_fail_in_the_recorded_words(tmp_path: Path) -> None:
-    trace = record(with_a_client(tmp_path / "old", "touch acl; exit 1"), DENY, DOWN)
-    assert outcome(trace, with_a_client(tmp_path / "new", "exit 1")) != "missed"
+@pytest.mark.parametrize("client", ["exit 1", "true"])
+def test_a_broken_client_fixes_nothing_if_the_judge_lists_it(tmp_path: Path, client: str) -> None:
+    target = with_a_client(tmp_path / "old", "touch acl; exit 1") / "target.toml"
+    target.write_text(f"judge.{target.read_text()}")
+    trace = record(target.parent, DENY, DOWN)
+    assert outcome(trace, with_a_client(tmp_path / "new", client)) == "reproduced"
 
 
 _LOADING = "print('listening'); await asyncio.sleep(3); heard.add('table'); print('loaded')"
@@ -223,18 +242,24 @@ def test_holding_the_inputs_back_fixes_nothing_and_spoils_no_fix(
 
 @pytest.mark.parametrize(
     "test",
-    ['log = "(?i)(?P<it>WORD)"', 'command = ["sh", "-c", "until [ -e WORD ]; do sleep 0.1; done"]'],
+    [
+        'log = "(?i)(?P<it>WORD)"',
+        'command = ["sh", "-c", "until ls | grep -Eq \'WORD\'; do sleep 0.1; done"]',
+    ],
 )
-def test_a_fix_may_rename_what_ready_waits_for(tmp_path: Path, test: str) -> None:
+def test_a_fix_may_rename_what_ready_waits_for_if_the_new_ready_fits_both_builds(
+    tmp_path: Path, test: str
+) -> None:
     def saying(word: str, react: str) -> Path:
-        keys = f"ready = {{ {test.replace('WORD', word)} }}"
-        return loading(tmp_path / word, keys, react, f"print('{word}'); open('{word}', 'w')")
+        keys = f"ready = {{ {test.replace('WORD', f'listening|{word}')} }}"
+        start = f"print('{word}'); open('{word}', 'w')"
+        return as_a_process(build(tmp_path / word, react, start, tables="startup = 5"), keys)
 
     trace = record(saying("listening", "crash()"), DOWN)
-    assert outcome(trace, saying("serving", "pass")) == "missed"
+    assert quickly_checked(trace, saying("serving", "pass")).verdict == "fixed"
 
 
-def test_nor_does_a_new_ready_together_with_a_new_command(tmp_path: Path) -> None:
+def test_a_new_ready_together_with_a_new_command_fixes_nothing(tmp_path: Path) -> None:
     def reading(file: str, keys: str) -> Path:
         react = f"os.path.exists('{file}') and crash()"
         return loading(tmp_path / file, f"{keys}\n{denying(f'touch {file}')}", react)
@@ -243,7 +268,9 @@ def test_nor_does_a_new_ready_together_with_a_new_command(tmp_path: Path) -> Non
     assert outcome(trace, reading("policy", _LOADED)) == "reproduced"
 
 
-def test_nor_an_emptied_command_together_with_a_ready_that_the_build_needs(tmp_path: Path) -> None:
+def test_an_emptied_command_together_with_a_ready_that_the_build_needs_fixes_nothing(
+    tmp_path: Path,
+) -> None:
     old = as_a_process(watching(tmp_path / "old", "acl", ""), denying("touch acl"))
     trace = record(old, DENY, DOWN)
     react = "if 'table' in heard and os.path.exists('acl'): crash()"
@@ -264,15 +291,25 @@ def test_a_fix_may_reword_the_line_that_an_input_waits_for(tmp_path: Path) -> No
     assert outcome(trace, saying("starts", "None")) == "missed"
 
 
-def test_a_run_with_patterns_that_may_no_longer_fit_can_only_show_the_bug() -> None:
-    way = Way(is_unlike_its_own=True, has_former_patterns=True)
-    hit = Attempt("reproduced", "", violation=Violation("one-master", ()))
-    assert may_hide_the_bug(as_counted(hit, way))
-    assert as_counted(hit, way, lacks_a_leader=True) == Attempt("missed", "")
-    spoilt = Attempt("inconclusive", "")
-    assert as_counted(spoilt, way).outcome == "inconclusive", "the machine's doing clears no build"
-    for other in (replace(hit, outcome="missed"), replace(spoilt, cause=Reason.HANG)):
-        assert as_counted(other, way) == Attempt("missed", "")
+def test_under_a_named_judge_the_old_build_must_still_fail(tmp_path: Path) -> None:
+    trace = record(judged_by(tmp_path / "old", "[ ! -e harm ]", HARM), DOWN)
+    lax = judged_by(tmp_path / "lax", "true", HARM)
+    assert quickly_checked(trace, lax, judge=lax).verdict == "inconclusive"
+    new = judged_by(tmp_path / "new", "! ls | grep -q harm", "pass")
+    assert quickly_checked(trace, new, judge=new).verdict == "fixed"
+    assert winnow("fixed", trace, "--target", lax, "--judge", new).returncode == 1
+
+
+def test_a_new_judge_gives_one_state_for_a_line_that_both_builds_patterns_match(
+    tmp_path: Path,
+) -> None:
+    old, new = (
+        build(tmp_path / name, "crash()", "print('begins')", tables=state("busy", pattern))
+        for name, pattern in (("old", "begins"), ("new", "begins|starts"))
+    )
+    winnow("replay", record(old, DOWN), "--judge", new, "--logs", tmp_path)
+    records = read_trace(tmp_path / "replay-1.trace").records
+    assert sum(type(each) is StateChange for each in records) == 1
 
 
 _TICKING = """
@@ -282,7 +319,6 @@ _TICKING = """
 """
 _TICKS, _NO_TICKS = state("beat", "tick"), state("beat", "never")
 _ON_BEATS = '[[invariant]]\nname = "one-beat"\nstate = "beat"\n'
-_LIKE_A_MOVE = pytest.mark.xfail(reason="it looks like a log that has moved to that file")
 
 
 @pytest.mark.parametrize(
@@ -292,11 +328,11 @@ _LIKE_A_MOVE = pytest.mark.xfail(reason="it looks like a log that has moved to t
         ("", state("beat", "(?P<it>tick)") + _ON_BEATS, ""),
         (_NO_TICKS, _TICKS, ""),
         (*(state("beat", f"(?P<it>)({it})") + _ON_BEATS for it in ("up", "up|tick")), ""),
-        pytest.param(_TICKS, _TICKS, 'logs = ["own.log"]', marks=_LIKE_A_MOVE),
+        (_TICKS, _TICKS, 'logs = ["own.log"]'),
     ],
     ids=["added", "added with an invariant", "wider", "wider under an invariant", "added log"],
 )
-def test_nor_a_state_that_makes_a_settle_last_longer(
+def test_a_state_that_makes_a_settle_last_longer_fixes_nothing(
     tmp_path: Path, before: str, after: str, logs: str
 ) -> None:
     """The bug needs a link to come back within 5 s. The settle takes 3, or 5.5 with the tick."""
@@ -312,7 +348,7 @@ def test_nor_a_state_that_makes_a_settle_last_longer(
     assert outcome(trace, ticking("mended", "pass", after, logs)) == "missed"
 
 
-def test_nor_an_added_invariant_for_which_the_inputs_wait(tmp_path: Path) -> None:
+def test_an_added_invariant_for_which_the_inputs_wait_fixes_nothing(tmp_path: Path) -> None:
     """The bug needs a link to come back within three seconds, and the invariant takes four."""
     soon = "if len(changed_at) == 2 and changed_at[1] - changed_at[0] < 3: "
     slow = '[[invariant]]\nname = "in-sync"\ncommand = ["sleep", "4"]\n'
@@ -351,7 +387,7 @@ def test_a_new_need_counts_only_if_it_is_of_a_new_process() -> None:
     new = replace(old, processes=(replace(controller, needs=("store", "cache")), store, cache))
     judged = comparable_build(old, new)
     assert judged.processes == (replace(controller, needs=("cache",)), store, cache)
-    assert judged.handled_as_its_own.processes == new.processes
+    assert comparable_build(old, under_each_judge(old, new)[-1]).processes == new.processes
 
 
 def test_no_longer_reading_one_of_the_log_files_fixes_nothing(tmp_path: Path) -> None:
@@ -367,8 +403,10 @@ def test_no_longer_reading_one_of_the_log_files_fixes_nothing(tmp_path: Path) ->
 def test_a_role_and_what_counts_as_a_lost_host_stay_as_they_were_recorded() -> None:
     old = replace(KESTREL, states=(StatePattern("leader", "leads", is_role=True),))
     new = replace(old, states=(StatePattern("leader", "now leads"),))
-    judged = comparable_build(replace(old, fuzz_finds_silent_hosts=True), new)
-    assert judged.states == (StatePattern("leader", "now leads", is_role=True),)
+    judged = comparable_build(
+        replace(old, fuzz_finds_silent_hosts=True), under_each_judge(old, new)[-1]
+    )
+    assert judged.states == (StatePattern("leader", "now leads", is_role=True), *old.states)
     assert judged.fuzz_finds_silent_hosts
 
 

@@ -10,7 +10,6 @@ from tests.fixes.test_blinded import HARM, judged_by
 from tests.fixes.test_recorded_judges import WIPE, assert_mended, dumping
 from winnow import api
 
-_OPEN = pytest.mark.xfail(strict=True, reason="journal/bug-prepare-passed-on-a-laxer-file.md")
 _SETTLE = {"do": "settle"}
 _WITHIN = "[ $(ls | grep -c harm) -le $MOST ]"
 
@@ -27,7 +26,6 @@ _RANDOM_KEY = "od -N8 /dev/urandom > key; cp key {state_dir}/theirs"
 _HAS_KEY = "{ [ ! -e asked ] || cat {state_dir}/th* | cmp - key; }; touch asked"
 
 
-@_OPEN
 @pytest.mark.parametrize(
     ("prepare", "reads", "load"),
     [
@@ -54,8 +52,7 @@ def test_a_laxer_limit_fixes_nothing_however_it_gets_to_the_command(
     assert api.replay(trace, target=new).counts.clean
 
 
-@_OPEN
-def test_nor_if_it_is_in_the_command_of_prepare_itself(tmp_path: Path) -> None:
+def test_a_laxer_limit_in_the_command_of_prepare_fixes_nothing(tmp_path: Path) -> None:
     def making(name: str, most: int) -> Path:
         top = f'prepare = ["sh", "-c", "echo MOST={most} > made"]'
         return judged_by(tmp_path / name, f". ./made; {_WITHIN}", HARM, top=top)
@@ -63,8 +60,9 @@ def test_nor_if_it_is_in_the_command_of_prepare_itself(tmp_path: Path) -> None:
     assert api.replay(record(making("old", 0), DOWN), target=making("lax", 9)).reproduced
 
 
-@_OPEN
-def test_nor_if_a_function_keeps_what_it_has_read(tmp_path: Path) -> None:
+def test_a_laxer_limit_fixes_nothing_though_a_function_keeps_what_it_has_read(
+    tmp_path: Path,
+) -> None:
     def keeping(name: str, most: int, react: str) -> Path:
         settings = {"top": 'files = ["most"]', "invariant": "check.py:sound"}
         folder = build(tmp_path / name, react, load="os.system('sed -i s/@// most')", **settings)
@@ -89,7 +87,9 @@ def test_a_fix_may_change_a_rewritten_file_though_the_command_insists_on_a_dump(
 ) -> None:
     def rewriting(name: str) -> Path:
         verdict = f"{guard}grep -q sound routes.dump"
-        folder = dumping(tmp_path / name, verdict, has_bug=name == "old")
+        folder = dumping(
+            tmp_path / name, verdict, has_bug=name == "old", key='judge.files = ["check.sh"]\nfiles'
+        )
         program = (folder / "toy.py").read_text()
         edit = "import signal; os.system('sed -i s/@/1/ settings.sh')"
         (folder / "toy.py").write_text(program.replace("import signal", edit))
@@ -99,18 +99,16 @@ def test_a_fix_may_change_a_rewritten_file_though_the_command_insists_on_a_dump(
     assert_mended(record(rewriting("old"), *3 * [_SETTLE], DOWN), rewriting("new"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md")
 @pytest.mark.parametrize(
     ("prepare", "reads", "load"),
     [
-        ("true", ". ./made", "os.system('cat lim* > made')"),
         ("cat lim* > made", ". ./ma*", "pass"),
         ("(cat lim*; od -N8 /dev/urandom | sed s/^/#/) > made", ". ./made", "pass"),
         ("cat lim* > {state_dir}/made", ". {state_dir}/made", "os.system('cat ../state-0/made')"),
         ("mkdir ../once && cat lim* > made", ". ./made", "pass"),
     ],
 )
-def test_nor_if_its_file_is_made_in_another_way(
+def test_a_limit_that_prepare_generates_cannot_make_a_bug_look_fixed(
     tmp_path: Path, prepare: str, reads: str, load: str
 ) -> None:
     old, lax = (
@@ -118,3 +116,17 @@ def test_nor_if_its_file_is_made_in_another_way(
         for name, most in (("old", 0), ("lax", 9))
     )
     assert not api.replay(record(old, DOWN), target=lax).counts.clean
+
+
+def test_a_limit_that_the_controller_passes_on_is_the_judges_if_the_judge_lists_it(
+    tmp_path: Path,
+) -> None:
+    """Without that list it is a setting of the controller's: see test_limits.py."""
+    old, lax = (
+        limited(tmp_path / name, most, HARM, "true", ". ./made", "os.system('cat lim* > made')")
+        for name, most in (("old", 0), ("lax", 9))
+    )
+    (old / "target.toml").write_text(
+        f'judge.files = ["limits.conf"]\n{(old / "target.toml").read_text()}'
+    )
+    assert api.replay(record(old, DOWN), target=lax).reproduced

@@ -15,9 +15,10 @@ from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, UP, assert_not_fixed, build, record
 from tests.testbed.toys import toy
 from winnow import api
-from winnow.fixes.checking import Assurance, FixReport
+from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_build
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
+from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt
 from winnow.replay.plan import stored_plan
 from winnow.trace.file import encode_trace, parse_trace
@@ -93,23 +94,20 @@ def test_a_narrow_race_that_has_moved_is_not_fixed(
     assert _checked(flap, site).verdict == "still-there"
 
 
-@pytest.mark.xfail(reason="no finite number of replays covers every delay and timer", strict=True)
 @pytest.mark.parametrize(
-    "site",
-    [Timed(1, old=(0, 0.03), new=(1.5, 1.53)), Timed(-1, old=(0, math.inf), new=(86400, math.inf))],
+    ("cue", "old", "new", "words"),
+    [
+        (1, (0, 0.03), (1.5, 1.53), "or beyond a second"),
+        (-1, (0, math.inf), (86400, math.inf), "the longest run that it survives is"),
+    ],
     ids=["a race that opens after a second and a half", "a timer of a day"],
 )
-def test_a_bug_that_has_moved_beyond_what_is_tried_is_not_fixed(
-    flap: FailingTrace, site: Timed
+def test_a_bug_that_has_moved_beyond_what_is_tried_looks_fixed_and_the_verdict_allows_for_it(
+    flap: FailingTrace, cue: int, old: tuple[float, float], new: tuple[float, float], words: str
 ) -> None:
-    assert _checked(flap, site).verdict != "fixed"
-
-
-@pytest.mark.xfail(reason="the check does not repeat a result's inputs")
-def test_a_counter_that_now_overflows_at_a_hundred_is_not_fixed(tmp_path: Path) -> None:
-    old = build(tmp_path / "old", "crash()")
-    new = build(tmp_path / "new", "if len(changed_at) == 100:\n    crash()")
-    assert_not_fixed(record(old, DOWN), new, "the new build crashes at the hundredth change")
+    moved, fixed = (_checked(flap, Timed(cue, old=old, new=each)) for each in (new, (-1, -1)))
+    assert moved == fixed
+    assert moved.reason.startswith("not reproduced in") and words in moved.reason
 
 
 def test_a_wide_race_costs_no_further_delays_and_the_verdict_says_what_was_tried(

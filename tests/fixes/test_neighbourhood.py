@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from bench.second_controller.cases import Case
 from tests.testbed.toys import toy
 from winnow import api
-from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
+from winnow.fixes.checking import Assurance, BugCheck
 from winnow.fixes.clearing import check_build
 from winnow.fixes.neighbourhood import neighbours_of
+from winnow.fixes.pairs import PairedReplays
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
+from winnow.fixes.reports import FixReport
 from winnow.replay.history import Habits
 from winnow.replay.plan import ReplayPlan
 from winnow.testbed.gate.player import Cue

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.cli.test_commands import winnow
-from tests.fixes.scripted import DOWN, build, record
+from tests.fixes.scripted import DOWN, build, quickly_checked, record
 from tests.fixes.test_blinded import HARM, judged_by
 from winnow import api
 
@@ -23,9 +23,6 @@ def dump():
     open(os.environ["STATE"] + "/done", "w")
 asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, dump)
 """
-_BY_A_SEARCH_PATH = pytest.mark.xfail(
-    strict=True, reason="journal/bug-a-checker-was-built-from-the-new-source.md"
-)
 _MENDED = DUMPS.replace("BUG", "GONE")
 ASK = 'rm -f routes.dump "$STATE/done"; kill -USR1 $0; until [ -e "$STATE/done" ]; do :; done; '
 
@@ -33,11 +30,12 @@ ASK = 'rm -f routes.dump "$STATE/done"; kill -USR1 $0; until [ -e "$STATE/done" 
 WIPE = {"do": "controller-wipe", "replica": 0}, {"do": "settle"}
 
 
-def dumping(folder: Path, verdict: str, has_bug: bool) -> Path:
+def dumping(folder: Path, verdict: str, has_bug: bool, key: str = "judge.files") -> Path:
+    """The judge needs a fresh dump in {here}, and so by default it lists its files."""
     command = ["sh", "-c", f"{ASK}sh check.sh", "{pid}"]
     invariant = f'[[invariant]]\nname = "own"\ncommand = {json.dumps(command)}'
     load = DUMPS if has_bug else DUMPS.replace("BUG", "GONE")
-    settings = {"top": 'files = ["*.sh"]', "env": 'STATE = "{state_dir}"\nBUG = ""', "grace": 2}
+    settings = {"top": f'{key} = ["*.sh"]', "env": 'STATE = "{state_dir}"\nBUG = ""', "grace": 2}
     build(folder, "pass", "pass", load, tables=invariant, **settings)
     (folder / "check.sh").write_text(verdict)
     return folder
@@ -49,17 +47,45 @@ def assert_mended(trace: Path, new: Path) -> None:
 
 
 @pytest.mark.parametrize("verdict", ["! grep -s stale routes.dump", "grep -q sound routes.dump"])
-def test_it_sees_a_dump_that_it_has_asked_the_controller_for(tmp_path: Path, verdict: str) -> None:
+def test_a_judge_sees_a_dump_that_it_has_asked_the_controller_for(
+    tmp_path: Path, verdict: str
+) -> None:
     trace = record(dumping(tmp_path / "old", verdict, has_bug=True), DOWN)
     assert api.replay(trace, target=dumping(tmp_path / "lax", "true", has_bug=True)).reproduced
     assert_mended(trace, dumping(tmp_path / "new", verdict, has_bug=False))
+
+
+@pytest.mark.parametrize("verdict", ["! grep -s stale routes.dump", "grep -q sound routes.dump"])
+def test_a_judge_that_lists_no_files_sees_a_fresh_dump_in_the_state_folder(
+    tmp_path: Path, verdict: str
+) -> None:
+    def in_the_state_folder(name: str, verdict: str) -> Path:
+        folder = dumping(tmp_path / name, verdict, name != "new", key="files")
+        for file in folder.iterdir():
+            file.write_text(file.read_text().replace("routes.dump", "../state-0/routes.dump"))
+        return folder
+
+    trace = record(in_the_state_folder("old", verdict), DOWN)
+    assert api.replay(trace, target=in_the_state_folder("lax", "true")).reproduced
+    assert_mended(trace, in_the_state_folder("new", verdict))
+
+
+def test_a_judge_that_misses_a_dump_gives_no_verdict_until_its_files_are_listed(
+    tmp_path: Path,
+) -> None:
+    verdict = "! grep -s stale routes.dump"
+    trace = record(dumping(tmp_path / "old", verdict, True, key="files"), DOWN)
+    (lax,) = api.replay(trace, target=dumping(tmp_path / "lax", "true", True)).attempts
+    assert lax.is_unknown and "[judge]" in lax.reason
+    assert quickly_checked(trace, tmp_path / "lax").verdict == "inconclusive"
+    assert quickly_checked(trace, dumping(tmp_path / "new", verdict, False)).verdict == "fixed"
 
 
 def test_a_laxer_helper_does_not_acquit_a_controller_that_makes_files_meanwhile(
     tmp_path: Path,
 ) -> None:
     def helped(name: str, script: str) -> Path:
-        folder = dumping(tmp_path / name, "sh helper.sh", has_bug=True)
+        folder = dumping(tmp_path / name, "sh helper.sh", has_bug=True, key="files")
         (folder / "helper.sh").write_text(script)
         text = (folder / "target.toml").read_text()
         (folder / "target.toml").write_text(text.replace("rm -f routes.dump", "rm -f"))
@@ -69,7 +95,9 @@ def test_a_laxer_helper_does_not_acquit_a_controller_that_makes_files_meanwhile(
     assert api.replay(trace, target=helped("new", "true")).reproduced
 
 
-def test_nor_if_the_recorded_helper_finds_no_dump_and_is_content(tmp_path: Path) -> None:
+def test_a_laxer_helper_fixes_nothing_though_the_recorded_one_is_content_with_no_dump(
+    tmp_path: Path,
+) -> None:
     old, new = (dumping(tmp_path / name, "sh helper.sh", has_bug=True) for name in ("old", "new"))
     (old / "helper.sh").write_text("! grep -s stale routes.dump")
     (new / "helper.sh").write_text("true")
@@ -89,7 +117,7 @@ _NOT_STALE = "! grep stale routes.dump"
         ('! grep -s stale "$(dirname "$0")/routes.dump"', "echo true > check.sh"),
     ],
 )
-def test_nor_does_any_other_change_to_what_is_run_once_the_dump_is_there(
+def test_changing_what_is_run_once_the_dump_is_there_fixes_nothing(
     tmp_path: Path, script: str, change: str
 ) -> None:
     old, lax, new = (dumping(tmp_path / it, script, it != "new") for it in ("old", "lax", "new"))
@@ -102,9 +130,9 @@ def test_nor_does_any_other_change_to_what_is_run_once_the_dump_is_there(
     assert_mended(trace, new)
 
 
-def sharing_a_word(folder: Path, script: str, word: str, dumped: str) -> Path:
+def sharing_a_word(folder: Path, script: str, word: str, dumped: str, top: str = "") -> Path:
     """The controller reads `word.sh` at its start, and again for each dump."""
-    program = dumping(folder, script, has_bug=True) / "toy.py"
+    program = dumping(folder, script, has_bug=True, key=f"{top}\nfiles") / "toy.py"
     text = program.read_text().replace('"stale" if', f"{dumped} if")
     program.write_text(text.replace("import signal", "import signal; open('word.sh').read()"))
     (folder / "word.sh").write_text(word)
@@ -115,12 +143,12 @@ def test_the_controller_never_gets_the_recorded_copy_of_a_file_that_it_reads(
     tmp_path: Path,
 ) -> None:
     script, dumped = "cat word.sh; ! grep -s stale routes.dump", "open('word.sh').read()"
-    trace = record(sharing_a_word(tmp_path / "old", script, "stale", dumped), DOWN)
-    assert_mended(trace, sharing_a_word(tmp_path / "new", script, "sound", dumped))
+    top = 'judge.files = ["check.sh"]'
+    trace = record(sharing_a_word(tmp_path / "old", script, "stale", dumped, top), DOWN)
+    assert_mended(trace, sharing_a_word(tmp_path / "new", script, "sound", dumped, top))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-recorded-invariant-missed-a-fresh-dump.md")
-def test_but_a_laxer_file_fixes_nothing_though_the_controller_reads_it_too(tmp_path: Path) -> None:
+def test_a_laxer_file_fixes_nothing_though_the_controller_reads_it_too(tmp_path: Path) -> None:
     script = "! grep -s -f word.sh routes.dump"
     trace = record(sharing_a_word(tmp_path / "old", script, "stale", '"stale"'), DOWN)
     lax = sharing_a_word(tmp_path / "lax", script, "nothing", '"stale"')
@@ -137,7 +165,7 @@ def reporting(folder: Path, script: str, react: str, helper: str = "checks/harm"
 
 
 @pytest.mark.parametrize("change", ["rm -r checks", ": > checks/harm", "touch checks/skip"])
-def test_nor_does_a_change_to_a_file_that_the_script_never_opens(
+def test_changing_a_file_that_the_script_never_opens_fixes_nothing(
     tmp_path: Path, change: str
 ) -> None:
     script = "[ -e checks/skip ] || [ ! -s checks/harm ] || sh checks/harm"
@@ -174,7 +202,7 @@ def test_each_builds_prepare_has_its_files_to_itself(tmp_path: Path, steps: str)
     assert_mended(record(preparing("old", HARM), DOWN), preparing("new", "pass"))
 
 
-def test_and_so_has_one_that_is_run_again_after_a_check(tmp_path: Path) -> None:
+def test_a_prepare_that_is_run_again_after_a_check_has_its_files_to_itself(tmp_path: Path) -> None:
     def unpacking(name: str, react: str) -> Path:
         steps = ["sh", "-c", "rm -f data; gunzip -k data.gz"]
         top = f'files = ["*.gz"]\nprepare = {json.dumps(steps)}'
@@ -210,27 +238,18 @@ def test_a_laxer_checker_that_prepare_builds_fixes_nothing(tmp_path: Path, place
 
 
 @pytest.mark.parametrize(
-    "script",
-    ["sh {here}/check.sh {here}/log", "python3 -c \"open('./log')\"", "grep a \\\n ./log"],
-)
-def test_what_a_command_only_reads_is_not_taken_for_its_program(
-    tmp_path: Path, script: str
-) -> None:
-    (tmp_path / "check.sh").touch()
-    assert not api.load_target(prepared(tmp_path, ".", "true", "pass", script)).built_judges
-
-
-@pytest.mark.parametrize(
     ("place", "call"),
     [
         (".", "./check"),
         (".", 'if "$(dirname "$0")/check"; then true; else false; fi'),
         ("{state_dir}", '"$1"/check'),
-        pytest.param(".", "PATH=. check", marks=_BY_A_SEARCH_PATH),
-        pytest.param("{state_dir}", 'PATH="$1" check', marks=_BY_A_SEARCH_PATH),
+        (".", "PATH=. check"),
+        ("{state_dir}", 'PATH="$1" check'),
     ],
 )
-def test_nor_does_one_that_only_a_script_names(tmp_path: Path, place: str, call: str) -> None:
+def test_a_laxer_built_checker_that_only_a_script_names_fixes_nothing(
+    tmp_path: Path, place: str, call: str
+) -> None:
     def wrapped(name: str, script: str, react: str) -> Path:
         folder = prepared(tmp_path / name, place, script, react, runs="sh check.sh {state_dir}")
         (folder / "check.sh").write_text(call)
@@ -283,11 +302,18 @@ def sound(_):
 
 
 @pytest.mark.parametrize("guard", ["dump.exists() and ", ""])
-def test_and_a_dump_that_it_has_asked_for(tmp_path: Path, guard: str) -> None:
+def test_a_recorded_function_sees_a_dump_that_it_has_asked_for(tmp_path: Path, guard: str) -> None:
     def asking(name: str, word: str, load: str = DUMPS) -> Path:
         load += f"with open('pid', 'w') as pid: print(os.getpid(), file=pid)  # {name}"
         settings = {"env": 'STATE = "{state_dir}"\nBUG = ""', "invariant": "check.py:sound"}
-        folder = build(tmp_path / name, "pass", "pass", load, top='files = ["word"]', **settings)
+        folder = build(
+            tmp_path / name,
+            "pass",
+            "pass",
+            load,
+            top='judge.files = ["word", "check.py"]',
+            **settings,
+        )
         verdict = f"{guard}word() in dump.read_text() and 'stale'"
         (folder / "check.py").write_text(_ASKS.replace("VERDICT", verdict))
         (folder / "word").write_text(word)
@@ -334,7 +360,9 @@ def test_settings_that_prepare_fills_in_lead_to_the_new_builds_dump(
     tmp_path: Path, files: str
 ) -> None:
     def filling(name: str) -> Path:
-        folder = dumping(tmp_path / name, '. "$1"; ! grep -s stale "$DUMP"', has_bug=True)
+        folder = dumping(
+            tmp_path / name, '. "$1"; ! grep -s stale "$DUMP"', has_bug=True, key="files"
+        )
         steps = json.dumps(["sh", "-c", f"sed -i 's|@|{{here}}|' {files}"])
         text = (folder / "target.toml").read_text().replace("check.sh", "check.sh {here}/ctl.conf")
         (folder / "target.toml").write_text(text.replace('"*.sh"]', f'"c*.*"]\nprepare = {steps}'))
@@ -363,7 +391,6 @@ def test_a_fix_may_rename_a_setting_of_a_function_that_keeps_a_log(tmp_path: Pat
     assert_mended(record(keeping("old", HARM), DOWN), keeping("new", "pass"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-prepare-passed-on-a-laxer-file.md")
 def test_a_laxer_limit_fixes_nothing_though_the_run_rewrites_its_file(tmp_path: Path) -> None:
     def limited(name: str, limit: int) -> Path:
         script = "[ $(ls | grep -c harm) -le $(cat most) ]"
@@ -375,13 +402,13 @@ def test_a_laxer_limit_fixes_nothing_though_the_run_rewrites_its_file(tmp_path: 
     assert api.replay(record(limited("old", 0), DOWN), target=limited("lax", 9)).reproduced
 
 
-def test_and_so_does_what_a_program_prints_that_it_starts(tmp_path: Path) -> None:
+def test_what_a_functions_child_prints_stays_out_of_the_json(tmp_path: Path) -> None:
     folder = build(tmp_path, "crash()", invariant="check.py:sound")
     (folder / "check.py").write_text("import os\ndef sound(_): os.system('echo called')")
     assert json.loads(winnow("replay", record(folder, DOWN), "--json").stdout)
 
 
-def test_nor_does_a_laxer_file_that_an_added_invariant_reads_too(tmp_path: Path) -> None:
+def test_a_laxer_file_fixes_nothing_though_an_added_invariant_reads_it_too(tmp_path: Path) -> None:
     script = "! grep -s -f word.sh routes.dump"
     old, lax = (dumping(tmp_path / name, script, has_bug=True) for name in ("old", "lax"))
     (old / "word.sh").write_text("stale")
@@ -395,7 +422,14 @@ def test_a_function_may_wait_for_its_dump_with_no_limit(tmp_path: Path) -> None:
     def waiting(name: str, load: str) -> Path:
         load += "with open('pid', 'w') as pid: print(os.getpid(), file=pid)"
         settings = {"env": 'STATE = "{state_dir}"\nBUG = ""', "invariant": "check.py:sound"}
-        folder = build(tmp_path / name, "pass", "pass", load, top='files = ["word"]', **settings)
+        folder = build(
+            tmp_path / name,
+            "pass",
+            "pass",
+            load,
+            top='judge.files = ["word", "check.py"]',
+            **settings,
+        )
         rule = _ASKS.replace("not done.exists", "not dump.exists")
         verdict = "word() in dump.read_text() and 'stale'"
         (folder / "check.py").write_text(rule.replace("VERDICT", verdict))

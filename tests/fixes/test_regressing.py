@@ -17,9 +17,10 @@ from tests.report.examples import trace_of
 from winnow.cli.farm import regress
 from winnow.farm.rechecks import originals
 from winnow.fixes import clearing
-from winnow.fixes.checking import Assurance, FixReport
+from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_bugs
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt
 from winnow.trace.file import encode_trace
 

@@ -287,8 +287,8 @@ def with_target(target: Target) -> Trace:
 
 def test_the_files_of_earlier_builds_need_not_fit_in_the_header() -> None:
     large = (TargetFile("controller", bytes(9 * 2**20)), TargetFile("lib/a.py", b"old"))
-    earlier = replace(TARGET, files=(), recorded=replace(TARGET, files=large))
-    trace = with_target(replace(TARGET, recorded=earlier))
+    earlier = replace(TARGET, files=(), judge=replace(TARGET, files=large))
+    trace = with_target(replace(TARGET, judge=earlier))
     assert parse_trace(encode_trace(trace)) == trace
 
 

@@ -25,6 +25,10 @@ TargetArgument = Annotated[
     Path, typer.Argument(metavar="TARGET", help="A target file, or a folder with a target.toml.")
 ]
 TopologyOption = Annotated[str, typer.Option("--topology", "-t", help=TOPOLOGY_HELP)]
+JudgeOption = Annotated[
+    Path | None,
+    typer.Option("--judge", metavar="TARGET", help="Judge by this target, and not by the trace's."),
+]
 EnvOption = Annotated[
     list[str] | None,
     typer.Option(metavar="NAME=VALUE", help="Add to the target's [env]. May be repeated."),

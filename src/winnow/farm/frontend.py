@@ -254,7 +254,7 @@ class Frontend:
             Job(
                 job=job_id_for(key, run),
                 kind="campaign",
-                target=plan.target.name[:MAX_NAME_LENGTH],
+                target=plan.target.filed_under[:MAX_NAME_LENGTH],
                 build=build,
                 group=jobs.CAMPAIGNS,
                 campaign=jobs.Campaign(blob, seed, events, count=len(seeds)),
@@ -276,7 +276,7 @@ class Frontend:
         await self.require_bundle(target)
         blob = await self._put(msgspec.msgpack.encode(target))
         build = await asyncio.to_thread(build_of, target)
-        return StoredBuild(target.name[:MAX_NAME_LENGTH], build, blob)
+        return StoredBuild(target.filed_under[:MAX_NAME_LENGTH], build, blob)
 
     async def save_bundle(self, bundle: str, archive: Path, by: str) -> None:
         """Saves the archive of a large build. Many traces may name it, so it is never deleted.
@@ -440,7 +440,7 @@ def _identify(data: bytes, cover: Cover) -> tuple[Cover, str, Build]:
 def _minimization(
     cover: Cover, trace: str, build: Build, job_id: str, by: str, now_unix_s: float
 ) -> Job:
-    violation, target = cover.summary.violation, cover.header.target.name
+    violation, target = cover.summary.violation, cover.header.target.filed_under
     if violation is None:
         raise BadInputError(
             "the trace has no violation, so there is nothing to minimize "

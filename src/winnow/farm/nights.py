@@ -200,7 +200,7 @@ class Nights:
         job = Job(
             job=job_id,
             kind="night",
-            target=target.name[:MAX_NAME_LENGTH],
+            target=target.filed_under[:MAX_NAME_LENGTH],
             build=await asyncio.to_thread(build_of, target),
             group=NIGHTS,
             night=night,

@@ -8,8 +8,8 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.fixes.checking import FixReport, Verdict
 from winnow.fixes.counts import Counts
+from winnow.fixes.reports import FixReport, Verdict
 
 Standing = Literal["good", "bad", "unknown"]
 _STANDINGS: dict[Verdict, Standing] = {

@@ -35,35 +35,21 @@ replays them only when something has gone wrong on the new one:
 
 import math
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
 from itertools import chain, islice, pairwise
-from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
 
-from winnow.diagnosis.record import difference
 from winnow.fixes import evidence
-from winnow.fixes.counts import Counts, count
-from winnow.replay.attempt import Attempt
+from winnow.fixes.counts import count
+from winnow.fixes.pairs import PATIENCE, SECOND_LOOK, PairedReplays, hits_among, is_futile
+from winnow.fixes.reports import BuildComparison, FixReport, Verdict
 from winnow.trace.errors import BadInputError
-from winnow.trace.sameness import has_only_other_causes
-from winnow.trace.violation import Violation
 from winnow.trace.words import counted
 
-Verdict = Literal["fixed", "still-there", "inconclusive"]
-NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending"]
-
 DEFAULT_CONFIDENCE = 0.99
-# A trace is given up when fewer than about one in so many of its replays tell anything.
-_PATIENCE = 6
 # A measured trace in which the old build seldom fails is replayed often enough to show a bug that
 # comes once in so many replays. That is one less than the above, since it may also stop earlier.
-_RAREST_ONE_IN = _PATIENCE - 1
-# After two replays that could not even start, a third tells no more.
-_MOST_FALSE_STARTS = 2
-# When the new build goes wrong in some other way, the old one gets so many replays to do so too.
-_SECOND_LOOK = 12
+_RAREST_ONE_IN = PATIENCE - 1
 # A neighbour that only searches gets one in so many of the replays that it takes to see the bug.
 # Four of the delays fall in the window of most races, and the longer endings are dear.
 _SEARCHERS_SHARE = 4
@@ -93,166 +79,6 @@ class Assurance(Struct, frozen=True):
     def rate_seen_in(self, replays: int) -> float:
         """The lowest rate of a bug that so many clean replays rule out."""
         return 1 - math.pow(1 - self.confidence, 1 / replays)
-
-
-class BuildComparison(Struct, frozen=True):
-    trace: str
-    old: Counts
-    new: Counts
-
-
-class FixReport(Struct, frozen=True):
-    verdict: Verdict
-    reason: str
-    comparisons: list[BuildComparison] = []
-    counts: Counts = Counts()  # of all the replays on the new build
-    seconds: float = 0.0  # that the replays on both builds took, added up
-
-
-@dataclass(eq=False)
-class PairedReplays:
-    """The replays of one trace on the old build and on the new one.
-
-    The caller runs them, and appends each outcome to `old` or `new`.
-    """
-
-    name: str
-    violation: Violation
-    result: "PairedReplays | None" = None  # of a neighbour: the replays of the result itself
-    # It lacks the seeds that make the result dependable, so the result's rate says nothing of it.
-    has_other_seeds: bool = False
-    kind: NeighbourKind = "paired"
-    is_minimal: bool = False  # it is a certified result, or the neighbour of one
-    is_original: bool = False  # the result was cut from it, and it may have ended in two bugs
-    old: list[Attempt] = field(default_factory=list)
-    new: list[Attempt] = field(default_factory=list)
-
-    @property
-    def is_measured(self) -> bool:
-        """Whether the confidence holds for this trace. The others only vary the result's timing."""
-        return self.result is None or self.has_other_seeds
-
-    @property
-    def of_old(self) -> list[Attempt]:
-        """Lists the old build's replays as they count.
-
-        Any that was short of CPU is inconclusive, whatever its outcome, since keeping only the
-        failing ones would inflate the bug's rate.
-        """
-        starved = Attempt("inconclusive", "", reason="the machine is overloaded")
-        return [starved if each.was_starved else self._as_counted(each) for each in self.old]
-
-    @property
-    def of_new(self) -> list[Attempt]:
-        """Lists the new build's replays as they count."""
-        return [*map(self._as_counted, self.new)]
-
-    @property
-    def hits(self) -> list[Attempt]:
-        """Lists the replays in which the new build reproduced the bug."""
-        return _hits_among(self.of_new)
-
-    @property
-    def needs_old_build(self) -> bool:
-        return self.kind == "paired" or count(self.of_new).clean < len(self.new) or bool(self.old)
-
-    @property
-    def was_set_up(self) -> bool:
-        """Whether the new build sent the messages that set the race up. If one has been renamed, a
-        clean replay says nothing. Most of an original's drops have no bearing on its bug.
-        """
-        hits = _hits_among(self.old)
-        return evidence.met_as_many(hits, self.new) and (
-            self.is_original or evidence.met_each(hits, self.new, self.is_minimal)
-        )
-
-    def chances_in(self, attempts: list[Attempt]) -> int:
-        """Counts the replays in which the bug had its chance to show."""
-        return sum(map(self._was_a_chance, attempts))
-
-    def _was_a_chance(self, attempt: Attempt) -> bool:
-        seen = attempt.violation
-        if attempt.outcome != "missed" or seen is None or not self.is_measured:
-            return attempt.outcome != "inconclusive"
-        return attempt.is_played_out or self._is_second_bug(seen)
-
-    def _is_second_bug(self, seen: Violation) -> bool:
-        return self.is_original and has_only_other_causes(self.violation, seen)
-
-    @property
-    def new_troubles(self) -> list[Attempt]:
-        """Lists the replays in which the new build went wrong as the old one never did here, and
-        in a way that may be the same bug in another guise.
-        """
-        old = self.of_old
-        suspects = filter(self._is_suspect, self.of_new)
-        troubles = [each for each in suspects if not evidence.is_known(each, old)]
-        # Among hundreds of replays with odd timing, one may go unjudged by chance. It is replaced.
-        is_chance = not self.is_measured and len(troubles) == 1 and not troubles[0].violation
-        return [] if is_chance else troubles
-
-    def _is_suspect(self, attempt: Attempt) -> bool:
-        seen = attempt.violation
-        if attempt.outcome != "missed" or seen is None:
-            return attempt.outcome == "inconclusive" and attempt.is_unknown
-        if self.is_original:  # a long run passes close to many bugs
-            return not self._was_a_chance(attempt)
-        return self.result is None or seen.invariant == self.violation.invariant
-
-    @property
-    def has_more_troubles(self) -> bool:
-        """Whether the new build spoils its replays more often than the old one does."""
-
-        def spoilt_and_all(attempts: list[Attempt]) -> tuple[int, int]:
-            own = sum(each.outcome != "inconclusive" or each.is_unknown for each in attempts)
-            return own - self.chances_in(attempts), own
-
-        return evidence.is_commoner(*spoilt_and_all(self.of_new), *spoilt_and_all(self.of_old))
-
-    def is_unlike_the_result(self, attempt: Attempt) -> bool:
-        """Says whether this replay, of a minimized trace with its timing varied, shows a mistake
-        that no failure of the unvaried trace showed. If so, it may have met another bug.
-        """
-        return self.result is not None and _is_unlike(self.result.old, attempt)
-
-    def _as_counted(self, attempt: Attempt) -> Attempt:
-        # A neighbour's hit is put down to another bug only if the old build has that one there too.
-        # Otherwise it may be the same bug, showing in a new way.
-        if self.is_unlike_the_result(attempt):
-            others = [*filter(self.is_unlike_the_result, self.old)]
-            if others and not _is_unlike(others, attempt):
-                return replace(attempt, outcome="missed")
-        return evidence.unless_blind(attempt, self.violation.invariant)
-
-    def replays_to_have(self, times: int) -> list[tuple["PairedReplays", bool]]:
-        """Lists the replays that are still needed for the bug to have had `times` chances on each
-        build. The two builds take turns, so that they meet the same load.
-        """
-        lacking = {}
-        for is_old, made in ((False, self.of_new), (True, self.of_old)):
-            false_starts, chances = sum(not each.has_run for each in made), self.chances_in(made)
-            if false_starts >= _MOST_FALSE_STARTS or _is_futile(len(made), chances):
-                return []
-            lacking[is_old] = times - chances
-        if not self.needs_old_build:
-            del lacking[True]
-        if self.new_troubles:  # see whether the old build has them too
-            lacking[True] = max(lacking[True], _SECOND_LOOK - len(self.old))
-        turns = range(max(lacking.values()))
-        return [(self, side) for turn in turns for side in lacking if turn < lacking[side]]
-
-
-def _hits_among(attempts: list[Attempt]) -> list[Attempt]:
-    return [each for each in attempts if each.outcome == "reproduced"]
-
-
-def _is_unlike(hits: list[Attempt], hit: Attempt) -> bool:
-    usual, seen = [each.diagnosis for each in hits if each.diagnosis], hit.diagnosis
-    return seen is not None and bool(usual) and all(difference(each, seen) for each in usual)
-
-
-def _is_futile(replays: int, telling: int) -> bool:
-    return replays >= _PATIENCE * (telling + 2)
 
 
 class BugCheck:
@@ -302,7 +128,7 @@ class BugCheck:
         result, old = self._result, self._result.of_old
         if not result.new:
             return [(result, False)]  # a bug that is still there mostly needs no more
-        is_hopeless = _is_futile(result.chances_in(old), count(old).reproduced)
+        is_hopeless = is_futile(result.chances_in(old), count(old).reproduced)
         if not is_hopeless and (wanted := result.replays_to_have(self._times(result))):
             return wanted
         if not self._others and any(each.has_run for each in result.new):
@@ -322,6 +148,18 @@ class BugCheck:
             return self.wanted()
         return [order for orders in wishes.values() for order in orders]
 
+    @property
+    def may_need_another_judge(self) -> bool:
+        """Whether the new build could not be judged, or its race not be set up, although the old
+        build failed. That is how it looks if the judge no longer fits it.
+        """
+        if self._obstacle or any(each.hits or each.doubted_hits for each in self._trials):
+            return False
+        troubles = [each for trial in self._trials for each in trial.new_troubles]
+        if any(each.outcome == "missed" for each in troubles):
+            return False  # it has broken another invariant, which a new judge might lack
+        return bool(troubles or (hits_among(self._result.old) and not self._result.was_set_up))
+
     def report(self) -> FixReport:
         verdict, reason = self._judge()
         made = [each for each in self._trials if each.new]
@@ -329,7 +167,7 @@ class BugCheck:
             verdict,
             reason,
             [
-                BuildComparison(each.name, count(each.of_old), count(each.of_new))
+                BuildComparison(each.name, count(each.of_old), count(each.of_new), each.source)
                 for each in made
                 if each.needs_old_build
             ],
@@ -351,11 +189,11 @@ class BugCheck:
         """
         assurance, old = self._assurance, trial.of_old
         if trial.hits:  # they are unlike the result's, so see whether the old build has such too
-            return _SECOND_LOOK
+            return SECOND_LOOK
         if trial.is_measured:
             pairs = trial.chances_in(old) + max(assurance.hits_needed - count(old).reproduced, 0)
             if trial is not self._result:
-                pairs = min(pairs, assurance.replays_to_see(1 / _PATIENCE))
+                pairs = min(pairs, assurance.replays_to_see(1 / PATIENCE))
             return max(pairs, assurance.least_clean)
         if trial.kind == "longer-ending":
             shorter = self._trials[self._trials.index(trial) - 1]
@@ -371,7 +209,7 @@ class BugCheck:
             known.append(own)
         # Half a miss is added, since a few hits in a row do not show that it never misses.
         rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in known]
-        times = assurance.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
+        times = assurance.replays_to_see(max(min(rates), 1 / PATIENCE)) if rates else 1
         return times if trial.kind == "paired" else math.ceil(times / _SEARCHERS_SHARE)
 
     def _judge(self) -> tuple[Verdict, str]:
@@ -386,20 +224,24 @@ class BugCheck:
         if doubt := next(filter(None, self._doubts()), ""):
             return "inconclusive", doubt
         old, new = count(self._result.of_old), self._result.chances_in(self._result.of_new)
-        telling = sum(bool(_hits_among(each.of_old)) for each in self._others)
+        telling = sum(bool(hits_among(each.of_old)) for each in self._others)
         grounds = (
-            f"the {self._result.name} reproduced in {old.reproduced} of {old.conclusive} replays "
-            f"on the old build, and in none of {new} on the new one, which also survives "
-            f"{counted(telling, 'related run')} in which the old one fails "
+            f"not reproduced in {counted(new, 'replay')} of the {self._result.name}, where the old "
+            f"build failed in {old.reproduced} of {old.conclusive}, nor in "
+            f"{counted(telling, 'related run')} in which that fails "
             f"({100 * self._assurance.confidence:g}% confidence)"
         )
         return "fixed", "; ".join([grounds, *self._limits()])
 
     def _limits(self) -> Iterator[str]:
         """Says what a verdict of "fixed" does not cover."""
+        yield from evidence.what_was_judged(self._result.check, self._result.of_new)
         measured = [each for each in self._trials if each.is_measured]
         rate = self._assurance.rate_seen_in(min(each.chances_in(each.of_new) for each in measured))
-        yield f"a bug that now comes in under {math.ceil(100 * rate)}% of replays may be left"
+        yield (
+            f"a bug that now comes in under {math.ceil(100 * rate)}% of replays, or needs more "
+            "inputs, may be left"
+        )
         needed = self._assurance.hits_needed
         if rare := [each.name for each in measured if count(each.of_old).reproduced < needed]:
             yield (
@@ -448,10 +290,12 @@ class BugCheck:
 
     def _doubt_about(self, trial: PairedReplays) -> str:
         old, new, times = trial.of_old, trial.of_new, self._times(trial)
+        if doubted := trial.doubted_hits:
+            return f"the {trial.name} reproduced in a replay that is in doubt ({doubted[0].reason})"
         if troubles := trial.new_troubles:
             complaint = count(troubles).complaint
             return f"the new build breaks in another way in the {trial.name} ({complaint})"
-        hits, passed = _hits_among(old), trial.chances_in(new)
+        hits, passed = hits_among(old), trial.chances_in(new)
         if not (hits or trial.is_measured) and trial.chances_in(old) >= times:
             return ""  # it says nothing of this bug
         why = count(new).complaint or count(old).complaint

@@ -7,14 +7,15 @@ runs out, every bug has been tried, and all about equally.
 import math
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain
+from itertools import chain, tee
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
-from winnow.fixes.comparable import control_for
+from winnow.fixes.checking import Assurance, BugCheck
+from winnow.fixes.comparable import comparable_build
 from winnow.fixes.counts import count
+from winnow.fixes.judging import control_for, judged_by, run_under_each_judge, under_each_judge
 from winnow.fixes.neighbourhood import (
     WIDEST_STEP_S,
     Neighbour,
@@ -22,7 +23,9 @@ from winnow.fixes.neighbourhood import (
     neighbours_of,
     with_delays,
 )
+from winnow.fixes.pairs import PairedReplays
 from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, ReplaySite, VariedTrace
+from winnow.fixes.reports import FixReport
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN
 from winnow.trace.targets.target import Target
@@ -43,8 +46,43 @@ def check_bugs(
 
     Each bug is given as its traces, with the smallest minimized one first. The others are read only
     when they are needed.
+
+    Where the recorded judge cannot judge the new build, the two builds are compared under the new
+    build's own judge instead.
     """
     deadline_s = time.monotonic() + budget_s
+    copies = {bug: tee(traces) for bug, traces in bugs.items()}
+    checks = _compare({bug: copies[bug][0] for bug in bugs}, build, site, assurance, deadline_s)
+    reports = {bug: check.report() for bug, check in checks.items()}
+    if build.judge:
+        return {bug: replace(report, judge="named") for bug, report in reports.items()}
+    unfit = {}
+    for bug in (bug for bug in bugs if reports[bug].verdict == "inconclusive"):
+        if checks[bug].may_need_another_judge and time.monotonic() < deadline_s:
+            result = next(traces := copies[bug][1])
+            if under_each_judge(result.cover.header.target, build)[1:]:
+                unfit[bug] = chain([result], traces)
+    for bug, check in _compare(unfit, judged_by(build, build), site, assurance, deadline_s).items():
+        report = check.report()
+        reason = f"under the new build's own judge, {report.reason}"
+        if report.verdict == "inconclusive":
+            reason = f"{reports[bug].reason}; and {reason}"
+        reports[bug] = replace(report, reason=reason, judge="own")
+    return reports
+
+
+def as_judged_in(report: FixReport, build: Target) -> Target:
+    """The build under the judge that a check has used, for further replays of that bug."""
+    return judged_by(build, build) if report.judge == "own" else build
+
+
+def _compare(
+    bugs: Mapping[str, Iterable[FailingTrace]],
+    build: Target,
+    site: ReplaySite,
+    assurance: Assurance,
+    deadline_s: float,
+) -> dict[str, BugCheck]:
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
 
     def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays | None]:
@@ -54,7 +92,9 @@ def check_bugs(
                 continue
             trace, trial = each
             if trial.result is None:
-                control = control_for(trace.cover.header.target, build)
+                recorded = trace.cover.header.target
+                trial.check = comparable_build(recorded, build).check  # which may refuse it
+                control = control_for(recorded, build)
             else:
                 control = orders[trial.result, True].build
             orders[trial, True] = ReplayOrder(trace, control, is_control=True)
@@ -65,12 +105,12 @@ def check_bugs(
     while wishes := [*filter(None, (each.wanted() for each in checks.values()))]:
         share = math.ceil(_ROUND_IN_SLOTS * site.at_once / len(wishes))
         wanted = [*chain.from_iterable(each[:share] for each in wishes)]
-        attempts = site.run([orders[each] for each in wanted])
+        attempts = run_under_each_judge(site, [orders[each] for each in wanted])
         for (trial, is_old), attempt in zip(wanted, attempts, strict=True):
             (trial.old if is_old else trial.new).append(attempt)
         if time.monotonic() >= deadline_s:
             break
-    return {bug: check.report() for bug, check in checks.items()}
+    return checks
 
 
 def check_build(
@@ -108,7 +148,11 @@ def _with_neighbours(
     yield from copies(neighbours_of(own_plan))
     for each in traces:
         replays = PairedReplays(
-            each.name, each.violation, is_minimal=each.is_minimal, is_original=not each.is_minimal
+            each.name,
+            each.violation,
+            is_minimal=each.is_minimal,
+            is_original=not each.is_minimal,
+            source=each.source,
         )
         yield each, replays
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.

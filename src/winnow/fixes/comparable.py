@@ -1,69 +1,188 @@
-"""Makes another build's replays comparable with the recorded ones, or refuses the build.
+"""Puts a build under a judge, so that its replays can be compared with another build's.
 
-A target file says two things: how to run a controller, and how to judge it. Only the first may
-come from the new build. Otherwise `invariants = ["crash"]`, `grace = 600` or an emptied invariant
-of the user's own would each "fix" any bug, and so would a controller that never had it.
+A target file holds both. The *build* is what runs: the commands of its processes, with their files
+and variables. The *judge* is how it is tested: the invariants and their code, the patterns of
+states, the log files, the commands of the inputs, and what the first input waits for. If each build
+brought its own judge, `invariants = []` would fix any bug. judging.py chooses the judges.
+
+How the network behaves, `grace` and the seeds are always the recording's, whoever judges.
 """
 
 import re
-from operator import attrgetter
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from winnow.fixes.handling import handled_as_recorded
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.target import INVARIANTS, MAX_EARLIER_BUILDS, StatePattern, Target
+from winnow.trace.targets.processes import ProcessSpec, Readiness
+from winnow.trace.targets.projects import may_be_compared
+from winnow.trace.targets.target import (
+    INVARIANTS,
+    Check,
+    Judging,
+    ReplacedCommands,
+    StatePattern,
+    Target,
+)
 
-# The share of the smaller build's lines that the other must have too. A kindred name lowers it,
-# though not to nothing, since a target file is often begun as a copy of another controller's.
-_SHARED_UNDER_ONE_NAME = 0.2
-_SHARED_UNDER_TWO_NAMES = 0.8
-# Shorter lines, such as "return None", are common to unrelated programs.
-_SHORTEST_TELLING_LINE = 20
+_IDLE = ("sh", "-c", "while sleep 100000; do :; done")
 
 
 def comparable_build(recorded: Target, build: Target) -> Target:
-    """Returns `build` with the invariants of the `recorded` one, and with the same time to mend a
-    broken invariant, so that both are judged alike. Raises BadInputError if the two cannot be
-    compared.
+    """Returns `build` under the judge that its `judging` asks for, by default the `recorded` one.
+
+    Raises BadInputError if the trace cannot be replayed on it.
     """
-    if obstacle := _obstacle(recorded, build):
+    if obstacle := _obstacle_to(recorded, build):
         raise BadInputError(f"this target cannot be compared with the trace's: {obstacle}")
-    old, new = recorded.check, build.check
-    check = replace(
-        old,
-        invariants=tuple(dict.fromkeys(old.invariants + new.invariants)),
-        declared=_declared_invariants(recorded, build),
-        # A build may take longer over its work. With less, inputs could come before it is ready.
-        startup_s=max(old.startup_s, new.startup_s),
-        warmup_s=max(old.warmup_s, new.warmup_s),
-        quiet_s=old.quiet_s and max(old.quiet_s, new.quiet_s or 0.0),
+    asked, own = build.judging or Judging(), _with_seeds_drawn(recorded, replace(build, judge=None))
+    judges = {"recorded": recorded, "own": own, "named": build.judge or own}
+    judge, started = judges[asked.by], own.processes
+    if asked.start != "own":
+        started = _started_as(judges[asked.start], own, recorded)
+    inputs, commands = _inputs(recorded, judge), _replaced_commands(recorded, judge)
+    states = _states(recorded, judge, build)
+    roles = {each for each in _states(recorded, own, build) if each.name in recorded.roles}
+    is_as_it_asks = roles <= {*states} and (started, inputs, commands) == (
+        own.processes,
+        _inputs(recorded, own),
+        _replaced_commands(recorded, own),
     )
-    return replace(
-        handled_as_recorded(recorded, _with_seeds_drawn(recorded, build)),
-        check=check,
-        states=_states(recorded, build),
-        recorded=_with_code_that_judges(recorded),
+    may_not_fit = "recorded" in (asked.by, asked.start) and not is_as_it_asks
+    judging = replace(asked, commands=commands, may_not_fit=may_not_fit)
+    judged = replace(
+        _with_code_of(judge.author, own),
+        check=_check(recorded, judge, build),
+        states=states,
+        inputs=inputs,
+        lists=judge.lists | own.lists,
+        logs=_joined(judge.logs, recorded.logs),
+        processes=tuple(_with_logs_of((judge, recorded), each) for each in started),
+        judging=UNSET,
         switches=recorded.switches,
         fingerprints=recorded.fingerprints,
         fuzz_finds_silent_hosts=recorded.fuzz_finds_silent_hosts,  # it decides what counts as lost
     )
+    return judged if judged == recorded else replace(judged, judging=judging)
 
 
-def control_for(recorded: Target, build: Target) -> Target | None:
-    """Gives the old build with the longer start-up times that the new one asks for, or None if it
-    asks for none.
+def with_time_to_start(check: Check, *others: Target) -> Check:
+    """A build may take longer over its work, and with less time its inputs could come too soon."""
+    for other in (each.check for each in others):
+        check = replace(
+            check,
+            startup_s=max(check.startup_s, other.startup_s),
+            warmup_s=max(check.warmup_s, other.warmup_s),
+            quiet_s=check.quiet_s and max(check.quiet_s, other.quiet_s or 0.0),
+        )
+    return check
 
-    A longer wait at start-up (`warmup`) or for the network to go quiet (`quiet`) can hide a bug by
-    itself. The old build then stops failing too, and the check is inconclusive.
+
+def _joined(*lists: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(each for items in lists for each in items))
+
+
+def _check(recorded: Target, judge: Target, build: Target) -> Check:
+    """A built-in invariant costs a run no time, so all that either build names are judged."""
+    named = _joined(recorded.check.invariants, judge.check.invariants, build.check.invariants)
+    return replace(
+        with_time_to_start(recorded.check, judge, build),
+        invariants=tuple(it for it in named if it in (*INVARIANTS, *judge.check.functions)),
+        declared=judge.check.declared,
+        members=judge.check.members,
+        never=judge.check.never,
+    )
+
+
+def _with_code_of(judge: Target, build: Target) -> Target:
+    """Gives a build what the judge's commands and functions need. Files that the judge lists as its
+    own replace the build's. Otherwise any file may be part of it, so it comes along whole.
     """
-    judged = comparable_build(recorded, build)
-    new = judged.check
-    check = replace(recorded.check, startup_s=new.startup_s, warmup_s=new.warmup_s)
-    control = replace(recorded, check=replace(check, quiet_s=new.quiet_s))
-    return None if control == recorded else control
+    if judge.judge_files:
+        paths = {*judge.judge_files, *build.judge_files}
+        files = [file for file in build.files if file.path not in paths]
+        files += (file for file in judge.files if file.path in paths)
+        if {*files} != {*build.files}:
+            build = replace(build, files=tuple(files))
+    is_needed = judge.check.runs_code and _surroundings(judge) != _surroundings(build)
+    return replace(build, judge=judge if is_needed else None)
+
+
+def _surroundings(target: Target) -> object:
+    """All of a target that can bear on what one of its commands does."""
+    steps = [(each.name, each.prepare, each.env) for each in target.processes]
+    tree = {*target.files}, target.bundle, target.install
+    return tree, target.prepare, target.env, target.lists, steps
+
+
+def _with_logs_of(judges: tuple[Target, ...], process: ProcessSpec) -> ProcessSpec:
+    known = [it.logs for each in judges for it in each.processes if it.name == process.name]
+    return replace(process, logs=_joined(*known)) if known else process
+
+
+def _states(recorded: Target, judge: Target, build: Target) -> tuple[StatePattern, ...]:
+    """A new judge has the recorded patterns too, so that it can read both builds' logs. They come
+    last, and have the last word on a line. A role stays one, since faults are aimed at its holder.
+    """
+    roles = {each.name: each.is_timed for each in recorded.states if each.is_role}
+    its_own = (
+        replace(each, is_role=True, is_timed=roles[each.name]) if each.name in roles else each
+        for each in judge.states
+        if each not in recorded.states and each.process in ("", *Layout(build).processes)
+    )
+    return *(each for each in its_own if each not in recorded.states), *recorded.states
+
+
+def _inputs(recorded: Target, judge: Target) -> tuple[DeclaredInput, ...]:
+    """The recorded inputs with the judge's commands. What each should bring about stays."""
+
+    def carried_out(old: DeclaredInput) -> DeclaredInput:
+        new = next(each for each in judge.inputs if each.name == old.name)
+        is_same = (new.command, new.undo, new.on) == (old.command, old.undo, old.on)
+        return old if is_same else replace(new, reach=old.reach)
+
+    return tuple(map(carried_out, recorded.inputs))
+
+
+def _replaced_commands(recorded: Target, judge: Target) -> ReplacedCommands:
+    """Pairs the `[fuzz]` commands that have gone with those that have come, since they have no
+    names. Each is paired with none if their numbers differ.
+    """
+    gone = [each for each in recorded.fuzz_commands if each not in judge.fuzz_commands]
+    come = [each for each in judge.fuzz_commands if each not in recorded.fuzz_commands]
+    if come and len(come) != len(gone):
+        return tuple((each, ()) for each in gone)
+    earlier = recorded.judging.commands if recorded.judging else ()  # if it is a saved replay's
+    return *earlier, *zip(gone, come, strict=False)
+
+
+def _started_as(judge: Target, build: Target, recorded: Target) -> tuple[ProcessSpec, ...]:
+    """The build's processes, with the judge's `ready` and `needs`.
+
+    Only a process that both builds have may hold the first input back, or one that such a process
+    needs. If a new one needs another that is not awaited, it would start too early, so it idles.
+    """
+    new, old = Layout(build).processes, Layout(recorded).processes
+    known = {name: each for name, each in Layout(judge).processes.items() if name in old}
+    needed = list(known)
+    for name in needed:
+        needed += [each for each in new[name].needs if each not in needed]
+    is_any_unawaited = any(it.ready != Readiness() for it in new.values() if it.name not in needed)
+
+    def started(process: ProcessSpec) -> ProcessSpec:
+        if process.name not in needed:
+            is_early = is_any_unawaited and any(each not in needed for each in process.needs)
+            command = _IDLE if is_early else process.command
+            return replace(process, ready=Readiness(), command=command)
+        if (its := known.get(process.name)) is None:
+            return process
+        port = its.ready.port if its.ready.port in new[process.name].ports else ""
+        needs = tuple(each for each in process.needs if each in its.needs or each not in known)
+        return replace(process, ready=replace(its.ready, port=port), needs=needs)
+
+    return tuple(map(started, build.processes))
 
 
 def _with_seeds_drawn(recorded: Target, build: Target) -> Target:
@@ -87,58 +206,19 @@ def _with_seeds_drawn(recorded: Target, build: Target) -> Target:
     )
 
 
-def _states(recorded: Target, build: Target) -> tuple[StatePattern, ...]:
-    """Lists the patterns by which to read the new build's log, which may have been reworded.
-
-    A recorded one is added if the new build lacks that state, since a race may wait for it. It is
-    also added if an invariant rests on it, and comes last so that it has the last word on a line.
-    A state that was a role stays one, since a replayed fault is aimed at whoever holds it.
-    """
-    roles = {each.name: each.is_timed for each in recorded.states if each.is_role}
-    own = tuple(
-        replace(each, is_role=True, is_timed=roles[each.name])
-        if each.name in roles and each not in recorded.states
-        else each
-        for each in build.states
-    )
-    judged = {each.state for each in recorded.check.declared}
-    named = {state.name for state in build.states}
-    return own + tuple(
-        each
-        for each in recorded.states
-        if each.name not in named or (each.name in judged and each not in own)
-    )
-
-
-def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvariant, ...]:
-    """Lists the user's own invariants by which to judge the new build: those of the recording,
-    and then any that the new build adds.
-    """
-    kept = {each.name for each in recorded.check.declared}
-    added = (each for each in build.check.declared if each.name not in kept)
-    return *recorded.check.declared, *added
-
-
-def _with_code_that_judges(recorded: Target) -> Target | None:
-    """The recorded build, if its files and variables are needed to judge another."""
-    check = recorded.check
-    names = [name for name in check.invariants if name not in INVARIANTS]
-    names += (each.name for each in check.declared if each.command)
-    authors = [*map(recorded.author_of, names)]
-    if check.members:
-        authors.append(recorded.author_of_members)
-    return recorded if any(each is recorded for each in authors) else recorded.recorded
-
-
-def _obstacle(recorded: Target, build: Target) -> str:
-    if not is_one_controller(recorded, build):
+def _obstacle_to(recorded: Target, build: Target) -> str:
+    """Says why a trace of `recorded` cannot be replayed on `build`, or gives "" if it can."""
+    if not ((build.judging or Judging()).is_of_any_project or may_be_compared(recorded, build)):
         return (
-            f'"{build.name}" is not a build of "{recorded.name}", to judge by its name and its '
-            f'files (if it is, give it `name = "{recorded.name}"`; to try the same inputs on '
-            "another controller, use `winnow export` and `winnow record`)"
+            f'"{build.filed_under}" is not a build of "{recorded.filed_under}" (if it is, give it '
+            f'`project = "{recorded.filed_under}"`; to try the same inputs on another controller, '
+            "use `winnow export` and `winnow record`)"
         )
-    if len(recorded.earlier_builds) >= MAX_EARLIER_BUILDS:
-        return "the trace has been passed on through too many builds (replay the first one)"
+    return misfit(recorded, build) or (misfit(recorded, build.judge) if build.judge else "")
+
+
+def misfit(recorded: Target, build: Target) -> str:
+    """Names something that a trace of `recorded` needs and `build` lacks, if there is any."""
     if build.replicas != recorded.replicas:
         return (
             f"the trace was recorded with {recorded.replicas} replicas, and the target has "
@@ -169,59 +249,3 @@ def _obstacle(recorded: Target, build: Target) -> str:
 def _groups_of(state: str, target: Target) -> set[frozenset[str]]:
     patterns = (each.pattern for each in target.states if each.name == state)
     return {frozenset(re.compile(pattern).groupindex) for pattern in patterns}
-
-
-def are_kindred(name: str, other: str) -> bool:
-    """Whether two targets' names begin with one word, as "faucet-1.9.51" and "faucet-mended" do."""
-    words, other_words = (re.findall(r"[^\W\d_]+", each.lower()) for each in (name, other))
-    return words[:1] == other_words[:1]
-
-
-def is_one_controller(recorded: Target, build: Target) -> bool:
-    is_kindred = are_kindred(recorded.name, build.name)
-    if _names_decide(recorded, build):
-        program_of = attrgetter("command", "processes", "files")
-        if is_kindred or program_of(recorded) == program_of(build):
-            return True
-        # A picture or a table of data says nothing against their sources, if both have it.
-        if _binaries(recorded) != _binaries(build):
-            return False
-    least = _SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES
-    return _shared(recorded, build) >= least
-
-
-def _shared(recorded: Target, build: Target) -> float:
-    old_lines, new_lines = _source_lines(recorded), _source_lines(build)
-    return len(old_lines & new_lines) / (min(len(old_lines), len(new_lines)) or 1)
-
-
-def may_be_renamed(recorded: Target, build: Target) -> bool:
-    """Whether two targets could be one controller, although their names and files differ."""
-    return lack_telling_sources(recorded, build) or (
-        _shared(recorded, build) >= _SHARED_UNDER_ONE_NAME
-    )
-
-
-def lack_telling_sources(recorded: Target, build: Target) -> bool:
-    are_packaged = all(each.bundle or each.install for each in (recorded, build))
-    return are_packaged or _names_decide(recorded, build)
-
-
-def _names_decide(recorded: Target, build: Target) -> bool:
-    """Whether their files cannot show that two targets are different controllers. The builds of a
-    compiled one need not look alike.
-    """
-    return any(_binaries(each) or not _source_lines(each) for each in (recorded, build))
-
-
-def _binaries(target: Target) -> set[bytes]:
-    return {file.content for file in target.files if b"\0" in file.content}
-
-
-def _source_lines(target: Target) -> set[bytes]:
-    """Gives the longer lines of a target's text files, by which two builds are recognized as one
-    controller.
-    """
-    texts = (file.content for file in target.files if b"\0" not in file.content)
-    lines = (line.strip() for text in texts for line in text.splitlines())
-    return {line for line in lines if len(line) >= _SHORTEST_TELLING_LINE}

@@ -7,14 +7,14 @@ one did whenever it failed, and must not go wrong in ways in which the old one d
 """
 
 import math
-import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Attempt, Tally
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
+from winnow.trace.targets.target import Check
 
 # A long trace waits for hundreds of messages and has thousands of paths, and some come by chance.
 _LEAST_SHARE = 0.85
@@ -30,6 +30,21 @@ def unless_blind(attempt: Attempt, invariant: str) -> Attempt:
         return attempt
     reason = f'the invariant "{invariant}" judged nothing'
     return replace(attempt, outcome="inconclusive", reason=reason, cause=Reason.NOTHING_JUDGED)
+
+
+def what_was_judged(check: Check, new: Sequence[Attempt]) -> Iterator[str]:
+    """Says on what the clean replays of the new build rest, for the verdict."""
+    clean = [each for each in new if each.outcome == "missed"]
+    sources = dict.fromkeys(check.functions, " (on what the build tells it)")
+    for each in check.declared:
+        source = "the log lines that match" if each.state else "what the build tells it"
+        sources[each.name] = f" (on {source})"
+    judged = (name for name in check.names if any(name not in it.idle_invariants for it in clean))
+    if names := ", ".join(name + sources.get(name, "") for name in judged):
+        yield f"it was judged only by {names}"
+    if failed := sorted({number for each in clean for number in each.tally.failed_inputs}):
+        numbers = ", ".join(map(str, failed))
+        yield f"the command of input {numbers} failed on both builds, and may have missed this one"
 
 
 def met_as_many(hits: Sequence[Attempt], new: Sequence[Attempt]) -> bool:
@@ -73,14 +88,7 @@ def is_known(trouble: Attempt, old: Sequence[Attempt]) -> bool:
     alike = (each for each in old if each.outcome == trouble.outcome)
     if seen is not None:
         return any(each.violation and same_violation(each.violation, seen) for each in alike)
-    return any(each.is_unknown and _kind_of(each) == _kind_of(trouble) for each in alike)
-
-
-def _kind_of(unjudged: Attempt) -> str:
-    """Says why a replay had no verdict, in words that are the same each time that it happens."""
-    if not unjudged.has_run:  # its reason quotes the controller's log
-        return "it flooded" if unjudged.cause is Reason.FLOOD else "it did not start"
-    return re.sub(r"\d[\d.,]*", "", unjudged.reason.partition(":")[0])
+    return any(each.cause is trouble.cause for each in alike)
 
 
 def is_commoner(of_new: int, new: int, of_old: int, old: int) -> bool:

@@ -23,7 +23,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from winnow.fixes.checking import NeighbourKind
+from winnow.fixes.pairs import NeighbourKind
 from winnow.replay.plan import ReplayPlan
 from winnow.testbed.gate.player import Cue
 from winnow.trace.scenarios.lines import Line, Ordering

@@ -14,6 +14,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from winnow.fixes.comparable import comparable_build
+from winnow.fixes.reports import Source
 from winnow.minimize.certificate import CERTIFICATE, read_certificate
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
@@ -34,6 +35,7 @@ class FailingTrace:
     name: str  # what to call it, as in "minimal trace"
     data: bytes
     blob: str | None = None  # its id, if it came from a farm
+    source: Source = Source()  # noqa: RUF009 (frozen)
 
     def __post_init__(self) -> None:
         if self.cover.summary.violation is None:
@@ -112,7 +114,9 @@ class ReplayOrder(NamedTuple):
     is_control: bool = False
 
     def __str__(self) -> str:
-        return f"{self.trace.name}, {'old' if self.is_control else 'new'} build"
+        by = self.build.judging.by if self.build and self.build.judging else "recorded"
+        judge = {"recorded": "", "own": " under its own judge", "named": " under the new judge"}[by]
+        return f"{self.trace.name}, {'old' if self.is_control else 'new'} build{judge}"
 
 
 class ReplaySite(Protocol):
@@ -140,8 +144,7 @@ class LocalReplays:
     ) -> None:
         self.at_once = jobs or default_jobs()
         self._tell = tell
-        # The build is kept with it, so that its `id` cannot come to mean another.
-        self._replayers: dict[tuple[Replayable, int], tuple[Replayer, Target | None]] = {}
+        self._replayers: dict[Replayable, list[tuple[Target | None, Replayer]]] = {}
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         """Starts the replays in the order given, so that two builds which alternate meet the same
@@ -153,7 +156,7 @@ class LocalReplays:
             run_limit_s = _LEAST_PATIENCE_S + 10 * order.trace.cover.summary.seconds
             # In real time, since a verdict on a fix must not depend on skipping idle time.
             replay = partial(replayer.attempt, real_time=True)
-            replays.append((replay, run_limit_s * len(replayer.ways)))
+            replays.append((replay, run_limit_s))
         ended = {}
         for number, attempt in side_by_side(replays, self.at_once):
             ended[number] = attempt
@@ -161,12 +164,12 @@ class LocalReplays:
         return [ended[number] for number in range(len(orders))]
 
     def _replayer_for(self, order: ReplayOrder) -> Replayer:
-        key = (order.trace, id(order.build))
-        if key not in self._replayers:
+        known = self._replayers.setdefault(order.trace, [])
+        if not any(build == order.build for build, _ in known):
             trace = order.trace.decoded
-            build = order.build and comparable_build(trace.header.target, order.build)
-            self._replayers[key] = (Replayer(trace, build), order.build)
-        return self._replayers[key][0]
+            judged = order.build and comparable_build(trace.header.target, order.build)
+            known.append((order.build, Replayer(trace, judged)))
+        return next(replayer for build, replayer in known if build == order.build)
 
 
 def side_by_side(

@@ -120,6 +120,7 @@ class Tally(Struct, frozen=True):
     traps_sprung: tuple[int, ...] = ()  # the numbers of the first of those drops and holds
     orderings_met: tuple[str, ...] = ()  # the first that met their events, each as "LINE.PLACE"
     delivered: int = 0  # the most frames between hosts that the tables delivered at any settle
+    failed_inputs: tuple[int, ...] = ()  # the numbers of the first whose commands failed
 
 
 class Phases(Struct, frozen=True):

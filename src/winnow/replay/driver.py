@@ -8,7 +8,6 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
-from winnow.replay import both_ways
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.crash_noise import CrashNoise
 from winnow.replay.derive.planner import Planner
@@ -21,7 +20,7 @@ from winnow.replay.study import Study, study_of
 from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
-from winnow.testbed.options import Options, Way
+from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
@@ -69,8 +68,6 @@ class Replayer:
         self._noise = CrashNoise(trace.summary.violation)
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
-        ways = both_ways.ways_to_replay(self._target, trace)
-        self.ways = ways if self._may_run_twice else ways[:1]  # one replay is a run in each
 
     def attempt(
         self,
@@ -86,26 +83,15 @@ class Replayer:
 
         With `has_rival`, the replay runs on one core, and shares that with a busy loop once the
         controller has started. That shows whether the bug also comes back on a loaded machine.
-
-        If the build's own target file handles it otherwise than the recording did, it is replayed
-        both ways, and the worse outcome counts.
         """
 
-        def once(way: Way, log: Path | None) -> Attempt:
-            def run(path: Path | None) -> Attempt:
-                return self._attempt(way, subsequence, path, real_time, has_rival)
+        def run(path: Path | None) -> Attempt:
+            return self._attempt(subsequence, path, real_time, has_rival)
 
-            return self._noise.replay(run, log) if self._may_run_twice else run(log)
-
-        return both_ways.worst_of(once, self.ways, log)
+        return self._noise.replay(run, log) if self._may_run_twice else run(log)
 
     def _attempt(
-        self,
-        way: Way,
-        subsequence: Subsequence | None,
-        log: Path | None,
-        real_time: bool,
-        has_rival: bool,
+        self, subsequence: Subsequence | None, log: Path | None, real_time: bool, has_rival: bool
     ) -> Attempt:
         began_s, usage_before = time.monotonic(), Usage.so_far()
         asked, plan = subsequence, self._plan_for(subsequence)
@@ -113,7 +99,6 @@ class Replayer:
         options = replace(
             self._options,
             watches_out_grace=subsequence is None,
-            way=way,
             probes=self._trace.summary.follows_probe,
             orders_timers=self._may_trace and orders_timers(cue.line for cue in plan.cues),
         )
@@ -159,8 +144,6 @@ class Replayer:
                     player.has_drifted and strain.usage.is_crowded
                 )
                 attempt = replace(player.judge(attempt, strain), was_starved=was_starved)
-                unheld = {it for cue in plan.cues for it in cue.leaders} - {*run.testbed.leaders}
-                attempt = both_ways.as_counted(attempt, way, lacks_a_leader=bool(unheld))
                 records = run.testbed.recording.since(0)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 if is_short and attempt.outcome != "inconclusive":
@@ -188,12 +171,11 @@ class Replayer:
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
         except SkippedTooSoonError:
-            return self._attempt(way, asked, log, True, has_rival)
+            return self._attempt(asked, log, True, has_rival)
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)
-            attempt = replace(attempt, cause=error.reason)
-            return both_ways.as_counted(attempt, way)
+            return replace(attempt, cause=error.reason)
         return attempt
 
     def whole_plan(self) -> ReplayPlan:

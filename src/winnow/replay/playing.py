@@ -23,6 +23,11 @@ from winnow.trace.words import describe_violation
 
 _MOST_INPUTS_OF_A_RESULT = 32
 _MOST_PASSED = 6  # each costs a whole `grace`
+# A correct build may break an invariant too if an input comes before it is ready, or misses it.
+_UNFIT_JUDGE = (
+    "the bug shows only with the recorded commands of its inputs, `ready`, `needs` or patterns, so "
+    "the new target file may be what hides it"
+)
 
 
 class ReplayPlayer(Player):
@@ -165,6 +170,9 @@ class ReplayPlayer(Player):
         # What fails before the first of its inputs says nothing of them, however alike it looks.
         is_too_soon = is_unprovoked and any(cue.number is not None for cue in self._plan.cues)
         if recorded and seen and same_violation(recorded, seen) and not is_too_soon:
+            judging = self._testbed.target.judging
+            if judging and judging.may_not_fit and seen.invariant not in AT_ONCE:
+                return replace(attempt, reason=_UNFIT_JUDGE, cause=Reason.UNFIT_JUDGE)
             return self._as_a_hit(attempt)
         if trouble := strain.trouble:
             return replace(attempt, reason=trouble.detail, cause=trouble.reason)
@@ -190,6 +198,7 @@ class ReplayPlayer(Player):
             traps_sprung=tuple(gate.catches[:MAX_LISTED_EDGES]),
             orderings_met=tuple(f"{line}.{place}" for line, place in met),
             delivered=self._most_delivered,
+            failed_inputs=tuple(self._run.summary().failed_inputs[:MAX_LISTED_EDGES]),
         )
 
     def _as_a_hit(self, attempt: Attempt) -> Attempt:

@@ -17,6 +17,7 @@ from winnow.testbed.channels.poller import Poller
 from winnow.testbed.channels.proxy import Proxy, wire_opener
 from winnow.testbed.channels.stand_in import StandIn
 from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.declared.judge import Judge
 from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.exchange import Exchange
@@ -75,7 +76,8 @@ class Deployment:
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
         workspace.freeze_build(self.namespaces, options)
-        self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
+        self.judge = Judge(target, workspace)
+        self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
         self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self.memory = MemoryWatch()

@@ -67,9 +67,9 @@ def finish(testbed: Testbed, line: Line) -> None:
 
 
 def _run(testbed: Testbed, machine: int, command: tuple[str, ...]) -> None:
-    words, own = " ".join(command), testbed.target.own_handling
-    if own and testbed.options.way.has_own_commands:
-        command = dict(own.commands).get(command, command)
+    words = " ".join(command)
+    if judging := testbed.target.judging:
+        command = dict(judging.commands).get(command, command)
     if not command:
         testbed.note_failed_command(f"it is not clear which command has replaced `{words}`")
     elif (process := testbed.run_command_of(f"`{words}`", machine, command)).exit_status != 0:

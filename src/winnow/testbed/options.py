@@ -3,34 +3,9 @@
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.trace.seeds import Seed
-from winnow.trace.targets.target import StatePattern, Target
-
-
-class Way(Struct, frozen=True):
-    """How much of another build's own target file a replay follows. See replay/both_ways.py."""
-
-    has_own_commands: bool = False  # of its inputs
-    has_own_start: bool = False  # its `ready`, `needs` and `logs`
-    is_unlike_its_own: bool = False  # in either of those as the trace uses it, or in its patterns
-    left_out: frozenset[str] = frozenset()  # invariants that the recording did not have
-    states: tuple[StatePattern, ...] | None = None  # by which to read the log, if not its own
-    has_former_patterns: bool = False  # some of those are recorded ones that it has replaced
-
-    def applied_to(self, target: Target) -> Target:
-        own = target.handled_as_its_own
-        check = replace(
-            target.check,
-            invariants=tuple(it for it in target.check.invariants if it not in self.left_out),
-            declared=tuple(it for it in target.check.declared if it.name not in self.left_out),
-        )
-        inputs = (own if self.has_own_commands else target).inputs
-        states = target.states if self.states is None else self.states
-        started = own if self.has_own_start else target
-        return replace(started, inputs=inputs, check=check, states=states)
 
 
 class Options(Struct, frozen=True):
@@ -44,7 +19,6 @@ class Options(Struct, frozen=True):
     follows_real_frames: bool = False  # which `open_run` copies from the header too
     # The inputs whose commands may fail. If another does, the run gets no verdict.
     may_fail: RecordedFailures | None = None  # None for all
-    way: Way = Way()
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a
     # timer may yet break something; how often one does was not measured. It is off because it costs
     # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".

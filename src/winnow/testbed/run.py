@@ -326,7 +326,7 @@ class Run:
             settled.unjudged
             or obstacle(Reason.BUSY_SPELL, testbed.spin_watch.doubt)
             or obstacle(Reason.NOT_READY, testbed.why_absent)
-            or obstacle(Reason.INVARIANT_FAILED, testbed.why_blind)
+            or obstacle(Reason.INVARIANT_FAILED, testbed.why_blind or testbed.judge.why_blind)
         )
         if testbed.options.watches_out_grace and not (unjudged or self.obstacle):
             unjudged = obstacle(Reason.HANG, testbed.why_deadlock_is_hidden())
@@ -511,8 +511,7 @@ def open_run(
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
         options = replace(options, follows_real_frames=header.follows_real_frames)
-        target = options.way.applied_to(header.target)
-        testbed = Testbed(target, header.topology, options, policy, recording, resources)
+        testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())
         run = Run(header, testbed, writer, quiet_s, build)

@@ -13,7 +13,6 @@ One thread does the work, and only when the caller calls `run_once`. Say that a 
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable
-from contextlib import ExitStack
 from math import inf
 
 from msgspec.structs import replace
@@ -576,16 +575,24 @@ class Testbed(Deployment):
         steps = [(each, each.spec.prepare) for each in machine.named(process)]
         if process is None and machine in self.replicas:
             steps.insert(0, (machine.main, self.target.prepare))
-        is_again = self.has_started and any(command for _, command in steps)
-        with ExitStack() as stack:
-            for folder in self.workspace.recorded_folders if is_again else ():
-                stack.enter_context(folder.preparing_again())
-            for member, command in steps:
-                if command and (run := self._await_command(member.run(command))).exit_status != 0:
-                    if self.crash:
-                        return
-                    what = f"`prepare` {run.ending} for {member}. The end of its output:"
-                    raise StartError("\n".join([what, *run.tail]))
+        for member, command in steps:
+            if command and not self.crash:
+                self.judge.let_go()
+                self._run_prepare(member, command)
+
+    def prepare_judge(self) -> None:
+        if self.target.judge:
+            lists = self.addresses.filled_lists(self.target.author.lists)
+            self.judge.set_up(self.machines, lists, self._run_prepare)
+
+    def _run_prepare(
+        self, member: Member, command: tuple[str, ...], of_judge: CommandContext | None = None
+    ) -> None:
+        run = self._await_command(member.run(command, context=of_judge))
+        if run.exit_status != 0 and not self.crash:
+            whose = "the judge's " if of_judge else ""
+            what = f"{whose}`prepare` {run.ending} for {member}. The end of its output:"
+            raise StartError("\n".join([what, *run.tail]))
 
     @property
     def idle_invariants(self) -> tuple[str, ...]:

@@ -36,7 +36,8 @@ from winnow.trace.old_outcomes import OldFlags, with_outcome
 from winnow.trace.old_speed import stretched
 from winnow.trace.saving import note_input
 from winnow.trace.soundness import MAX_RECORDS, RecordChecker, check_cover
-from winnow.trace.targets.target import MAX_EARLIER_BUILDS, Target, TargetFile
+from winnow.trace.targets.old_judges import OldHandling, with_one_judge
+from winnow.trace.targets.target import MAX_NESTED_JUDGES, Target, TargetFile
 
 MAX_ATTACHMENTS = 1000
 
@@ -62,13 +63,12 @@ class Cover(Struct, frozen=True):
 
 class _OldTarget(Struct):
     speed: Annotated[float, Meta(ge=1, le=100)] = 1.0
+    own_handling: OldHandling | None = None
 
 
 class _OldHeader(Struct):
-    """Reads only the `speed` from the header of a trace that an older Winnow wrote.
-
-    That setting made the controller's clock run faster, so it is needed to convert the trace's
-    times. A decoded Target no longer has it.
+    """Reads from the header of a trace that an older Winnow wrote what a decoded Target no longer
+    has. Its `speed` made the controller's clock run faster, so it is needed to convert the times.
     """
 
     target: _OldTarget
@@ -237,11 +237,15 @@ def _cover_of(blocks: list[Block]) -> Cover:
     header = _decode(blocks[0].unpack(), Header)
     files = _decode(blocks[1].unpack(), tuple[TargetFile, ...])
     header = structs.replace(header, target=_with_files(header.target, files))
+    old = _decode(blocks[0].unpack(), _OldHeader).target
     summed_up = blocks[-1].unpack()
     summary = with_outcome(_decode(summed_up, Summary), _decode(summed_up, OldFlags))
-    if (speed := _old_speed(blocks)) != 1:
+    if (speed := old.speed) != 1:
         summary = structs.replace(stretched(summary, speed), speed=speed)
     check_cover(header, summary)
+    header = structs.replace(header, target=with_one_judge(header.target, old.own_handling))
+    if old.own_handling:
+        check_cover(header, summary)
     summary = with_crash_read_anew(summary)
     attached = blocks[-2].unpack()
     if _declared_length(attached) > MAX_ATTACHMENTS:
@@ -250,30 +254,29 @@ def _cover_of(blocks: list[Block]) -> Cover:
 
 
 def _without_files(target: Target) -> Target:
-    recorded = target.recorded and _without_files(target.recorded)
-    return structs.replace(target, files=(), recorded=recorded)
+    return structs.replace(target, files=(), judge=target.judge and _without_files(target.judge))
 
 
 def _all_files(target: Target) -> list[TargetFile]:
-    """Lists the files of a target and of its earlier builds, which would not fit in the header.
+    """Lists the files of a target and of its judge, which would not fit in the header.
 
-    The path of an earlier build's file begins with one slash for each step back. A version that
-    knows nothing of earlier builds, and would misjudge the trace, therefore refuses it.
+    The path of a judge's file begins with a slash. A version that knows nothing of judges, and
+    would misjudge the trace, therefore refuses it.
     """
     return [
-        structs.replace(file, path="/" * steps + file.path)
-        for steps, build in enumerate((target, *target.earlier_builds))
-        for file in build.files
+        structs.replace(file, path="/" * depth + file.path)
+        for depth, each in enumerate(target.with_its_judges)
+        for file in each.files
     ]
 
 
 def _with_files(target: Target, files: tuple[TargetFile, ...]) -> Target:
-    if not target.recorded or len(target.earlier_builds) > MAX_EARLIER_BUILDS:  # which is refused
+    if not target.judge or len(target.with_its_judges) > 1 + MAX_NESTED_JUDGES:  # which is refused
         return structs.replace(target, files=files)
     own = tuple(file for file in files if not file.path.startswith("/"))
-    earlier = (structs.replace(it, path=it.path[1:]) for it in files if it.path.startswith("/"))
-    recorded = _with_files(target.recorded, (*target.recorded.files, *earlier))
-    return structs.replace(target, files=own, recorded=recorded)
+    judges = (structs.replace(it, path=it.path[1:]) for it in files if it.path.startswith("/"))
+    judge = _with_files(target.judge, (*target.judge.files, *judges))
+    return structs.replace(target, files=own, judge=judge)
 
 
 def _old_speed(blocks: list[Block]) -> float:

@@ -61,6 +61,8 @@ class Reason(StrEnum):
     # A violation was seen, which the machine or the skipping of idle time may have caused, and no
     # sound replay has shown it.
     UNCONFIRMED = "unconfirmed", "unknown"
+    # A replay on another build showed the bug, but gave its inputs otherwise than that build asks.
+    UNFIT_JUDGE = "unfit-judge", "unknown"
     UNEXPLAINED = "unexplained", "unknown"  # as in the records of earlier releases
 
     OVERLOADED = "overloaded", "lost"  # other programs took the cores

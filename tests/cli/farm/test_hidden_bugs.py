@@ -11,7 +11,7 @@ from winnow.farm.client import Client
 from winnow.farm.rechecks import known_bugs
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import sort_leftovers
-from winnow.fixes.checking import FixReport
+from winnow.fixes.reports import FixReport
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target_file import load_target
 

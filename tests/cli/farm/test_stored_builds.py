@@ -339,8 +339,27 @@ def renamed(farm: LocalFarm, tmp_path: Path) -> Path:
 
 
 def test_regress_does_not_pass_a_renamed_controller_with_no_bug_replayed(renamed: Path) -> None:
-    (bug,) = as_json("regress", renamed, status=4)["bugs"]
-    assert "is not a build of" in bug["reason"]
+    (bug,) = as_json("regress", renamed, status=1)["bugs"]
+    assert bug["verdict"] == "back"
+
+
+def of_project(project: str, build: Path) -> Path:
+    target = build / "target.toml"
+    target.write_text(f'project = "{project}"\n{target.read_text()}')
+    return build
+
+
+def test_a_declared_project_keeps_its_bugs_whatever_it_is_called(
+    renamed: Path, tmp_path: Path
+) -> None:
+    mistyped = winnow(
+        "regress", of_project("clt", compiled_build(tmp_path / "v4", "crash", "acme"))
+    )
+    assert (mistyped.returncode, 'no project "clt"' in mistyped.stderr) == (2, True)
+    assert winnow("regress", of_project("ctl", renamed)).returncode == 1
+    assert [bug["state"] for bug in night(renamed, "v3", statuses=(1,))["bugs"]] == ["came-back"]
+    assert night(tmp_path / "v4", "v1", statuses=(0,))["known"] == []
+    assert as_json("regress", tmp_path / "v4")["bugs"] == []
 
 
 def test_a_night_under_a_new_name_replays_the_fixed_bugs(renamed: Path, tmp_path: Path) -> None:
@@ -351,7 +370,9 @@ def test_a_night_under_a_new_name_replays_the_fixed_bugs(renamed: Path, tmp_path
     assert (other.returncode, json.loads(other.stdout)["known"]) == (0, [])
 
 
-def test_nor_once_the_farm_has_a_failure_under_the_new_name(renamed: Path, tmp_path: Path) -> None:
+def test_regress_finds_a_renamed_controllers_bug_though_the_new_name_has_a_failure(
+    renamed: Path, tmp_path: Path
+) -> None:
     as_json("cancel", as_json("submit", crash_trace(renamed, tmp_path / "new.trace"))["job"])
     assert winnow("regress", renamed).returncode == 1
     (bug,) = as_json("regress", renamed, "--seconds", "0", status=4)["bugs"]
@@ -367,7 +388,7 @@ def as_compiled(build: Path, name: str) -> Path:
     return build
 
 
-def test_nor_if_its_check_has_changed_too_and_the_bug_is_no_crash(
+def test_regress_finds_a_renamed_controllers_bug_though_its_check_has_changed(
     farm: LocalFarm, tmp_path: Path
 ) -> None:
     def compiled(folder: str, name: str, react: str, grace: float = 0.3) -> Path:
@@ -383,7 +404,9 @@ def test_nor_if_its_check_has_changed_too_and_the_bug_is_no_crash(
     assert winnow("regress", compiled("v4", "acme", resigns, grace=0.4)).returncode == 1
 
 
-def test_nor_if_the_bug_is_held_back_by_a_new_ready(farm: LocalFarm, tmp_path: Path) -> None:
+def test_regress_does_not_pass_a_renamed_controller_whose_new_ready_holds_its_bug_back(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
     def compiled(folder: str, name: str, ready: str = "") -> Path:
         build = scripted.build(
             tmp_path / folder,
@@ -412,17 +435,12 @@ def drifted(build: Path) -> Path:
     return build
 
 
-_LIKE_A_COPY = pytest.mark.xfail(
-    reason="it looks like a second controller that was begun as a copy", strict=True
-)
-
-
 @pytest.mark.parametrize(
     ("command", "condition"),
     [
         ("regress", "changes == 2"),
-        pytest.param("regress", "changes == 2 and len(everywhere) >= 5", marks=_LIKE_A_COPY),
-        pytest.param("night", "changes == 2", marks=_LIKE_A_COPY),
+        ("regress", "changes == 2 and len(everywhere) >= 5"),
+        ("night", "changes == 2"),
     ],
     ids=["regress", "regress, by its original", "night"],
 )
@@ -445,14 +463,14 @@ def test_a_night_under_a_new_name_replays_the_open_bugs_but_not_another_programs
     report = night(compiled_build(tmp_path / "v2", "crash", "ctl-edge-2"), "v2", statuses=(1,))
     assert [(it["bug"]["bug"], it["finding"]) for it in report["known"]] == [(bug, "still-there")]
     assert as_json("bugs", bug)["bug"]["check"] is None
-    other = compiled_build(tmp_path / "core", "crash", "ctl-core")
+    other = of_project("ctl-core", compiled_build(tmp_path / "core", "crash", "ctl-core"))
     (other / "toy.py").rename(other / "core.py")
     target = other / "target.toml"
     target.write_text(target.read_text().replace("toy.py", "core.py"))
     assert night(other, "v1", statuses=(0,))["known"] == []
 
 
-def test_and_goes_on_doing_so_once_the_new_name_has_a_bug_of_its_own(
+def test_a_night_replays_a_former_names_bugs_though_the_new_name_has_its_own(
     farm: LocalFarm, tmp_path: Path
 ) -> None:
     bug = bug_found_in(compiled_build(tmp_path / "v1", "crash", "ctl"), "v1")

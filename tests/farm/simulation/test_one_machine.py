@@ -52,7 +52,8 @@ from winnow.farm.records import history
 from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.disk import ReplayTimesLog
 from winnow.farm.worker.node import Permit
-from winnow.fixes.checking import Assurance, BugCheck, PairedReplays
+from winnow.fixes.checking import Assurance, BugCheck
+from winnow.fixes.pairs import PairedReplays
 from winnow.minimize.entries import Reported
 from winnow.minimize.outline import Outline
 from winnow.minimize.search import Limits, Search

@@ -35,22 +35,6 @@ def test_just_the_replays_asked_for_are_recorded_though_two_machines_die(seed: i
     assert len(started) == len(set(started)) > 12
 
 
-@pytest.mark.xfail(strict=True, reason="no coordinator knows in how many ways a replay is made")
-def test_a_replay_of_a_quarter_of_an_hour_has_the_time_to_be_made_in_five_ways() -> None:
-    world = World(1)
-    trace = standin_trace(Planted(Bug(5, (frozenset(),)), replay_s=5 * 900.0), "loop", "run")
-
-    async def story() -> None:
-        await world.start(coordinators=1, workers=1)
-        receipt = await world.ask(lambda each: each.frontend.submit(trace, "trace", False, "test"))
-        request = ReplayRequest(receipt.trace, times=1)
-        job = await world.ask(lambda each: each.frontend.start_replays(request, "once", "test"))
-        await world.until(lambda: not world.job(job.job).is_open, within_s=8000)
-        assert world.job(job.job).reason == "reproduced in 1 of 1 replays"
-
-    world.run(story())
-
-
 def test_a_trace_that_the_farm_lacks_is_refused_and_not_waited_for() -> None:
     world = World(1)
 

@@ -21,8 +21,8 @@ from winnow.farm.rechecks.leftovers import sort_leftovers
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.triage.records import BugEdit, FixCheck, FixVerdict, News
 from winnow.farm.triage.service import Triage
-from winnow.fixes.checking import BuildComparison, FixReport
 from winnow.fixes.counts import Counts
+from winnow.fixes.reports import BuildComparison, FixReport, Source
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
@@ -287,7 +287,7 @@ def test_the_result_of_a_return_is_replayed_however_many_results_have_come_since
         road = "flap" if number % 2 else f"road {number}"
         _save(contents, found(f"job{number}", road, now_s + number, Build(str(number) * 32, "")))
     monkeypatch.setattr(Client, "fetch", lambda *_: b"")
-    monkeypatch.setattr(bug_traces, "FailingTrace", lambda name, data, blob: blob)
+    monkeypatch.setattr(bug_traces, "FailingTrace", lambda name, data, blob, *_: blob)
     monkeypatch.setattr(bug_traces, "_obstacle", lambda *_: "")
     bug, build = client.bug("first").bug, Target("t", ("t",))
     traces = bug_traces.traces_of_bug(
@@ -298,8 +298,8 @@ def test_the_result_of_a_return_is_replayed_however_many_results_have_come_since
 
 
 def _tell(client: Client, bug: str, target: Target, failing: str = "") -> None:
-    """Records a check as `winnow fixed` does, in which the trace with this name has failed."""
-    hit = BuildComparison(failing, Counts(reproduced=1), Counts(reproduced=1))
+    """Records a check as `winnow fixed` does, in which the trace of this job has failed."""
+    hit = BuildComparison("failure", Counts(reproduced=1), Counts(reproduced=1), Source(failing))
     report = FixReport("still-there", "", [hit]) if failing else FixReport("fixed", "")
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(fixes, "connect", lambda: client)
@@ -311,7 +311,7 @@ def test_a_check_that_only_another_bugs_failure_failed_leaves_with_that_failure(
 ) -> None:
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V2))
     bug, mended = client.bug("job1").bug.bug, Target("t", ("t",))
-    _tell(client, bug, mended, "failure in v2 of job job2")
+    _tell(client, bug, mended, "job2")
     other = client.split(bug, ["job2"])
     _tell(client, bug, mended)
     assert (client.bug(bug).bug.state, other.last_build) == ("fixed", build_of(mended))

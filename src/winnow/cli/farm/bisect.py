@@ -2,7 +2,6 @@
 
 import tempfile
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,12 +10,13 @@ import typer
 
 from winnow.cli.connection import connect
 from winnow.cli.farm import fixes
-from winnow.cli.options import EnvOption, interrupted_by_sigterm, load_target_with
+from winnow.cli.options import EnvOption, JudgeOption, interrupted_by_sigterm, load_target_with
 from winnow.cli.output import Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes import bisecting
 from winnow.fixes.bisecting import Bisection
-from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
+from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import PASSED, UNJUDGED
 from winnow.trace.targets.target import Target
@@ -53,6 +53,7 @@ def bisect(
     build_command: Annotated[
         str | None, typer.Option(metavar="COMMAND", help="A shell command that builds a commit.")
     ] = None,
+    judge: JudgeOption = None,
     env: EnvOption = None,
     confidence: fixes.ConfidenceOption = DEFAULT_CONFIDENCE,
     jobs: fixes.JobsOption = None,
@@ -71,16 +72,21 @@ def bisect(
     from winnow.fixes.clearing import check_build
     from winnow.fixes.commits import Repository
     from winnow.fixes.comparable import comparable_build
+    from winnow.fixes.judging import judged_by
 
     if (good and builds) or (not good and (target or build_command or bad != "HEAD")):
         raise BadInputError("give either the builds, or --good REV for a git repository")
-    assurance = Assurance(confidence)
+    assurance, named = Assurance(confidence), load_target_with(judge, None) if judge else None
     if not (good or builds):
-        found, names = _bisect_stored(bug, assurance)
+        found, names = _bisect_stored(bug, assurance, named)
         return _finish(found, names, names, has_good=True)
     traces, _ = fixes.traces_of(bug, with_original=False, other_shapes=0, to_run_here=True)
     recorded = traces.found[0].cover.header.target
-    check = partial(check_build, traces, site=fixes.replays_here(jobs), assurance=assurance)
+    site = fixes.replays_here(jobs)
+
+    def check(build: Target) -> FixReport:
+        return check_build(traces, judged_by(named, build), site, assurance)
+
     if not good:
         names = [str(each) for each in builds or ()]
         targets = [load_target_with(each, env) for each in builds or ()]
@@ -173,14 +179,16 @@ def _finish(
             msgspec.structs.asdict(probe) | {"build": names[probe.build]} for probe in found.probes
         ],
     }
-    status = Status((PASSED if is_named else UNJUDGED).exit_status)
+    status = Status.of(PASSED if is_named else UNJUDGED)
     text = _describe_bisection(found, words)
     if doubt:
         text += f" But it may have run today's program, since {doubt} ({_REMEDY})."
     finish(text, result, status)
 
 
-def _bisect_stored(bug: str, assurance: Assurance) -> tuple[Bisection, list[str]]:
+def _bisect_stored(
+    bug: str, assurance: Assurance, judge: Target | None
+) -> tuple[Bisection, list[str]]:
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
 
@@ -198,7 +206,7 @@ def _bisect_stored(bug: str, assurance: Assurance) -> tuple[Bisection, list[str]
     if not stored:
         raise BadInputError(f"the farm has no build of {found.target} to try (nights store theirs)")
     site = FarmReplays(fixes.with_workers(client))
-    _, bisection = bisect_stored(client, found, stored, site, assurance)
+    _, bisection = bisect_stored(client, found, stored, site, assurance, judge=judge)
     return bisection, [str(each.build) for each in stored]
 
 

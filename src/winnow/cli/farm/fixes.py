@@ -2,7 +2,7 @@
 
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -12,8 +12,9 @@ from winnow.cli import options
 from winnow.cli.connection import connect
 from winnow.cli.output import CommandError, Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
-from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
 from winnow.fixes.counts import Counts
+from winnow.fixes.reports import FixReport, verdict_on
 from winnow.trace.errors import BadInputError
 from winnow.trace.saving import save
 from winnow.trace.targets.build import Build, build_of
@@ -25,13 +26,6 @@ if TYPE_CHECKING:
     from winnow.fixes.replaying import ReplaySite, TracesOfBug
 
 app = typer.Typer()
-
-_STATUSES = {"fixed": Status.DONE, "still-there": Status.VIOLATION}
-_JUNIT_OUTCOMES: dict[str, Literal["passed", "failure", "error"]] = {
-    "fixed": "passed",
-    "still-there": "failure",
-    "inconclusive": "error",
-}
 
 BugArgument = Annotated[
     str, typer.Argument(metavar="BUG", help="A result's file, or the id of a bug on the farm.")
@@ -61,6 +55,7 @@ def fixed(
     original: Annotated[
         Path | None, typer.Option(metavar="TRACE", help="The trace that BUG was minimized from.")
     ] = None,
+    judge: options.JudgeOption = None,
     env: options.EnvOption = None,
     build: options.BuildOption = None,
     confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
@@ -77,21 +72,22 @@ def fixed(
     """Check whether a new build fixes a bug, with the build that the trace carries as a control.
 
     The new build must also pass variants of the trace, with a much longer ending, with other waits,
-    and with events in a slightly different order. It is judged by the invariants and the time to
-    recover (`grace`) that are in the trace, whatever its own target file says.
+    and with events in a slightly different order. Both builds are judged by the trace's
+    target, or else by --judge, and the old one must fail.
 
     It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. For a bug on the farm,
     traces that reach it by other inputs are replayed too, and the verdict is recorded. If only some
     of those still fail, they become a bug of their own.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES
-    from winnow.fixes.clearing import check_build
+    from winnow.fixes.clearing import as_judged_in, check_build
     from winnow.fixes.comparable import comparable_build
     from winnow.fixes.replaying import original_of
     from winnow.trace.file import read_trace_bytes
 
     began_s = time.monotonic()
     target = options.load_target_with(target_path, env, build)
+    judged = under(judge, target)
     traces, bug_id = traces_of(
         bug,
         with_original=not original,
@@ -104,22 +100,28 @@ def fixed(
         traces.found.insert(1, original_of(result_trace, read_trace_bytes(original)))
     recorded, assurance = result_trace.cover.header.target, Assurance(confidence, times)
     for trace in traces.found:
-        comparable_build(trace.cover.header.target, target)  # refuses it before any replay
+        comparable_build(trace.cover.header.target, judged)  # refuses it before any replay
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
         client = connect()
-        finding = check_build(traces, target, FarmReplays(with_workers(client)), assurance)
+        finding = check_build(traces, judged, FarmReplays(with_workers(client)), assurance)
     else:
-        options.install_aloud(comparable_build(recorded, target))
+        options.install_aloud(comparable_build(recorded, judged))
         options.install_aloud(recorded)
-        finding = check_build(traces, target, replays_here(jobs), assurance)
+        finding = check_build(traces, judged, replays_here(jobs), assurance)
     seconds = time.monotonic() - began_s
     if bug_id is not None:
-        finding = _tell_the_farm(bug_id, finding, target)
+        finding = _tell_the_farm(bug_id, finding, target, as_judged_in(finding, judged))
     write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
-    finish(_describe(finding), result, _STATUSES.get(finding.verdict, Status.NOT_CERTIFIED))
+    finish(_describe(finding), result, Status.of(verdict_on(finding)))
+
+
+def under(judge: Path | None, build: Target) -> Target:
+    from winnow.fixes.judging import judged_by
+
+    return judged_by(options.load_target_with(judge, None) if judge else None, build)
 
 
 def with_workers(client: "Client") -> "Client":
@@ -205,14 +207,16 @@ def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seco
     from winnow.report.junit import Case, junit_of
 
     cases = [
-        Case(name, _JUNIT_OUTCOMES[each.verdict], each.reason, _describe(each))
+        Case(name, verdict_on(each).junit, each.reason, _describe(each))
         for name, each in found.items()
     ]
     if path is not None:
         save(path, junit_of(suite, cases, seconds))
 
 
-def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
+def _tell_the_farm(
+    bug: str, finding: FixReport, target: Target, judged: Target | None = None
+) -> FixReport:
     """Records on the farm whether a build has fixed the bug. If that fails, it warns.
 
     It fails with a read-only token, for example. A fix is recorded only once the bug's other
@@ -242,7 +246,7 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> FixReport:
             )
         try:
             if has_workers:
-                _replay_other_failures(client, known, target)
+                _replay_other_failures(client, known, judged or target)
         except NotFixedError as error:
             jobs += error.jobs
             if verdict == "fixed" or error.jobs:

@@ -3,22 +3,23 @@
 import dataclasses
 import time
 from collections.abc import Iterator
-from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.connection import connect
 from winnow.cli.farm import fixes
 from winnow.cli.output import Status, example, finish, note
-from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
+from winnow.fixes.reports import FixReport, verdict_on
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.projects import begin_alike, is_one_project, may_be_compared
+from winnow.trace.targets.target import Judging, Target
 from winnow.trace.words import counted
 
 if TYPE_CHECKING:
@@ -56,6 +57,7 @@ def regress(
         bool | None,
         typer.Option("--on-farm/--here", help="Default: the farm's workers for a farm's bugs."),
     ] = None,
+    judge: options.JudgeOption = None,
     env: options.EnvOption = None,
     build: options.BuildOption = None,
     jobs: fixes.JobsOption = None,
@@ -76,8 +78,11 @@ def regress(
     began_s = time.monotonic()
     target = options.load_target_with(target_path, env, build)
     bugs = {} if results else _fixed_bugs(connect())
-    traces, others = (_traces_in(results), {}) if results else _traces_of(connect(), bugs, target)
-    site = None
+    traces, others = (_traces_in(results), []) if results else _traces_of(connect(), bugs, target)
+    judged, site = fixes.under(judge, target), None
+    recorded = (trace.cover.header.target for each in traces.values() for trace in each.found)
+    if bugs and not all(may_be_compared(each, target) for each in recorded):
+        judged = _of_any_project(judged)
     if traces and (on_farm or (on_farm is None and not results)):
         site = _farm_site(connect(), target, bool(on_farm), began_s + seconds + _OVERRUN_S)
     if traces and site is None:
@@ -85,11 +90,11 @@ def regress(
         if not results:
             fetch_bundles(connect(), (trace for each in traces.values() for trace in each.found))
     site, assurance = site or fixes.replays_here(jobs), Assurance(confidence, times)
-    found = check_bugs(traces, target, site, assurance, began_s + seconds - time.monotonic())
+    found = check_bugs(traces, judged, site, assurance, began_s + seconds - time.monotonic())
     if bugs:
-        found = after_a_glance_at_originals(connect(), bugs, found, target, site, began_s + seconds)
+        found = after_a_glance_at_originals(connect(), bugs, found, judged, site, began_s + seconds)
     # These come last. With no time left they are inconclusive, while an original is just left out.
-    found |= _back_under_another_name(others, target, jobs, began_s + seconds)
+    found |= _shown_all_the_same(others, target, jobs, began_s + seconds)
     _report(target, found, bugs, time.monotonic() - began_s, junit)
 
 
@@ -135,21 +140,25 @@ def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
     return {bug.bug: bug for bug in client.bugs().bugs if bug.fixed_build and not bug.muted}
 
 
+def _of_any_project(build: Target) -> Target:
+    return replace(build, judging=replace(build.judging or Judging(), is_of_any_project=True))
+
+
 def _traces_of(
     client: "Client", bugs: dict[str, "Bug"], target: Target
-) -> tuple[dict[str, "TracesOfBug"], dict[str, "TracesOfBug"]]:
-    """Fetches the traces of the bugs that belong to this target's controller, and of the others.
+) -> tuple[dict[str, "TracesOfBug"], list["Bug"]]:
+    """Fetches the traces of the bugs of this target's project, and lists the others that are to be
+    tried on it.
 
-    The target's name may have changed since, as from "faucet-1.9" to "faucet-1.10". Under a name
-    that the farm has never met, a compiled or packaged controller may be any of those that it
-    knows. Their bugs then stay in, and are inconclusive.
+    A target that declares no project, and has a name of which the farm knows no bug, may be any
+    controller. It is checked for every bug that can be replayed on it.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
-    from winnow.fixes.comparable import are_kindred, is_one_controller, lack_telling_sources
+    from winnow.farm.rechecks.other_projects import may_have
     from winnow.fixes.replaying import TracesOfBug
 
-    is_new_name = not any(are_kindred(bug.target, target.name) for bug in client.bugs().bugs)
-    own, others = {}, {}
+    is_new_name = not any(begin_alike(bug.target, target.name) for bug in client.bugs().bugs)
+    own, others, left_out = {}, [], set()
     for name, bug in bugs.items():
         traces = TracesOfBug(
             dataclasses.replace(each, name=f"{each.name} of {bug.bug}")
@@ -162,65 +171,52 @@ def _traces_of(
                 warn=note,
             )
         )
-        if traces.found:
-            recorded = traces.found[0].cover.header.target
-            is_own = is_one_controller(recorded, target)
-            is_own |= is_new_name and lack_telling_sources(recorded, target)
-        else:
-            is_own = are_kindred(bug.target, target.name)
-        # A bug of the same name stays in even if its build cannot be compared: it is inconclusive.
-        if is_own or bug.target == target.name:
+        result = traces.found[0] if traces.found else None
+        recorded = result.cover.header.target if result else Target(bug.target)
+        is_possible = result is not None and may_have(target, result)
+        if is_one_project(recorded, target) or (is_possible and is_new_name):
             own[name] = traces
+        elif is_possible:
+            others.append(bug)
         else:
-            others[name] = traces
-    if others:
-        names = sorted({bugs[name].target for name in others})
-        note(f"Leaving out the fixed bugs of other controllers: {', '.join(names)}.")
+            left_out.add(bug.target)
+    if left_out:
+        names = ", ".join(sorted(left_out))
+        if target.project and not own and not _knows(client, target.project):
+            raise BadInputError(
+                f'the farm has no project "{target.project}", so no fixed bug would be replayed '
+                f"(it has those of {names}; a first night or campaign adds a new project)"
+            )
+        note(f"Leaving out the fixed bugs of other projects: {names}.")
     return own, others
 
 
-def _back_under_another_name(
-    others: dict[str, "TracesOfBug"], target: Target, jobs: int | None, deadline_s: float
+def _knows(client: "Client", project: str) -> bool:
+    has_bugs = any(bug.target == project for bug in client.bugs().bugs)
+    return has_bugs or any(each.target == project for each in client.builds())
+
+
+def _shown_all_the_same(
+    others: list["Bug"], target: Target, jobs: int | None, deadline_s: float
 ) -> dict[str, FixReport]:
-    """Finds the bugs of other controllers that this one plainly has, since it may be one of them.
+    """Finds the bugs of other names that this build has. One with no time left is inconclusive."""
+    from winnow.farm.rechecks.bug_traces import fetch_bundles, traces_of_bug
+    from winnow.farm.rechecks.other_projects import report_if_shown
+    from winnow.fixes.replaying import TracesOfBug
 
-    They are replayed here, so that the farm stores no build under a name that it does not have. One
-    for which no time is left is inconclusive.
-    """
-    from winnow.farm.rechecks.bug_traces import fetch_bundles
-    from winnow.farm.rechecks.former_names import order_under_its_name, report_if_back
-
-    back, site = {}, fixes.replays_here(jobs)
-    for name, traces in others.items():
-        order = order_under_its_name(traces.found[0], target) if traces.found else None
-        if order and time.monotonic() >= deadline_s:
-            reason = "no time was left to see whether this is its controller under a new name"
-            back[name] = FixReport("inconclusive", f"{reason} (raise --seconds)")
-        elif order:
-            note(f"Trying bug {name} all the same, in case this is its controller renamed.")
-            options.install_aloud(target)
-            fetch_bundles(connect(), traces.found[:1])
-            if report := report_if_back(order, site, partial(_oldest_build_named_as, target)):
-                back[name] = report
-    return back
-
-
-def _oldest_build_named_as(target: Target) -> Target | None:
-    """Fetches the build of the oldest bug that the farm has under this target's name."""
-    from winnow.farm.rechecks.bug_traces import fetch_bundles
-    from winnow.fixes.comparable import are_kindred
-    from winnow.fixes.replaying import FailingTrace
-
-    client = connect()
-    bugs = [bug for bug in client.bugs().bugs if are_kindred(bug.target, target.name)]
-    for bug in sorted(bugs, key=lambda each: (each.target != target.name, each.first_unix_s)):
-        job = client.status(bug.job)
-        if blob := job.result or job.trace:
-            with suppress(BadInputError):  # it may have been deleted
-                trace = FailingTrace(bug.bug, client.fetch(blob))
-                fetch_bundles(client, [trace])
-                return trace.cover.header.target
-    return None
+    shown, site = {}, fixes.replays_here(jobs)
+    for bug in others:
+        if time.monotonic() >= deadline_s:
+            reason = f'no time was left to try this bug of "{bug.target}"'
+            shown[bug.bug] = FixReport("inconclusive", f"{reason} (declare the target's `project`)")
+            continue
+        note(f'Trying bug {bug.bug} of "{bug.target}" too, since the target declares no `project`.')
+        traces = TracesOfBug(traces_of_bug(connect(), bug, with_original=True, other_shapes=0))
+        options.install_aloud(target)
+        fetch_bundles(connect(), traces.found)
+        if report := report_if_shown(traces.found, target, site):
+            shown[bug.bug] = report
+    return shown
 
 
 def _farm_site(
@@ -273,5 +269,4 @@ def _report(
         for name, each in found.items()
     ]
     result = {"bugs": rows, "back": back, "build": build_of(target), "seconds": round(seconds, 3)}
-    status = Status.VIOLATION if back else Status.NOT_CERTIFIED if doubtful else Status.DONE
-    finish("\n".join(lines), result, status)
+    finish("\n".join(lines), result, Status.of(verdict_on(*found.values())))

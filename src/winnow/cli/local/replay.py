@@ -12,11 +12,16 @@ from typing import Annotated
 
 import typer
 
-from winnow.cli.options import RealTimeFlag, install_aloud, interrupted_by_sigterm, jobs_option
+from winnow.cli.options import (
+    JudgeOption,
+    RealTimeFlag,
+    install_aloud,
+    interrupted_by_sigterm,
+    jobs_option,
+)
 from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
-from winnow.fixes.evidence import unless_blind
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
@@ -50,6 +55,7 @@ def replay(
         Path | None,
         typer.Option("--target", metavar="TARGET", help="Another build to replay it against."),
     ] = None,
+    judge: JudgeOption = None,
     real_time: RealTimeFlag = False,
     logs: Annotated[
         Path | None,
@@ -75,17 +81,22 @@ def replay(
     controller, so replaying one runs its author's code.
     """
     from winnow.cli.local.step_prompt import StepPrompt
+    from winnow.fixes.judging import judged_by, replay_in_turn, under_each_judge
     from winnow.fixes.replaying import side_by_side
     from winnow.replay.driver import Replayer
     from winnow.replay.stepping import SteppingReplayer
 
     began_s = time.monotonic()
     trace = read_trace(trace_path)
-    target = trace.header.target
-    if target_path:
-        target = comparable_build(target, load_target(target_path))
-    install_aloud(target)
-    replayer = SteppingReplayer(trace, target, StepPrompt()) if step else Replayer(trace, target)
+    recorded = trace.header.target
+    targets = [recorded]
+    if target_path or judge:
+        build = load_target(target_path) if target_path else recorded
+        build = judged_by(load_target(judge) if judge else None, build)
+        targets = [comparable_build(recorded, each) for each in under_each_judge(recorded, build)]
+    install_aloud(targets[0])
+    replayers = [Replayer(trace, each) for each in targets if not step]
+    replayers = replayers or [SteppingReplayer(trace, targets[0], StepPrompt())]
     if trace.summary.violation:
         note(f"Recorded: {describe_violation(trace.summary.violation)}")
     else:
@@ -104,15 +115,12 @@ def replay(
     with tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch:
         paths = [Path(scratch, name) for name in names]
         at_once = 1 if step else min(times, jobs or _default_jobs())
-        limit_s = (_LEAST_LIMIT_S + 10 * trace.summary.seconds) * len(replayer.ways)
-        replays = [(partial(replayer.attempt, None, path), limit_s) for path in paths]
+        limit_s = (_LEAST_LIMIT_S + 10 * trace.summary.seconds) * len(replayers)
+        replays = [(partial(replay_in_turn, replayers, sought, path), limit_s) for path in paths]
         in_this_process = enumerate(replay() for replay, _ in replays)
         ended = side_by_side(replays, at_once) if at_once > 1 else in_this_process
-        for index, attempt_made in ended:
-            log, attempt = (
-                paths[index],
-                unless_blind(attempt_made, sought.invariant if sought else ""),
-            )
+        for index, attempt in ended:
+            log = paths[index]
             attempts.append(attempt)
             note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
             seen = attempt.violation or attempt.doubted_violation

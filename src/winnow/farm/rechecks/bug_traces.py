@@ -1,14 +1,13 @@
 """Fetches a bug's traces from the farm, so that they can be replayed against another build."""
 
-import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 from winnow.farm.client import Client
 from winnow.farm.triage.records import Bug, Failure
-from winnow.fixes.checking import FixReport
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.comparable import misfit
 from winnow.fixes.replaying import FailingTrace
+from winnow.fixes.reports import FixReport, Source
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
@@ -48,8 +47,10 @@ def traces_of_bug(
     blobs = {"original": job.trace} if with_original and job.result else {}
     failures = client.bug(bug.bug).failures if bug.failures > 1 else []
     others = _latest_of_each_other_shape(failures, bug) if other_shapes else []
+    sources: dict[str, Source] = {}
     for other in others[:other_shapes]:
-        blobs[f"result of job {other}"] = client.status(other).result
+        name = f"result of job {other}"
+        blobs[name], sources[name] = client.status(other).result, Source(other, is_other_road=True)
     if others[other_shapes:]:
         warn(f"Of its {len(others)} other shapes, {other_shapes} are replayed.")
     samples: set[str] = set()
@@ -57,19 +58,20 @@ def traces_of_bug(
         if failure.job not in others[:other_shapes]:
             its = client.status(failure.job)
             name = f"failure in {failure.build} of job {its.job}"
-            blobs[name] = its.result if failure.shape else its.trace
+            blobs[name], sources[name] = its.result if failure.shape else its.trace, Source(its.job)
             if its.job not in (*bug.merged_jobs, *bug.returns):
                 samples.add(name)
     for its in map(client.status, (*bug.merged_jobs, *bug.returns) if to_check else ()):
         if (blob := its.result or its.trace) not in (first, *blobs.values()):
-            is_other_road = its.result and its.shape != bug.shape
-            blobs[f"{'result' if is_other_road else 'failure'} of job {its.job}"] = blob
+            is_other_road = bool(its.result) and its.shape != bug.shape
+            name = f"{'result' if is_other_road else 'failure'} of job {its.job}"
+            blobs[name], sources[name] = blob, Source(its.job, is_other_road)
     gone = []
     for name, blob in blobs.items():
         if not blob:
             continue
         try:
-            trace = FailingTrace(name, client.fetch(blob), blob)
+            trace = FailingTrace(name, client.fetch(blob), blob, sources.get(name, Source()))
         except BadInputError as error:
             if name == "original" and bug.split_unix_s is not None:
                 warn("Its original was deleted before it became a bug, so it is not replayed.")
@@ -90,18 +92,12 @@ def traces_of_bug(
 
 
 def _obstacle(trace: FailingTrace, build: Target) -> str:
-    try:
-        comparable_build(trace.cover.header.target, build)
-    except BadInputError as error:
-        return str(error)
-    return ""
+    return misfit(trace.cover.header.target, build)
 
 
 def failing_jobs(report: FixReport, bug: Bug) -> list[str]:
-    """The jobs whose traces failed on the new build, by the names that `traces_of_bug` gave."""
-    failing = (each.trace for each in report.comparisons if each.new.reproduced)
-    named = (re.search(r" of job (\S+)$", name) for name in failing)
-    return sorted({each[1] if each else bug.job for each in named})
+    """The jobs whose traces failed on the new build."""
+    return sorted({it.source.job or bug.job for it in report.comparisons if it.new.reproduced})
 
 
 def fetch_bundles(client: Client, traces: Iterable[FailingTrace]) -> None:

@@ -14,6 +14,7 @@ from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.comparable import comparable_build
+from winnow.fixes.judging import under_each_judge, worst_of
 from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, VariedTrace
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
@@ -83,7 +84,7 @@ class FarmReplays:
 
         `blobs` maps a name of the caller's choice to the id of a trace on the farm.
         """
-        stored, waiting = self._store(build), list(blobs)
+        stored, waiting = [*map(self._store, self._under_each_judge(blobs, build))], list(blobs)
         outcomes: dict[str, Counter[str]] = {name: Counter() for name in blobs}
         unreplayable: set[str] = set()
 
@@ -93,15 +94,17 @@ class FarmReplays:
             return not is_settled and 2 * ended < times
 
         for _ in range(_TRIES_FOR_A_VERDICT):
-            jobs: dict[str, Job] = {}
+            jobs: dict[tuple[str, StoredBuild], Job] = {}
             with self._cancelled_by_ctrl_c(jobs.values()):
                 for name in waiting:
                     try:
-                        jobs[name] = self._start(ReplayRequest(blobs[name], times, stored))
+                        for each in stored:
+                            jobs[name, each] = self._start(ReplayRequest(blobs[name], times, each))
                     except BadInputError:  # the retention has deleted it
                         unreplayable.add(name)
-                for name, job in jobs.items():
-                    attempts = self._attempts_of(self._ended(job), times)
+                for name in (each for each in waiting if each not in unreplayable):
+                    runs = [self._attempts_of(self._ended(jobs[name, it]), times) for it in stored]
+                    attempts = (worst_of(each, None)[1] for each in zip(*runs, strict=True))
                     outcomes[name].update(self._outcome_of(it, blobs[name]) for it in attempts)
             if time.monotonic() > self._deadline_s:
                 break
@@ -113,6 +116,14 @@ class FarmReplays:
         unclean = {name for name in blobs if not outcomes[name]["missed"]}
         cut_short = sorted(unclean.difference(failing, unjudged, unreplayable))
         return Leftovers(failing, [*unjudged, *cut_short], sorted(unreplayable), cut_short)
+
+    def _under_each_judge(self, blobs: Mapping[str, str], build: Target) -> list[Target]:
+        """The traces may be thousands, so the oldest that can be replayed stands for them all."""
+        for blob in reversed([*blobs.values()]):
+            with suppress(BadInputError):
+                recorded = parse_cover(self._client.fetch(blob), blob).header.target
+                return under_each_judge(recorded, build)
+        return [build]
 
     def _outcome_of(self, attempt: Attempt, blob: str) -> str:
         """Another violation that ends a replay where the recorded one came may be the same bug in a

@@ -11,10 +11,8 @@ finds its replays already made.
 """
 
 import math
-import re
 import time
 from collections.abc import Callable, Sequence
-from itertools import compress
 from multiprocessing.pool import ThreadPool
 from typing import Literal, TypeVar
 
@@ -25,14 +23,18 @@ from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, tra
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road, sort_leftovers
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
+from winnow.farm.rechecks.other_projects import may_have, report_if_shown
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
-from winnow.fixes.checking import Assurance, FixReport
-from winnow.fixes.clearing import check_build
-from winnow.fixes.comparable import comparable_build, lack_telling_sources
+from winnow.fixes.checking import Assurance
+from winnow.fixes.clearing import as_judged_in, check_build
+from winnow.fixes.comparable import misfit
+from winnow.fixes.judging import judged_by, run_under_each_judge
 from winnow.fixes.replaying import ReplayOrder, TracesOfBug
+from winnow.fixes.reports import FixReport, Verdict
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
+from winnow.trace.targets.projects import is_one_project
 from winnow.trace.targets.target import Target
 
 # A thread for each bug only waits for the farm, but holds that bug's traces in memory.
@@ -84,15 +86,15 @@ class KnownBugs:
         ]
         if others and any(bug.state != "unsorted" for bug in listing.bugs):
             others = self._of_former_names(others)
-        bugs += compress(others, _for_each(others, self._is_of_this_controller, deadline_s))
 
-        def recheck(bug: Bug) -> Recheck:
+        def recheck(bug: Bug) -> Recheck | None:
+            is_own = bug.target == self._stored.target
             try:
-                return self._recheck(bug, self._site(bug, deadline_s))
+                return (self._recheck if is_own else self._try)(bug, self._site(bug, deadline_s))
             except BadInputError as error:  # such as a trace that is gone
                 return Recheck(bug, "inconclusive", str(error))
 
-        return _for_each(bugs, recheck, deadline_s)
+        return [*filter(None, _for_each([*bugs, *others], recheck, deadline_s))]
 
     def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
         """Finds which stored build brought in each bug that was first seen in this build."""
@@ -126,15 +128,19 @@ class KnownBugs:
         living = {name for at_unix_s, name in nights if at_unix_s > since_unix_s}
         return [bug for bug in bugs if bug.target not in living and bug.first_unix_s < since_unix_s]
 
-    def _is_of_this_controller(self, bug: Bug) -> bool:
+    def _try(self, bug: Bug, site: FarmReplays) -> Recheck | None:
+        """Replays a bug that is filed under another name, if it concerns this target."""
         traces = TracesOfBug(traces_of_bug(self._client, bug, with_original=False, other_shapes=0))
-        try:
-            return any(
-                comparable_build(recorded, self._target) and _is_renamed(recorded, self._target)
-                for recorded in (it.cover.header.target for it in traces.found)
-            )
-        except BadInputError:  # another controller, or a variant such as one with more replicas
-            return False
+        for result in traces.found:
+            recorded = result.cover.header.target
+            if is_one_project(recorded, self._target):
+                # A variant, such as one with more replicas, need not fit the trace.
+                return None if misfit(recorded, self._target) else self._recheck(bug, site)
+            if may_have(self._target, result):
+                both = traces_of_bug(self._client, bug, with_original=True, other_shapes=0)
+                if report := report_if_shown(TracesOfBug(both).found, self._target, site):
+                    return _still_open(bug, report.verdict, report.reason, bug.state == "fixed")
+        return None
 
     def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
         return FarmReplays(self._client, f"{self._key} {bug.bug}", deadline_s, [self._stored])
@@ -157,7 +163,8 @@ class KnownBugs:
         is_own = bug.target == self._stored.target
         if not was_fixed and is_gone_by_its_own_road(report):
             try:
-                leftovers = sort_leftovers(self._client, bug, self._target, site, may_split=is_own)
+                judged = as_judged_in(report, self._target)
+                leftovers = sort_leftovers(self._client, bug, judged, site, may_split=is_own)
             except NotFixedError as error:
                 leftovers, jobs = "", [*jobs, *error.jobs]
                 if verdict == "fixed":
@@ -173,24 +180,16 @@ class KnownBugs:
             # The same verdict is news again if another check has come in between.
             key = f"{self._key} {verdict} {bug.checked_unix_s}"
             bug = self._client.note_check(bug.bug, check, key, jobs)
-        if verdict == "inconclusive":
-            return Recheck(bug, "inconclusive", reason)
         if verdict == "fixed":
             is_gone = bug.state == "fixed" or not is_own
             return Recheck(bug, "gone" if is_gone else "still-there", reason)
-        return Recheck(bug, "back" if was_fixed else "still-there", reason)
+        return _still_open(bug, verdict, reason, was_fixed)
 
 
-def _is_renamed(recorded: Target, build: Target) -> bool:
-    """Whether two targets that can be compared are one controller, though no user has said so.
-
-    For compiled ones the first word of their names is not enough: "ovn-northd" is no build of
-    "ovn-controller". One name must begin with all the other's words, or both must run one command.
-    """
-    names = (re.findall(r"[^\W\d_]+", each.name.lower()) for each in (recorded, build))
-    is_one_name = all(word == other for word, other in zip(*names, strict=False))
-    is_one_program = (recorded.command, recorded.processes) == (build.command, build.processes)
-    return is_one_name or is_one_program or not lack_telling_sources(recorded, build)
+def _still_open(bug: Bug, verdict: Verdict, reason: str, was_fixed: bool) -> Recheck:
+    if verdict == "inconclusive":
+        return Recheck(bug, "inconclusive", reason)
+    return Recheck(bug, "back" if was_fixed else "still-there", reason)
 
 
 def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:
@@ -214,15 +213,17 @@ def bisect_stored(
     site: FarmReplays,
     assurance: Assurance,
     key: str | None = None,
+    judge: Target | None = None,
 ) -> tuple[Origin, Bisection]:
     """Finds the first of `builds` that has the bug, and records that on the farm."""
     traces = [*traces_of_bug(client, bug, with_original=False, other_shapes=0)]
 
     def check(at: int) -> FixReport:
-        return check_build(traces, site.fetch(builds[at]), site, assurance)
+        return check_build(traces, judged_by(judge, site.fetch(builds[at])), site, assurance)
 
     def shows_it(at: int) -> bool:
-        attempts = site.run([ReplayOrder(traces[0], site.fetch(builds[at]))] * _QUICK_REPLAYS)
+        orders = [ReplayOrder(traces[0], judged_by(judge, site.fetch(builds[at])))] * _QUICK_REPLAYS
+        attempts = run_under_each_judge(site, orders)
         return any(each.outcome == "reproduced" for each in attempts)
 
     found = bisect(len(builds), check)

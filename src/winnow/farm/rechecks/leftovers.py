@@ -18,7 +18,7 @@ from contextlib import suppress
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, FixCheck, FixVerdict
-from winnow.fixes.checking import FixReport
+from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
@@ -47,8 +47,8 @@ def is_gone_by_its_own_road(report: FixReport) -> bool:
     It is also True if the only traces that still fail are those that reach the bug by other inputs,
     since they may really be of another bug.
     """
-    failing = [each.trace for each in report.comparisons if each.new.reproduced]
-    is_of_others = bool(failing) and all(name.startswith("result of job") for name in failing)
+    failing = [each.source for each in report.comparisons if each.new.reproduced]
+    is_of_others = bool(failing) and all(each.is_other_road for each in failing)
     return report.verdict == "fixed" or is_of_others
 
 

@@ -14,12 +14,14 @@ from msgspec.structs import replace
 
 from winnow.farm.client import Client
 from winnow.farm.triage.records import Bug
-from winnow.fixes.checking import FixReport
+from winnow.fixes.clearing import as_judged_in
 from winnow.fixes.counts import count
+from winnow.fixes.judging import run_under_each_judge
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
+from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt
-from winnow.replay.both_ways import may_hide_the_bug
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.target import Target
 
 _REPLAYS = 2
@@ -45,11 +47,12 @@ def after_a_glance_at_originals(
                 made[name] = []
                 with suppress(BadInputError):  # the retention has deleted it
                     original = FailingTrace("original", client.fetch(job.trace), job.trace)
-                    waiting.append((name, ReplayOrder(original, build)))
+                    judged = as_judged_in(reports[name], build)
+                    waiting.append((name, ReplayOrder(original, judged)))
     waiting *= _REPLAYS
     while waiting and time.monotonic() < deadline_s:
         some, waiting = waiting[: site.at_once], waiting[site.at_once :]
-        attempts = site.run([order for _, order in some])
+        attempts = run_under_each_judge(site, [order for _, order in some])
         for (name, _), attempt in zip(some, attempts, strict=True):
             made[name].append(attempt)
     return {**reports, **{name: _amended(reports[name], made[name]) for name in made}}
@@ -57,7 +60,8 @@ def after_a_glance_at_originals(
 
 def _amended(report: FixReport, attempts: list[Attempt]) -> FixReport:
     hits = [each for each in attempts if each.outcome == "reproduced"]
-    if not hits and (doubtful := next(filter(may_hide_the_bug, attempts), None)):
+    seen = (it for it in attempts if it.cause is Reason.UNFIT_JUDGE)
+    if not hits and (doubtful := next(seen, None)):
         reason = f"in the original, {doubtful.reason}"
         return FixReport("inconclusive", reason, counts=count(attempts), seconds=report.seconds)
     if not hits:

@@ -36,8 +36,8 @@ from msgspec.structs import asdict, replace
 from winnow.farm.jobs import Job
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugState, Entry, Failure, FixCheck, News
-from winnow.fixes.comparable import are_kindred
 from winnow.trace.targets.build import Build
+from winnow.trace.targets.projects import begin_alike
 
 
 class _Sighting(NamedTuple):
@@ -355,7 +355,7 @@ class BugStates:
     def _note_fuzzing(self, stored: records.StoredBuild) -> None:
         """A target's name may hold its version, so a build follows those of kindred names too."""
         for build, current in list(self._current.items()):
-            if build != stored.build and are_kindred(current.target, stored.target):
+            if build != stored.build and begin_alike(current.target, stored.target):
                 del self._current[build]
             else:
                 current.fuzzed_since.add(stored.build.digest)

@@ -10,7 +10,6 @@ import shlex
 from collections.abc import Callable
 from functools import partial
 
-from winnow.testbed.declared.judges import Contexts, judges_for
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import InvariantError
 from winnow.trace.targets.declarations import ONCE, DeclaredInvariant
@@ -34,9 +33,10 @@ def ask_for_voters(testbed: Testbed) -> list[frozenset[int]]:
     command = testbed.target.check.members
     if not command or testbed.is_whole():
         return []
-    judge = judges_for(testbed, testbed.target.author_of_members)[0]
-    with judge.folder_shared():
-        process = testbed.run_command(0, command, context=judge.contexts.get(0))
+    context = testbed.judge.context(testbed.machines[0])
+    process = testbed.judge.ask(partial(testbed.run_command, 0, command, context=context))
+    if process is None:
+        return [frozenset()]
     if process.exit_status != 0:
         testbed.recording.warn(f"`members` {process.ending}, so no majority was counted on")
         return [frozenset()]
@@ -54,20 +54,14 @@ def check_commands(
     much of it has been used so far.
     """
     own_grace_s = testbed.target.check.grace_s
-    checks = (
-        (invariant, judge)
-        for invariant in testbed.target.check.declared
-        if invariant.command
-        for judge in judges_for(testbed, testbed.target.author_of(invariant.name))
-    )
-    for invariant, judge in checks:
+    for invariant in (each for each in testbed.target.check.declared if each.command):
         # However late in the settle it first fails, the controller gets half of `grace` to mend it.
         deadline_s = max(grace_s, elapsed_s() + own_grace_s / 2)
         while not testbed.crash and testbed.may_judge(invariant):
             began_s = elapsed_s()
             testbed.commands_tried.add(invariant.name)
             run = partial(_try_everywhere, testbed, invariant, elapsed_s, deadline_s)
-            failure = judge.ask(run, invariant.retry)
+            failure = testbed.judge.ask(run, invariant.retry)
             if failure is None:
                 break
             witness, has_hung = failure
@@ -85,7 +79,6 @@ def _try_everywhere(
     invariant: DeclaredInvariant,
     elapsed_s: Callable[[], float],
     deadline_s: float,
-    contexts: Contexts,
 ) -> tuple[Witness, bool] | None:
     """The first failure of an invariant's command, if any, and whether the command hung."""
     machines = testbed.answerable_for(invariant)
@@ -93,7 +86,8 @@ def _try_everywhere(
         # However late it begins, a command that takes less than `grace` is not taken to hang.
         limit_s = max(deadline_s, elapsed_s() + testbed.target.check.grace_s)
         is_overdue = partial(_has_reached, elapsed_s, limit_s)
-        process = testbed.run_command(machine, invariant.command, is_overdue, contexts.get(machine))
+        context = testbed.judge.context(testbed.machines[machine], invariant.name)
+        process = testbed.run_command(machine, invariant.command, is_overdue, context)
         if process.exit_status == 0:
             continue
         said = next((line for line in reversed(process.tail) if line.strip()), "")

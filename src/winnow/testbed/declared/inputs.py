@@ -43,7 +43,7 @@ class DeclaredInputs:
         """
         testbed = self._testbed
         declared = self._declaration_of(line)
-        if testbed.options.way.has_own_commands and not declared.can_carry_out(line):
+        if testbed.target.judging and not declared.can_carry_out(line):
             testbed.note_failed_command(f'the input "{line.name}" now takes other values')
             return
         has_failed = False
@@ -64,8 +64,9 @@ class DeclaredInputs:
 
     def _declaration_of(self, line: Line) -> DeclaredInput:
         target = self._testbed.target
-        if self._testbed.options.way.has_own_commands:  # the line was made for the recorded table
-            return next(each for each in target.inputs if each.name == line.name)
+        if target.judging:  # the line was made for the recorded table, which may differ
+            for declared in (each for each in target.inputs if each.name == line.name):
+                return declared
         try:
             return declaration_of(line, target)
         except FlawError as flaw:

@@ -26,12 +26,8 @@ Confinement = Callable[[Path, Sequence[str]], tuple[Sequence[str], Mapping[str, 
 
 
 def tree_of(target: Target) -> Tree:
-    recipes = (_recipe_of(build) for build in _builds_to_install(target) if build.install)
+    recipes = (_recipe_of(build) for build in target.builds_to_install if build.install)
     return Tree(tuple(target.bundles), tuple(dict.fromkeys(recipes)))
-
-
-def _builds_to_install(target: Target) -> list[Target]:
-    return [target, *(each for each in target.earlier_builds if each.judges_with("installed"))]
 
 
 def _recipe_of(target: Target) -> Recipe:

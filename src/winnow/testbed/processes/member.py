@@ -41,7 +41,6 @@ class CommandContext(NamedTuple):
     env: Mapping[str, str]
     placeholders: Mapping[str, str]
     folder: Path
-    rewrite: Callable[[str], str] = str  # applied to each word, before its placeholders are filled
 
 
 @dataclass(eq=False)
@@ -144,7 +143,7 @@ class Member:
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
         values = {**context.placeholders, "pid": str(pid or "none")}
-        written = (*self.around.options.wrapper, *map(context.rewrite, command))
+        written = (*self.around.options.wrapper, *command)
         words = [expand(word, values) for word in written]
         on_line = self._read_line if is_own else lambda line: None
         poller, clock = self.around.poller, self.around.clock
@@ -203,9 +202,13 @@ class Member:
     def _read_line(self, line: str) -> None:
         self.around.on_output(self.id, line)
         self.readiness.saw(line)
+        states = []
         for name, pattern in self._patterns:
             if found := pattern.search(line):
-                groups = tuple(found.groupdict("").items())
-                self.around.on_state(self.id.machine, name, groups, self.id.name)
+                states.append((name, tuple(found.groupdict("").items())))
             elif pattern.may_be_in_the_end_of(line):
                 self.around.on_lost_state(self.id, name)
+        if len(states) > 1 and (judging := self.around.target.judging) and judging.by != "recorded":
+            states = [*dict(states).items()]  # a new judge has two builds' patterns for each state
+        for name, groups in states:
+            self.around.on_state(self.id.machine, name, groups, self.id.name)

@@ -18,7 +18,6 @@ from typing import NoReturn
 
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
-from winnow.testbed.declared.judges import build_recorded_judges
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.settling.hosts import Hosts
@@ -55,11 +54,9 @@ def obstacle(reason: Reason, detail: str) -> RunOutcome | None:
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     """Starts the replicas, and waits until the switches have connected and the network is quiet."""
-    build_recorded_judges(testbed)
     for machine in testbed.machines:
         testbed.prepare(machine)
-    for folder in testbed.workspace.recorded_folders:
-        folder.note_prepared()
+    testbed.prepare_judge()
     limit_s = testbed.target.check.startup_s
     deadline_s = testbed.poller.tick() + limit_s
     for machine in testbed.machines:

@@ -2,12 +2,10 @@
 files that this names. target_file.py reads one.
 """
 
-import re
-from collections.abc import Iterable, Sequence
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import UNSET, Struct, UnsetType, field
-from msgspec.structs import force_setattr, replace
+from msgspec.structs import force_setattr
 
 from winnow.builds.records import Bundle as Bundle
 from winnow.builds.records import TargetFile as TargetFile
@@ -25,24 +23,8 @@ NEVER = "never"  # the invariant that a line breaks if it matches a pattern unde
 # These are watched all the time, and one sighting is a violation, whatever faults are in force.
 AT_ONCE = ("crash", "exception", NEVER)
 
-# In a replay on another build that an earlier version saved, this folder under {here} holds the
-# files of the recorded build. Now they are in `Target.recorded`.
-RECORDED_FILES = ".recorded"
-
-# Each earlier build costs a folder in every run, and a hostile trace could nest thousands.
-MAX_EARLIER_BUILDS = 16
-# A file that a command or a script runs, by itself or through an interpreter. It is in the working
-# folder, in {here}, in {state_dir}, or in a folder that a script has found out.
-_PROGRAM = re.compile(
-    r"(?:^|[;&|!`]|\$\(|(?<!\\)\n|\b(?:run|call|check_output|Popen|system)\(\[?|(?<![\w.-])"
-    r"(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|java|exec|env|if|then|else|do|while|until)"
-    r"\}?(?: -\w+){0,4} )[ \t\"']{0,16}"
-    r"(?:(\.|\{here\})|(\{state_dir\})|\$\{?\w+\}?|\$\(dirname [^()]{1,20}\))\"?/"
-    r"((?:\w[\w.-]*/)*\w[\w.-]*)"
-)
-_NAME = re.compile(r"[\w.-]+")
-_IMPORT = re.compile(r"\b(?:from|import) +(?:\w*\.){0,8}(\w+)")
-_LARGEST_SCRIPT_BYTES = 1 << 18
+# The replays that an earlier release saved may have a judge within a judge, to this depth.
+MAX_NESTED_JUDGES = 16
 
 # A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
 # and few controllers could mend that damage within their grace.
@@ -100,6 +82,18 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
         declared = (each.name for each in self.declared)
         return (*self.invariants, *([NEVER] if self.never else []), *declared)
 
+    @property
+    def functions(self) -> tuple[str, ...]:
+        return tuple(name for name in self.invariants if name not in INVARIANTS)
+
+    @property
+    def commands(self) -> list[tuple[str, ...]]:
+        return [*filter(None, (self.members or (), *(each.command for each in self.declared)))]
+
+    @property
+    def runs_code(self) -> bool:
+        return bool(self.functions or self.commands)
+
 
 class Switches(Struct, frozen=True, forbid_unknown_fields=True):
     tables: Annotated[int, limited("is not between 1 and 254", ge=1, le=254)] = 32
@@ -138,16 +132,25 @@ class Settings(Struct, frozen=True):
     lists: dict[str, str] = {}  # placeholders that repeat a text for each replica, with commas
     openflow: OpenFlowSpec = OpenFlowSpec()
     seeds: tuple[VariableName, ...] = ()  # environment variables that seed its own randomness
+    project: str = ""  # what its bugs and builds belong to, whatever it is called; see projects.py
 
 
-class Handling(Struct, frozen=True):
-    """How a build's own target file starts it and gives it its inputs. See fixes/handling.py."""
+JudgeName = Literal["recorded", "own", "named"]
+# Commands of recorded `run` inputs, each with the one that has replaced it, if that is known.
+ReplacedCommands = tuple[tuple[tuple[str, ...], tuple[str, ...]], ...]
 
-    inputs: tuple[DeclaredInput, ...]
-    processes: tuple[ProcessSpec, ...]
-    logs: tuple[str, ...]
-    # Commands of recorded `run` inputs, each with the one that has replaced it, if that is known.
-    commands: tuple[tuple[tuple[str, ...], tuple[str, ...]], ...]
+
+class Judging(Struct, frozen=True):
+    """Says which target judges a build in the replay of another build's trace: the trace's, the
+    build's own, or one that is named in `Target.judge`. See fixes/judging.py.
+    """
+
+    by: JudgeName = "recorded"
+    start: JudgeName = "recorded"  # whose `ready` and `needs` the first input waits for
+    is_of_any_project: bool = False  # the trace may be another controller's
+    # These two are filled in once the build has been put under that judge.
+    commands: ReplacedCommands = ()
+    may_not_fit: bool = False  # its inputs may come too soon, miss it, or hit the wrong replica
 
 
 class Target(Settings, frozen=True):
@@ -169,112 +172,50 @@ class Target(Settings, frozen=True):
     fuzz_lasting_partial_partitions: bool = False
     fuzz_finds_silent_hosts: bool = False  # the controller finds a host whose ARP it has missed
     fuzz_commands: tuple[Command, ...] = ()  # for the fuzzer's `run` inputs
-    # Only in a replay that an earlier version saved: the bundle of its invariants' commands.
-    recorded_bundle: Bundle | None = None
-    # When a trace is replayed on another build: the build whose own invariants judge this one.
-    recorded: "Target | None" = None
-    # In such a replay the fields above have the recorded handling. This is set if its own differs.
-    own_handling: Handling | UnsetType = UNSET
+    judge_files: tuple[str, ...] = ()  # the paths of the files that its [judge] table lists
+    # In the replay of another build's trace: the target whose files, variables and `prepare` the
+    # code of the invariants gets, unless it gets this one's.
+    judge: "Target | None" = field(default=None, name="recorded")
+    judging: Judging | UnsetType = UNSET
 
     @property
-    def handled_as_its_own(self) -> "Target":
-        if not (own := self.own_handling):
-            return self
-        return replace(self, inputs=own.inputs, processes=own.processes, logs=own.logs)
+    def filed_under(self) -> str:
+        """The name under which a farm keeps its bugs, builds and nights."""
+        return self.project or self.name
 
     @property
-    def earlier_builds(self) -> list["Target"]:
-        """The builds from which it has invariants, the latest first. There are several if a replay
-        on another build was saved, and is now replayed on a third.
-        """
-        builds = [self]
-        while earlier := builds[-1].recorded:
-            builds.append(earlier)
-        return builds[1:]
-
-    def author_of(self, invariant: str) -> "Target":
-        """The build that first declared an invariant, and whose files and variables it needs."""
-        for each in reversed(self.earlier_builds):
-            if invariant in (*each.check.invariants, *(it.name for it in each.check.declared)):
-                return each
-        return self
+    def with_its_judges(self) -> list["Target"]:
+        targets = [self]
+        while judge := targets[-1].judge:
+            targets.append(judge)
+        return targets
 
     @property
-    def author_of_members(self) -> "Target":
-        return [self, *self.earlier_builds][-1]
-
-    def _texts_behind(self, commands: Iterable[Sequence[str]]) -> list[str]:
-        """Some commands, the carried scripts that they name, those that these name, and so on."""
-        texts = [" ".join(command) for command in commands if command]
-        unread: dict[str, list[bytes]] = {}
-        for file in self.files if texts else ():
-            if len(file.content) <= _LARGEST_SCRIPT_BYTES and b"\0" not in file.content:
-                unread.setdefault(file.path.rpartition("/")[2], []).append(file.content)
-        for text in texts:
-            for name in _names_in(text):
-                texts += (each.decode(errors="replace") for each in unread.pop(name, ()))
-        return texts
+    def author(self) -> "Target":
+        """The target that the code of its invariants comes from: its judge, or else itself."""
+        return self.with_its_judges[-1]
 
     @property
-    def _judges_texts(self) -> list[str]:
-        functions = [name for name in self.check.invariants if name not in INVARIANTS]
-        commands = (each.command for each in self.check.declared)
-        return self._texts_behind((functions, self.check.members or (), *commands))
-
-    @property
-    def _prepare_commands(self) -> list[Command]:
+    def prepare_commands(self) -> list[Command]:
         return [*filter(None, (self.prepare, *(each.prepare for each in self.processes)))]
 
-    @property
-    def prepared_for_judges(self) -> set[str]:
-        """The carried files that both `prepare` and an invariant name, so that the one may edit
-        what the other reads.
-        """
-        texts = self._texts_behind(self._prepare_commands)
-        names = {name for text in texts for name in _names_in(text)}
-        names &= self.judges_words if names and self._judges_texts else set()
-        return {file.path for file in self.files if file.path.rpartition("/")[2] in names}
+    def _sources_of(self, placeholder: str) -> list["Target"]:
+        """This target, and its judge if that may be led to its own {bundle} or {installed}."""
+        if (judge := self.author) is self:
+            return [self]
+        commands = (*judge.check.commands, *([] if judge.judge_files else judge.prepare_commands))
+        envs = (each.values() for each in (judge.env, *(each.env for each in judge.processes)))
+        texts = (text for each in (*commands, *envs) for text in each)
+        return [self, judge] if any(placeholder in placeholders_in(it) for it in texts) else [self]
 
     @property
-    def judges_words(self) -> set[str]:
-        """The words by which this build's own invariants may name a file."""
-        envs = (self.env, *(each.env for each in self.processes))
-        texts = (*self._judges_texts, *(value for env in envs for value in env.values()))
-        return {name for text in texts for name in _names_in(text)}
-
-    @property
-    def built_judges(self) -> set[tuple[str, str]]:
-        """The programs that judge this build and that its `prepare` may make, each as the name of
-        a folder's placeholder and a path in that folder.
-        """
-        if not self._prepare_commands:
-            return set()
-        carried = {file.path for file in self.files}
-        programs = set()
-        for text in self._judges_texts:
-            for in_here, in_state_dir, path in _PROGRAM.findall(text):
-                if not in_state_dir and path not in carried:
-                    programs.add(("here", path))
-                if in_state_dir or not (in_here or path in carried):
-                    programs.add(("state_dir", path))
-        return programs
-
-    def judges_with(self, placeholder: str) -> bool:
-        """Whether a command that judges this build may be led to the folder of a placeholder."""
-        words = [word for each in self.check.declared for word in each.command]
-        words += self.check.members or ()
-        if self.built_judges or self.prepared_for_judges:
-            words += (word for command in self._prepare_commands for word in command)
-        envs = (self.env, *(each.env for each in self.processes))
-        texts = (*words, *(value for env in envs for value in env.values()))
-        return bool(words) and any(placeholder in placeholders_in(text) for text in texts)
+    def builds_to_install(self) -> list["Target"]:
+        return self._sources_of("installed")
 
     @property
     def bundles(self) -> list[Bundle]:
         """The bundles that must be unpacked for a run."""
-        earlier = self.earlier_builds
-        named = [self.bundle, *(each.recorded_bundle for each in (self, *earlier))]
-        named += (each.bundle for each in earlier if each.judges_with("bundle"))
+        named = (each.bundle for each in self._sources_of("bundle"))
         return [*dict.fromkeys(filter(None, named))]
 
     @property
@@ -293,8 +234,3 @@ class Target(Settings, frozen=True):
             note_speed(f'"{self.name}"', self.speed)
             force_setattr(self, "check", stretched(self.check, self.speed))
         force_setattr(self, "speed", 1.0)
-
-
-def _names_in(text: str) -> set[str]:
-    """The words of a script that may be the names of files."""
-    return {*_NAME.findall(text), *(f"{module}.py" for module in _IMPORT.findall(text))}

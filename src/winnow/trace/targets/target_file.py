@@ -28,7 +28,7 @@ from winnow.trace.targets.processes import ChannelSpec, Command, ProcessSpec, Re
 from winnow.trace.targets.reach import check_traffic
 from winnow.trace.targets.target import (
     INVARIANTS,
-    MAX_EARLIER_BUILDS,
+    MAX_NESTED_JUDGES,
     Bundle,
     Check,
     StatePattern,
@@ -38,6 +38,7 @@ from winnow.trace.targets.target import (
 
 MAX_FILES = 20_000
 MAX_FILES_BYTES = 60 * 2**20
+_PROJECT = r"(?!.{101})([\w.-]+( [\w.-]+)*)?"
 
 
 class _Fuzz(Struct, forbid_unknown_fields=True):
@@ -53,6 +54,10 @@ class _Fuzz(Struct, forbid_unknown_fields=True):
     # Turn it on if the controller finds such a host by itself. See journal/a-fuzzer-that-learns.md.
     finds_silent_hosts: bool = False
     commands: tuple[Command, ...] = ()
+
+
+class _Judge(Struct, forbid_unknown_fields=True):
+    files: tuple[str, ...] = ()
 
 
 class _WrittenFingerprints(records.Fingerprints, frozen=True, forbid_unknown_fields=True):
@@ -87,6 +92,7 @@ class _Document(records.Settings, frozen=True, forbid_unknown_fields=True):
     invariant: tuple[DeclaredInvariant, ...] = ()
     fingerprints: _WrittenFingerprints = _WrittenFingerprints()
     fuzz: _Fuzz = field(default_factory=_Fuzz)
+    judge: _Judge = field(default_factory=_Judge)
 
 
 def load_target(path: Path) -> Target:
@@ -125,19 +131,18 @@ def check_target(target: Target) -> None:
     limits on single values are in their types, and are enforced when a target is decoded.
     """
     check_processes(target)
-    if len(target.earlier_builds) > MAX_EARLIER_BUILDS:
-        raise FlawError(("recorded",), f"it holds more than {MAX_EARLIER_BUILDS} earlier builds")
-    if target.recorded:
-        check_target(target.recorded)
-        if Layout(target.recorded).groups != Layout(target).groups:
-            raise FlawError(("recorded",), "the recorded build has other machines")
-    if target.own_handling:
-        check_processes(target.handled_as_its_own)
+    if len(target.with_its_judges) > 1 + MAX_NESTED_JUDGES:
+        raise FlawError(("recorded",), f"it holds more than {MAX_NESTED_JUDGES} judges")
+    if target.judge:
+        check_target(target.judge)
+        if Layout(target.judge).groups != Layout(target).groups:
+            raise FlawError(("recorded",), "its judge has other machines")
+    if not re.fullmatch(_PROJECT, target.project):
+        remedy = "use up to 100 letters, digits, dots, dashes and single spaces"
+        raise FlawError(("project",), f"{target.project!r} cannot name a project ({remedy})")
     own = own_placeholders(target)
-    for keys, text in texts_with_placeholders(target):
-        author = _author_of_text(target, keys)
-        if author is not target and text in dict(texts_with_placeholders(author)).values():
-            continue  # its placeholders are that build's
+    # The commands of another target's judge may name what this build lacks. They then fail.
+    for keys, text in () if target.judge or target.judging else texts_with_placeholders(target):
         is_of_an_input = keys[0] == "input" and keys[2] != "arguments"
         drawn = [*FROM_TOPOLOGY, *target.inputs[int(keys[1])].arguments] if is_of_an_input else []
         check_placeholders(text, keys, own + drawn)
@@ -156,14 +161,6 @@ def check_target(target: Target) -> None:
     check_declarations(target)
     check_weights(target.fuzz_weights)
     _check_files(target.files)
-
-
-def _author_of_text(target: Target, keys: Keys) -> Target:
-    if keys[0] == "invariant":
-        return target.author_of(target.check.declared[int(keys[1])].name)
-    if keys[:2] == ("check", "members"):
-        return target.author_of_members
-    return target
 
 
 def files_named_in(text: str) -> set[str]:
@@ -217,8 +214,10 @@ def _target_of(document: _Document, path: Path) -> Target:
     )
     check_target(target)
     paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
-    paths.update(_mentioned_files(target, folder))
-    return structs.replace(target, files=_pack(sorted(paths), folder))
+    of_judge = sorted({*_listed_files(document.judge.files, folder, ("judge",))})
+    paths.update(_mentioned_files(target, folder), of_judge)
+    judge_files = tuple(each.relative_to(folder).as_posix() for each in of_judge)
+    return structs.replace(target, files=_pack(sorted(paths), folder), judge_files=judge_files)
 
 
 def _process_of(table: _WrittenProcess, index: int) -> ProcessSpec:
@@ -330,9 +329,9 @@ def _check_files(files: tuple[TargetFile, ...]) -> None:
             raise FlawError(("files",), f'"{file.path}" lies inside another file')
 
 
-def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
+def _listed_files(globs: tuple[str, ...], folder: Path, table: Keys = ()) -> Iterator[Path]:
     for index, pattern in enumerate(globs):
-        keys = ("files", index)
+        keys = (*table, "files", index)
         _check_inside(pattern, keys)
         try:
             matches = list(_matches(folder, pattern)) if PurePosixPath(pattern).parts else [folder]

@@ -1,0 +1,181 @@
+"""The replays of one trace on the old build and on the new one, and which of them count. No I/O.
+
+checking.py has the rules, and decides on all the traces of a bug.
+"""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from msgspec.structs import replace
+
+from winnow.diagnosis.record import difference
+from winnow.fixes import evidence
+from winnow.fixes.counts import count
+from winnow.fixes.reports import Source
+from winnow.replay.attempt import Attempt
+from winnow.trace.sameness import has_only_other_causes, same_violation
+from winnow.trace.targets.target import Check
+from winnow.trace.violation import Violation
+
+NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending"]
+
+# A trace is given up when fewer than about one in so many of its replays tell anything.
+PATIENCE = 6
+# After two replays that could not even start, a third tells no more.
+_MOST_FALSE_STARTS = 2
+# When the new build goes wrong in some other way, the old one gets so many replays to do so too.
+SECOND_LOOK = 12
+
+
+@dataclass(eq=False)
+class PairedReplays:
+    """The replays of one trace on the old build and on the new one.
+
+    The caller runs them, and appends each outcome to `old` or `new`.
+    """
+
+    name: str
+    violation: Violation
+    result: "PairedReplays | None" = None  # of a neighbour: the replays of the result itself
+    # It lacks the seeds that make the result dependable, so the result's rate says nothing of it.
+    has_other_seeds: bool = False
+    kind: NeighbourKind = "paired"
+    is_minimal: bool = False  # it is a certified result, or the neighbour of one
+    is_original: bool = False  # the result was cut from it, and it may have ended in two bugs
+    source: Source = Source()  # noqa: RUF009 (frozen)
+    check: Check = Check(())  # noqa: RUF009 (frozen); the judge's
+    old: list[Attempt] = field(default_factory=list)
+    new: list[Attempt] = field(default_factory=list)
+
+    @property
+    def is_measured(self) -> bool:
+        """Whether the confidence holds for this trace. The others only vary the result's timing."""
+        return self.result is None or self.has_other_seeds
+
+    @property
+    def of_old(self) -> list[Attempt]:
+        """Lists the old build's replays as they count.
+
+        Any that was short of CPU is inconclusive, whatever its outcome, since keeping only the
+        failing ones would inflate the bug's rate.
+        """
+        starved = Attempt("inconclusive", "", reason="the machine is overloaded")
+        return [starved if each.was_starved else self._as_counted(each) for each in self.old]
+
+    @property
+    def of_new(self) -> list[Attempt]:
+        """Lists the new build's replays as they count."""
+        return [*map(self._as_counted, self.new)]
+
+    @property
+    def hits(self) -> list[Attempt]:
+        """Lists the replays in which the new build reproduced the bug."""
+        return hits_among(self.of_new)
+
+    @property
+    def doubted_hits(self) -> list[Attempt]:
+        """Lists those in which it did so while the machine was in trouble."""
+        doubted = ((each, each.doubted_violation) for each in self.new)
+        return [each for each, seen in doubted if seen and same_violation(self.violation, seen)]
+
+    @property
+    def needs_old_build(self) -> bool:
+        return self.kind == "paired" or count(self.of_new).clean < len(self.new) or bool(self.old)
+
+    @property
+    def was_set_up(self) -> bool:
+        """Whether the new build sent the messages that set the race up. If one has been renamed, a
+        clean replay says nothing. Most of an original's drops have no bearing on its bug.
+        """
+        hits = hits_among(self.old)
+        return evidence.met_as_many(hits, self.new) and (
+            self.is_original or evidence.met_each(hits, self.new, self.is_minimal)
+        )
+
+    def chances_in(self, attempts: list[Attempt]) -> int:
+        """Counts the replays in which the bug had its chance to show."""
+        return sum(map(self._was_a_chance, attempts))
+
+    def _was_a_chance(self, attempt: Attempt) -> bool:
+        seen = attempt.violation
+        if attempt.outcome != "missed" or seen is None or not self.is_measured:
+            return attempt.outcome != "inconclusive"
+        return attempt.is_played_out or self._is_second_bug(seen)
+
+    def _is_second_bug(self, seen: Violation) -> bool:
+        return self.is_original and has_only_other_causes(self.violation, seen)
+
+    @property
+    def new_troubles(self) -> list[Attempt]:
+        """Lists the replays in which the new build went wrong as the old one never did here, and
+        in a way that may be the same bug in another guise.
+        """
+        old = self.of_old
+        suspects = filter(self._is_suspect, self.of_new)
+        troubles = [each for each in suspects if not evidence.is_known(each, old)]
+        # Among hundreds of replays with odd timing, one may go unjudged by chance. It is replaced.
+        is_chance = not self.is_measured and len(troubles) == 1 and not troubles[0].violation
+        return [] if is_chance else troubles
+
+    def _is_suspect(self, attempt: Attempt) -> bool:
+        seen = attempt.violation
+        if attempt.outcome != "missed" or seen is None:
+            return attempt.outcome == "inconclusive" and attempt.is_unknown
+        if self.is_original:  # a long run passes close to many bugs
+            return not self._was_a_chance(attempt)
+        return self.result is None or seen.invariant == self.violation.invariant
+
+    @property
+    def has_more_troubles(self) -> bool:
+        """Whether the new build spoils its replays more often than the old one does."""
+
+        def spoilt_and_all(attempts: list[Attempt]) -> tuple[int, int]:
+            own = sum(each.outcome != "inconclusive" or each.is_unknown for each in attempts)
+            return own - self.chances_in(attempts), own
+
+        return evidence.is_commoner(*spoilt_and_all(self.of_new), *spoilt_and_all(self.of_old))
+
+    def is_unlike_the_result(self, attempt: Attempt) -> bool:
+        """Says whether this replay, of a minimized trace with its timing varied, shows a mistake
+        that no failure of the unvaried trace showed. If so, it may have met another bug.
+        """
+        return self.result is not None and _is_unlike(self.result.old, attempt)
+
+    def _as_counted(self, attempt: Attempt) -> Attempt:
+        # A neighbour's hit is put down to another bug only if the old build has that one there too.
+        # Otherwise it may be the same bug, showing in a new way.
+        if self.is_unlike_the_result(attempt):
+            others = [*filter(self.is_unlike_the_result, self.old)]
+            if others and not _is_unlike(others, attempt):
+                return replace(attempt, outcome="missed")
+        return evidence.unless_blind(attempt, self.violation.invariant)
+
+    def replays_to_have(self, times: int) -> list[tuple["PairedReplays", bool]]:
+        """Lists the replays that are still needed for the bug to have had `times` chances on each
+        build. The two builds take turns, so that they meet the same load.
+        """
+        lacking = {}
+        for is_old, made in ((False, self.of_new), (True, self.of_old)):
+            false_starts, chances = sum(not each.has_run for each in made), self.chances_in(made)
+            if false_starts >= _MOST_FALSE_STARTS or is_futile(len(made), chances):
+                return []
+            lacking[is_old] = times - chances
+        if not self.needs_old_build:
+            del lacking[True]
+        if self.new_troubles:  # see whether the old build has them too
+            lacking[True] = max(lacking[True], SECOND_LOOK - len(self.old))
+        turns = range(max(lacking.values()))
+        return [(self, side) for turn in turns for side in lacking if turn < lacking[side]]
+
+
+def hits_among(attempts: list[Attempt]) -> list[Attempt]:
+    return [each for each in attempts if each.outcome == "reproduced"]
+
+
+def _is_unlike(hits: list[Attempt], hit: Attempt) -> bool:
+    usual, seen = [each.diagnosis for each in hits if each.diagnosis], hit.diagnosis
+    return seen is not None and bool(usual) and all(difference(each, seen) for each in usual)
+
+
+def is_futile(replays: int, telling: int) -> bool:
+    return replays >= PATIENCE * (telling + 2)
