@@ -41,6 +41,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)
+- [One judge for two builds](one-judge.md)
+- [Declared projects, and other guesses that went](declared-projects.md)
 - [Builds, and what reopens a bug](builds-and-reopening.md)
 - [The page that says why it fails](why-it-fails.md)
 - [The pages of a bug](bug-pages.md)

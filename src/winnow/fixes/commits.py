@@ -78,7 +78,7 @@ class Repository:
         return path.resolve().relative_to(self._top)
 
     def find_target(self, recorded: Target) -> Path:
-        """Finds the repository's target file that has the trace's target name.
+        """Finds the repository's target file that has the trace's project or name.
 
         Of several, it takes the one with the same `env`.
         """
@@ -86,12 +86,12 @@ class Repository:
         named: dict[Path, Target] = {}
         for path in map(Path, filter(None, listed.split("\0"))):
             with suppress(BadInputError):
-                if (target := load_target(self._top / path)).name == recorded.name:
+                if _is_named_as(recorded, target := load_target(self._top / path)):
                     named[path] = target
         found = [path for path in named if named[path].env == recorded.env] or list(named)
         if len(found) != 1:
             raise BadInputError(
-                f"{len(found)} target files under {self._top} are named {recorded.name!r} "
+                f"{len(found)} target files under {self._top} are named {recorded.filed_under!r} "
                 "(say which one to use, with --target)"
             )
         return found[0]
@@ -183,6 +183,10 @@ class Repository:
         return place.is_relative_to(self._top) and all(
             each.lstat().st_ctime_ns < self._cloned_ns for each in (place, *place.rglob("*"))
         )
+
+
+def _is_named_as(recorded: Target, target: Target) -> bool:
+    return target.name == recorded.name or target.filed_under == recorded.filed_under
 
 
 def _forget_the_callers_repository(folder: Path) -> None:
