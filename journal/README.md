@@ -61,6 +61,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [One process for all switches, or one each](switch-processes.md)
 - [Checking the invariants without following every frame again](incremental-checking.md)
 - [Sitting between processes that all have the same addresses](sitting-between-processes.md)
+- [A network for each process](a-network-for-each-process.md)
 - [Faults between processes](faults-between-processes.md)
 - [Saying what a network is asked to do](stating-a-policy.md)
 - [A host that nobody could have heard](late-ports.md)
@@ -249,7 +250,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
 - [A recorded invariant in Python missed the files that the run wrote](bug-a-recorded-function-missed-the-runs-files.md)
 - [A recorded invariant missed a dump that it had asked for](bug-a-recorded-invariant-missed-a-fresh-dump.md)
-- [A relayed reset threw data away, or arrived as a clean end (open)](bug-a-reset-lost-data-or-was-lost.md)
+- [A relayed reset threw data away, or arrived as a clean end](bug-a-reset-lost-data-or-was-lost.md)
 - [A replaced store's old machine came back, and knocked out its replacement](bug-a-replaced-stores-old-machine-came-back.md)
 - [A replay that was made in several ways had only the time of one](bug-a-replay-in-several-ways-had-the-time-of-one.md)
 - [A replay's process crashed as it collected its parent's garbage](bug-a-replays-process-collected-its-parents-garbage.md)
@@ -292,7 +293,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
 - [A sender that got 16 MiB ahead of its reader was cut off](bug-a-sender-that-got-ahead-was-cut-off.md)
 - [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
-- [A signal can make a `connect` fail that would not have blocked (open)](bug-a-signal-can-fail-a-diverted-connect.md)
+- [A signal can make a `connect` fail that would not have blocked](bug-a-signal-can-fail-a-diverted-connect.md)
 - [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
 - [A sound controller lost its verdict when a partition of one channel kept a restarted process from getting ready](bug-half-a-partition-kept-a-process-from-getting-ready.md)
 - [A split deleted the bug that it was split from](bug-a-split-deleted-its-bug.md)

@@ -32,15 +32,31 @@ The kernel accepts any call to Winnow's listener, but a standby's closed port mu
 | Open and close the listener as the real port does, by polling | A process listens, tells its peer through a file, and the peer is wrongly refused |
 | Hold every SYN back until Winnow has looked | Every blocking `connect` then really blocks, so signals fail more of them than before |
 | Hear of closed ports from sock_diag's broadcast | It comes from a work queue, so time can be skipped before it arrives |
-| **Hold the SYN back only while the port is known to be closed** | Opening is exact. Closing is exact while time is skipped, since the timekeeper reports a closed listener before any skip. In real time it is seen within 10 ms, and a call in between is reset |
+| **Hold the SYN back only while the port is known to be closed** | Opening is exact. Closing is exact while time is skipped, since the timekeeper reports a closed listener before any skip. In real time it is seen within 25 ms, and a call in between is reset |
 
 ## Rights
 
 The keeper sets `max_user_namespaces` to 0 in the run's user namespace, and a command gives up all capabilities but the one for low ports. Under root it also keeps those over files and users,
 or root could no longer run a Python from another user's home. A seccomp filter against `unshare` would have needed numbers for each processor, and to refuse `clone3`.
 
+## What it costs
+
+`python -m bench.own_cpu --only small` on one core of an idle AMD EPYC, in turns with the release. The new side holds other changes of that day too. Medians, with ranges:
+
+| | Turns | CPU of a replay before, ms | After, ms | The whole benchmark's real time |
+|---|---|---|---|---|
+| Networks, with a new Python for each reaper | 5 | 735 (730 to 953) | 803 (759 to 953) | 12% more |
+| The keeper forks the reapers, and the timekeeper checks a listener by one `readlink` | 7 | 798 (734 to 1,052) | 763 (715 to 917) | 1% less |
+
+Single turns of the second row took from 11% less to 18% more real time a replay, so it shows no difference, and no gain. The keeper's own start is about 17 ms, three networks are 3 ms, and a replay takes 20 ms more that no process is charged for.
+Forking took the keeper and the reapers from 80 ms to 22 ms, in which the forked reapers' own few milliseconds are not counted. The timekeeper's excess fell from about 30 ms to 7 ms, by both changes together.
+Before the first row, Winnow took a new socket for each refused call to a starting replica, and so woke the keeper 24 times in a replay. A refused socket can call again.
+The first guess was that the namespaces themselves would be the cost. They were the least of it.
+
 ## What broke
 
 - A process in a child user namespace may not open `/proc/PID/fd/N` of the timekeeper, which is how it was shown `/proc/uptime`. That is now a temporary file.
 - A sandbox whose user is 0, with no capabilities, cannot map itself into a new user namespace. The sandbox's user is now another.
 - Two tests reached outside the run by abstract Unix sockets.
+- A wrong guess: that a blocking `connect` on loopback never fails with `EINTR`. With no Winnow and a signal every 0.2 ms, 419 of 3,000 did. Only one that does not block can be held to that.
+- The sockets grow with the square of the machines. 24 machines with two fixed ports were fuzzed, and 64 ran out of 20,000 descriptors. One listener for each port number in a process's far side would mend that.

@@ -19,7 +19,7 @@ And a heal found the sockets in `/proc/net/udp`, which skips a row if another pr
 To find it takes one iteration of Winnow's loop, or 0.1 s if no process had used UDP before. To stop `socket` or `bind` would let signals make those fail, as they did `sendto`.
 Where no socket may be borrowed, a controller that cannot live with half a partition is still blamed, with the warning.
 
-**Test.** `tests/testbed/channels/test_datagrams.py`. There, the last two cases of `test_however_they_are_sent_and_only_until_it_heals` are expected to fail, and `test_even_in_the_first_moments_of_its_socket` may.
+**Test.** `tests/testbed/channels/test_datagrams.py`. Those that sent from new sockets failed until each process got [a network of its own](a-network-for-each-process.md), which replaced all of this.
 
 **Cost.** During a partition, a run reads `/proc/net/udp` ten times a second, or at each iteration if the controller uses UDP, which takes about 0.25 ms. A partition replaces a UDP socket's own filter and type of service.
 An older trace whose failure needed datagrams to cross a partition no longer replays.

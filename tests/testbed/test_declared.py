@@ -218,10 +218,13 @@ def test_nor_if_winnow_looks_at_it_seldom(tmp_path: Path, monkeypatch: pytest.Mo
         assert run(tmp_path, declaring(MARKING, slow), MARK).summary.violation is None
 
 
-def test_nor_while_its_wrapper_is_still_starting_it(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("real_time", ["0", "1"])
+def test_a_command_is_not_taken_to_hang_while_its_wrapper_is_still_starting_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, real_time: str
 ) -> None:
     """On a crowded core that takes long, and the command has no process yet."""
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")  # only there is the wrapper a new program
+    monkeypatch.setenv("WINNOW_REAL_TIME", real_time)
     slow_reaper = tmp_path / "reaper.py"
     slow_reaper.write_text(
         "import os, sys, time\n"

@@ -14,7 +14,7 @@ name = %(name)s
 
 # Started once for each replica, with no shell. It must accept OpenFlow 1.3 connections at
 # 127.0.0.1:{openflow_port}, and stay in the foreground. Many runs share a machine, so it may use
-# no port or file of a fixed name. Instead:
+# no file of a fixed name, and a fixed port only as docs/networks.md says. Instead:
 #
 #   {state_dir}   a folder of its own, which survives its crashes
 #   {api_port}    a free port for anything else

@@ -215,6 +215,10 @@ class Deployment:
         process = member.process
         assert process and process.exit_status is not None
         self.memory.require_another_cause(str(member), process.exit_status)
+        if "crash" in self.target.check.invariants and not (
+            self.crash or self.proxy.is_starting_up
+        ):
+            self.require_a_fair_network(f"{member} {process.ending_and_last_line}")
         self._cut_connections(member)
         name = member.id.name if self.target.processes else ""
         log, status = list(process.log), process.exit_status
@@ -231,6 +235,13 @@ class Deployment:
         else:
             self.excused_exit = f"{member} {process.ending}"
             self.recording.warn(violation.witnesses[0].text)
+
+    def require_a_fair_network(self, failure: str) -> None:
+        """Ends the run with no verdict if Winnow's own network may have caused this failure."""
+        if why := self.proxy.why_to_blame():
+            raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
+        for guess in sorted(self.proxy.guesses):
+            self.recording.warn(f"before the violation, {guess} (see docs/limits.md)")
 
     def stop(self) -> None:
         self.poller.urgent.clear()  # what the replicas say from now on is no part of the run

@@ -315,10 +315,10 @@ class Run:
         master = testbed.network.leading_replica()
         testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
         testbed.recording.begin_step()
-        missed_calls = "; ".join(testbed.wiring.missed_calls()) if settled.violation else ""
-        slip = obstacle(Reason.INPUT_FAILED, testbed.wiring.why_unfaithful())
-        if doubt := slip or obstacle(Reason.UNCONFIRMED, missed_calls):
-            settled = Settled(None, unjudged=doubt)  # Winnow's network may be to blame
+        if slip := obstacle(Reason.INPUT_FAILED, testbed.wiring.why_unfaithful()):
+            settled = Settled(None, unjudged=slip)
+        if settled.violation and not testbed.crash:
+            testbed.require_a_fair_network(f'"{settled.violation.invariant}" did not hold')
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self._is_late = settled.is_late
         self._was_starved |= settled.was_starved

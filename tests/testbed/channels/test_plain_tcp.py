@@ -4,7 +4,7 @@ import socket
 import sys
 import textwrap
 from pathlib import Path
-from subprocess import Popen, TimeoutExpired
+from subprocess import TimeoutExpired
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.testbed.channels.poller import Poller, Wire
 from winnow.testbed.channels.proxy import Proxy
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.isolation.namespaces import ForkedReaper
 from winnow.testbed.options import Options
 from winnow.trace.events import StateChange
 from winnow.trace.targets.declarations import DeclaredInvariant
@@ -131,7 +133,15 @@ def test_and_so_it_does(tmp_path: Path, is_killed: bool, aborts: int, end: str) 
 
 
 KILL = {"do": "controller-crash", "replica": 1, "process": "talk"}
-_GIVEN_UP = pytest.mark.xfail(strict=True, reason="SO_LINGER cannot be seen from outside")
+# The toy controller exits at this, so the run ends in a violation.
+CRASH = {"do": "run", "replica": 0, "command": ["sh", "-c", "kill {pid}"]}
+
+
+def seen_before_a_violation(folder: Path, code: str, *lines: object) -> tuple[list[str], str]:
+    """What the two processes say that they saw, and the warnings that come with a violation."""
+    trace = run(folder, talking(code, "opaque"), *lines, CRASH)
+    assert trace.summary.violation
+    return [it.groups[0][1] for it in all_of(trace, StateChange)], " ".join(trace.summary.warnings)
 
 
 @pytest.mark.parametrize(
@@ -140,11 +150,18 @@ _GIVEN_UP = pytest.mark.xfail(strict=True, reason="SO_LINGER cannot be seen from
         (1, 0, 0, "ConnectionResetError"),
         (9, 1, 3, "ConnectionResetError"),
         (9, 0, 3, "b''"),
-        pytest.param(9, 1, 0, "ConnectionResetError", marks=_GIVEN_UP),
+        (9, 1, 0, "unknown"),
+        (9, 0, 0, "unknown"),
     ],
-    ids=["with unread input", "with SO_LINGER", "but no close does", "however slow"],
+    ids=[
+        "with unread input",
+        "with SO_LINGER",
+        "but no close does",
+        "too slow with SO_LINGER",
+        "too slow without it",
+    ],
 )
-def test_even_from_a_killed_sender_that_is_slow_to_die(
+def test_the_peer_of_a_process_that_is_slow_to_die_sees_the_true_end_or_the_run_says_so(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, reads: int, aborts: int, ticks: int, end: str
 ) -> None:
     """Its socket outlasts the kill, as while gigabytes are freed, since the test holds a copy. That
@@ -179,7 +196,11 @@ def test_even_from_a_killed_sender_that_is_slow_to_die(
                 saw(connection.recv(9))
         """
         restart = KILL | {"do": "controller-start"}
-        assert seen(tmp_path, code, GO, WAIT, KILL, WAIT, restart) == [end]
+        if end == "unknown":
+            got, warnings = seen_before_a_violation(tmp_path, code, GO, WAIT, KILL, WAIT)
+            assert got == ["b''"] and "a close in place of any reset" in warnings
+        else:
+            assert seen(tmp_path, code, GO, WAIT, KILL, WAIT, restart) == [end]
 
 
 @pytest.mark.parametrize(
@@ -187,14 +208,8 @@ def test_even_from_a_killed_sender_that_is_slow_to_die(
     [
         ("saw(len(connection.makefile('rb').read(1 << 20))); connection.recv(1)", ["1048576"]),
         ("while True: connection.sendall(b'+'); time.sleep(0.1)", []),
-        pytest.param(
-            "connection.sendall(b'+'); time.sleep(1); "
-            "saw(len(connection.makefile('rb').read(1 << 20))); connection.recv(1)",
-            ["1048576"],
-            marks=pytest.mark.xfail(reason="it looks like one that only writes"),
-        ),
     ],
-    ids=["a slow reader gets it all", "one that only writes learns of the end", "or both"],
+    ids=["a slow reader gets it all", "one that only writes learns of the end"],
 )
 def test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent(
     tmp_path: Path, then: str, what: list[str]
@@ -216,25 +231,53 @@ def test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent(
     assert got == what and end in ("ConnectionResetError", "BrokenPipeError")
 
 
+@pytest.mark.parametrize("has_waited", [False, True])
+def test_a_violation_says_so_if_a_slow_reader_has_lost_a_killed_peers_data_by_writing(
+    tmp_path: Path, has_waited: bool
+) -> None:
+    """Plain TCP loses it only if the sender has not waited, which cannot be seen from outside."""
+    code = f"""
+        import fcntl, termios
+
+        def answer():
+            connection = listen().accept()[0]
+            connection.sendall(bytes(1 << 20))
+            while {has_waited} and any(fcntl.ioctl(connection, termios.TIOCOUTQ, b"1234")):
+                time.sleep(0.01)
+            time.sleep(1e6)
+
+        def call():
+            connection = dial()
+            connection.sendall(b"unread")
+            wait_for("read")
+            connection.sendall(b"+")
+            time.sleep(1)
+            saw(len(connection.makefile("rb").read(1 << 20)))
+    """
+    lines = [GO, WAIT, KILL, WAIT, GO | {"command": ["touch", "read"]}, WAIT]
+    got, warnings = seen_before_a_violation(tmp_path, code, *lines)
+    assert got == ["ConnectionResetError"] and "lost some of what it had yet to read" in warnings
+
+
 def test_the_next_input_and_a_restart_wait_for_a_death_while_the_heartbeats_pass(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The killed socket and its process each seem to end only once heartbeats have been served."""
     served: dict[str, bool] = {}
-    keep_up, await_end, wait = Poller.keep_up, Wire.await_end, Popen.wait
+    keep_up, await_end, wait = Poller.keep_up, Wire.await_end, ForkedReaper.wait
 
     def keeping_up(poller: Poller) -> None:
         if (caller := sys._getframe(1).f_code.co_name) != "serve":
             served[caller] = True
         keep_up(poller)
 
-    def waiting(process: "Popen[bytes]", timeout: float | None = None) -> int:
+    def waiting(process: ForkedReaper, timeout: float) -> None:
         if timeout and timeout < 1 and "wait_keeping_up" not in served:
             raise TimeoutExpired("it", timeout)
-        return wait(process, timeout)
+        wait(process, timeout)
 
     monkeypatch.setattr(Poller, "keep_up", keeping_up)
-    monkeypatch.setattr(Popen, "wait", waiting)
+    monkeypatch.setattr(ForkedReaper, "wait", waiting)
     monkeypatch.setattr(
         Wire, "await_end", lambda wire, wait_s: bool(wait_s) and await_end(wire, wait_s)
     )
@@ -328,8 +371,11 @@ def test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived(tmp_path: Pa
     assert seen(tmp_path, code, framing="opaque") == ["it all"]
 
 
-@pytest.mark.xfail(reason="it looks like a slow reader, whom a reset would rob")
-def test_a_writer_that_leaves_much_unread_learns_of_a_hang_up_too(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_by_a_command", [False, True])
+def test_a_writer_that_was_not_told_of_a_hang_up_is_not_blamed(
+    tmp_path: Path, is_by_a_command: bool
+) -> None:
+    """It looks like the slow reader above, whom a reset would rob."""
     code = """
         def answer():
             with listen().accept()[0] as connection:
@@ -337,11 +383,20 @@ def test_a_writer_that_leaves_much_unread_learns_of_a_hang_up_too(tmp_path: Path
 
         def call():
             connection = dial()
-            while True:
+            for _ in range(4):
                 time.sleep(0.5)
                 connection.sendall(b"news")
+            open("untold", "w")
+            time.sleep(1e6)
     """
-    assert seen(tmp_path, code, framing="opaque") in (["BrokenPipeError"], ["ConnectionResetError"])
+    target = talking(code, "opaque")
+    if is_by_a_command:
+        told = DeclaredInvariant("told", command=("test", "!", "-e", "untold"))
+        target = replace(target, check=replace(target.check, declared=(told,)))
+    with pytest.raises(ControllerError, match="has not been told that its peer") as raised:
+        run(tmp_path, target, GO, WAIT, CRASH)
+    assert raised.value.outcome.ending == "unknown"
+    assert ('"told"' in str(raised.value)) == is_by_a_command
 
 
 def test_but_a_peer_that_has_only_stopped_writing_still_reads(tmp_path: Path) -> None:

@@ -10,6 +10,7 @@ import pytest
 
 from tests.minimize.toy import cuts, make_target, winnow
 from winnow.replay.driver import Replayer
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.recorder import record
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import Line
@@ -267,7 +268,6 @@ def test_nor_if_it_asks_in_another_way_and_would_exit_as_it_starts(
     assert Replayer(read_trace(trace)).attempt().has_run
 
 
-@pytest.mark.xfail(reason="the time of adjtimex stays on the machine's clock", strict=True)
 def test_a_controller_that_goes_by_adjtimex_is_not_blamed(tmp_path: Path) -> None:
     code = """
         import ctypes
@@ -277,5 +277,53 @@ def test_a_controller_that_goes_by_adjtimex_is_not_blamed(tmp_path: Path) -> Non
             details = ctypes.create_string_buffer(256)
             ctypes.CDLL(None).adjtimex(details)
             assert time.time() - struct.unpack_from("q", details, 72)[0] < 2.5, "it is behind"
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+def test_a_controller_that_goes_by_the_start_of_a_process_is_not_blamed(tmp_path: Path) -> None:
+    code = """
+        import subprocess
+        time.sleep(3)
+
+        def react(switch):
+            before_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+            with subprocess.Popen(["cat", "/proc/self/stat", "-"], stdin=-1, stdout=-1) as child:
+                for stat in (child.stdout.readline(), open(f"/proc/{child.pid}/stat").read()):
+                    started_s = int(stat.split()[21]) / os.sysconf("SC_CLK_TCK")
+                    assert before_s - 0.05 < started_s <= time.clock_gettime(time.CLOCK_BOOTTIME)
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+def test_the_fuzzer_blames_no_controller_that_first_asks_for_the_times_of_packets_in_mid_run(
+    tmp_path: Path,
+) -> None:
+    only_later = "(switch):\n        if not os.path.exists('go'): return"
+    code = BY_PACKETS.replace("(switch):", only_later)
+    target = load_target(make_target(tmp_path / "toy", code) / "target.toml")
+    lines = [Line("run", replica=0, command=("touch", "go")), Line("link-down", a=1, b=2)]
+    with pytest.raises(ControllerError, match="--real-time") as raised:
+        record(target, load_topology("ring:4"), lambda _: lines, None, made_by="fuzz")
+    assert raised.value.outcome.ending == "unknown"
+
+
+@pytest.mark.xfail(
+    reason="the processor's counter is not moved on", raises=AssertionError, strict=True
+)
+def test_a_controller_that_goes_by_the_processors_counter_is_not_blamed(tmp_path: Path) -> None:
+    source = "unsigned long long ticks(void) { return __builtin_ia32_rdtsc(); }"
+    library = tmp_path / "counter.so"
+    subprocess.run(["gcc", "-shared", "-xc", "-o", library, "-"], input=source.encode(), check=True)
+    code = f"""
+        import ctypes
+        ticks = ctypes.CDLL("{library}").ticks
+        ticks.restype = ctypes.c_uint64
+        before = ticks()
+        time.sleep(2)
+        assert ticks() - before > 1e9, "no processor is that slow"
+
+        def react(switch):
+            pass
     """
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.testbed.deployment import Deployment
+from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Message, StateChange, Trace
 from winnow.trace.targets.declarations import DeclaredInvariant
@@ -211,13 +212,12 @@ def test_a_controller_is_not_blamed_for_missing_a_service_outside_the_run(
         target = having(process("client", asks), replicas=1)
         served = DeclaredInvariant("served", command=("test", "!", "-e", "missed"))
         target = replace(target, check=replace(target.check, declared=(served,)))
-        summary = run(tmp_path, target, touch("go"), WAIT).summary
-    assert not summary.violation
-    assert (
-        "WINNOW_NETWORK=shared" in summary.unjudged
-        if network == "private"
-        else not summary.unjudged
-    )
+        if network == "shared":
+            assert said(run(tmp_path, target, touch("go"), WAIT)) == []
+        else:
+            with pytest.raises(ControllerError, match="WINNOW_NETWORK=shared") as raised:
+                run(tmp_path, target, touch("go"), WAIT)
+            assert raised.value.outcome.ending == "unknown"
 
 
 @pytest.mark.parametrize("does_listen", [False, True])
@@ -264,18 +264,21 @@ def test_a_run_leaves_no_descriptor_open(tmp_path: Path) -> None:
     assert len(list(Path("/proc/self/fd").iterdir())) <= len(before)
 
 
-def winnow_without_namespaces(*words: object) -> subprocess.CompletedProcess[str]:
-    denying = 'echo 0 > /proc/sys/user/max_user_namespaces && exec "$@"'
+def winnow_without_namespaces(
+    *words: object, kind: str = "user"
+) -> subprocess.CompletedProcess[str]:
+    denying = f'echo 0 > /proc/sys/user/max_{kind}_namespaces && exec "$@"'
     wrapper = ["unshare", "--user", "--map-root-user", "sh", "-c", denying, "sh"]
     command = [*wrapper, sys.executable, "-m", "winnow", *map(str, words)]
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
-def test_where_namespaces_are_denied_the_sample_runs(tmp_path: Path) -> None:
+@pytest.mark.parametrize("kind", ["user", "net"])
+def test_where_namespaces_are_denied_the_sample_runs(tmp_path: Path, kind: str) -> None:
     kestrel, scenario = Path(__file__).parents[3] / "targets/kestrel", tmp_path / "cut.jsonl"
     scenario.write_text('{"do": "partition", "replica": "backup"}')
     words = ("--topology", "ring:4", "--scenario", scenario, "-o", tmp_path / "trace")
-    done = winnow_without_namespaces("record", kestrel, *words)
+    done = winnow_without_namespaces("record", kestrel, *words, kind=kind)
     assert done.returncode == 0, done.stderr
 
 

@@ -13,11 +13,13 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.isolation.namespaces import (
     HOW_TO_ALLOW,
+    WINNOWS_OWN,
     Namespaces,
     testbed_failure,
     why_denied,
 )
 from winnow.testbed.isolation.networks import Networks
+from winnow.testbed.isolation.stacks import why_no_stacks
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.layout import Layout
 
@@ -38,12 +40,12 @@ def make_wiring(
     if wanted not in ("private", "shared"):
         raise BadInputError(f'{NETWORK_VARIABLE} is "{wanted}" (use "private" or "shared")')
     ports = resources.enter_context(Ports(layout.fixed_ports))
-    if namespaces is None or wanted == "shared":
+    why = f"{NETWORK_VARIABLE}=shared is set" if wanted == "shared" else ""
+    if namespaces is None:
+        why = f"{why_denied()}. {HOW_TO_ALLOW}"
+    if namespaces is None or (why := why or why_no_stacks(namespaces)):
         addresses = Addresses(layout, ports, has_fronts=True)
-        why = (
-            f"{NETWORK_VARIABLE}=shared is set" if namespaces else f"{why_denied()}. {HOW_TO_ALLOW}"
-        )
-        entrance = namespaces.entrance() if namespaces else ""
+        entrance = namespaces.entrance() if namespaces else WINNOWS_OWN
         return resources.enter_context(closing(SharedWiring(addresses, exchange, entrance, why)))
     networks = resources.enter_context(Networks(namespaces, layout, folder))
     wiring = PrivateWiring(Addresses(layout, ports, has_fronts=False), exchange, networks, clock)

@@ -26,41 +26,45 @@ class Dial:
         self._addresses = cycle([(host, port) for host in hosts])
         self._address = next(self._addresses)
         self._socket: socket.socket | None = None
-        self._began_s = 0.0
+        self._is_calling, self._began_s = False, 0.0
         self.was_refused = False  # at the latest attempt
 
     def attempt(self, now_s: float) -> socket.socket | None:
         """Returns a connected socket, or None if the caller should try again later."""
-        if self._socket is None:
-            self._socket, self._began_s = self._begin(), now_s
+        self._socket = self._socket or self._make_socket()
+        if not self._is_calling:
+            self._is_calling, self._began_s = True, now_s
+            self._socket.connect_ex(self._address)
         status = self._socket.connect_ex(self._address)
         is_connected = status in (0, errno.EISCONN)
         # A call to a closed port in the ephemeral range can be given that very port as its own.
         has_met_itself = is_connected and self._socket.getsockname() == self._address
         self.was_refused = status == errno.ECONNREFUSED or has_met_itself
         if is_connected and not has_met_itself:
-            connection, self._socket = self._socket, None
+            connection, self._socket, self._is_calling = self._socket, None, False
             return connection
-        if status != errno.EALREADY or now_s - self._began_s > _GIVE_UP_S:
+        if status == errno.ECONNREFUSED:
+            self._is_calling = False  # the same socket can call again, which spares the keeper
+        elif status != errno.EALREADY or now_s - self._began_s > _GIVE_UP_S:
             self.cancel()
+        if not self._is_calling:
             self._address = next(self._addresses)
         if status == errno.EADDRNOTAVAIL and self._source and self._source[1]:
             self._source = (self._source[0], 0)  # an earlier connection has the same two ends
             return self.attempt(now_s)
         return None
 
-    def _begin(self) -> socket.socket:
+    def _make_socket(self) -> socket.socket:
         caller = self._stack.make_caller()
         if self._source:
             caller.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             bind_like(caller, self._source)
-        caller.connect_ex(self._address)
         return caller
 
     def cancel(self) -> None:
         if self._socket is not None:
             self._socket.close()
-            self._socket = None
+            self._socket, self._is_calling = None, False
 
 
 def bind_like(unbound: socket.socket, source: Address) -> None:

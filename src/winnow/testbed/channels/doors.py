@@ -18,8 +18,10 @@ from typing import Literal, NamedTuple
 
 from winnow.testbed.channels.addresses import Endpoint, ProcessId
 from winnow.testbed.channels.poller import Poller
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.netlink import Address
 from winnow.testbed.isolation.stacks import OWN_MARK, PrivateStack, Stack
+from winnow.trace.outcome import Reason
 
 DoorState = Literal["shut", "guarded", "open"]
 RECEIVE_BUFFER_BYTES = 4 << 20
@@ -86,7 +88,7 @@ class Door:
         if state == "guarded":
             _attach(self._socket, _ALL_BUT_CALLS)
         if self.state == "shut":
-            self._socket.listen(_BACKLOG)
+            self._listen()
             self.poller.watch(self._socket.fileno(), self.accept)
         elif state == "shut":
             self.poller.forget(self._socket.fileno())
@@ -94,6 +96,20 @@ class Door:
         if self.state == "guarded":
             self._socket.setsockopt(socket.SOL_SOCKET, _DETACH_FILTER, 0)
         self.state = state
+
+    def _listen(self) -> None:
+        try:
+            self._socket.listen(_BACKLOG)
+        except OSError as error:
+            endpoint = self.endpoint
+            if not endpoint.channel:
+                raise
+            taker = f'"{self.caller.name}"' if self.caller else "another program"
+            raise ControllerError(
+                f'{taker} listens on port {endpoint.front_port}, which is "{endpoint.channel}" of '
+                f'"{endpoint.owner.name}" (list each port under the process that listens on it)',
+                Reason.FAILED_START if self.caller else Reason.PORT_TAKEN,
+            ) from error
 
     def accept(self) -> None:
         """Takes all the calls that have come."""

@@ -6,10 +6,14 @@ process's memory before it closes its sockets. And a reset would throw away what
 to read, though the dead process was told that it had arrived.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.poller import Wire
+
+_SLOW_DEATH = "a killed process was slow to die, so its peer saw a close in place of any reset"
+_LOST_UNREAD = "a process wrote to a killed peer, and so lost some of what it had yet to read"
 
 
 @dataclass(eq=False)
@@ -18,6 +22,7 @@ class HangUp:
     survivor: Wire
     peer: ProcessId  # whom `survivor` leads to
     until_s: float  # the real time after which the dead socket is taken to have closed
+    on_guess: Callable[[str], None]  # is told where plain TCP may have done otherwise
 
     def __post_init__(self) -> None:
         self._received_bytes = 0  # from the peer, by the time that the dead socket had ended
@@ -32,8 +37,10 @@ class HangUp:
         """Passes the end on if that is due. Returns False once it has."""
         survivor = self.survivor
         if self.dead.is_open:
-            if not self.dead.await_end(wait_s) and real_s < self.until_s:
-                return True
+            if not self.dead.await_end(wait_s):
+                if real_s < self.until_s:
+                    return True
+                self.on_guess(_SLOW_DEATH)
             self.dead.close(reset=True)
             self._received_bytes = survivor.received_bytes
         survivor.flush()
@@ -43,6 +50,8 @@ class HangUp:
         # A peer that writes on may never read, and must learn of the end all the same.
         if would_lose and survivor.received_bytes == self._received_bytes:
             return True
+        if would_lose:
+            self.on_guess(_LOST_UNREAD)
         survivor.close(reset=self.dead.was_aborted)
         return False
 

@@ -16,6 +16,7 @@ it. They are for its own machine and for commands, and what passes them is not r
 """
 
 import socket
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -30,6 +31,7 @@ from winnow.testbed.channels.ports import LOOPBACK, ephemeral_ports
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.isolation.namespaces import Entrance
 from winnow.testbed.isolation.netlink import Address
 from winnow.testbed.isolation.networks import Networks, ProcessNetwork
 from winnow.testbed.isolation.stacks import ANY_HOST, MACHINES_STACK, Stack
@@ -38,7 +40,7 @@ from winnow.trace.targets.processes import ChannelSpec
 _TCP, _UDP = socket.IPPROTO_TCP, socket.IPPROTO_UDP
 # In real time, Winnow sees this late that a process has closed a port. A call in between is reset,
 # as if the port had been closed just after the call.
-_LOOK_EVERY_S = 0.01
+_LOOK_EVERY_S = 0.025
 _MOST_MISSED_CALLS = 20
 
 
@@ -118,7 +120,7 @@ class PrivateWiring(ProcessWiring):
                 self._datagrams.open(way, host, endpoint.channel, exchange)
                 port.ways.append(way)
 
-    def entrance(self, process: ProcessId) -> str:
+    def entrance(self, process: ProcessId) -> Entrance:
         if process not in self._networks:  # most machines never run a command
             self._add_network(process)
             for port in self._ports.values():
@@ -166,11 +168,12 @@ class PrivateWiring(ProcessWiring):
     def tend(self) -> None:
         real_s, closings = self.poller.real_s, self._clock.closed_listeners
         if real_s >= self._next_look_s or closings != self._closings:
-            self._closings = closings
-            for port in [each for each in self._ports.values() if each.doors]:
+            self._closings, began_s = closings, time.thread_time()
+            # The bell tells of a closed port that has opened.
+            for port in [it for it in self._ports.values() if it.doors and it.state == "open"]:
                 self._look_at(port)
             # With hundreds of ports, the looks must still take only a small share of the time.
-            self._next_look_s = real_s + max(_LOOK_EVERY_S, 100 * (self.poller.real_s - real_s))
+            self._next_look_s = real_s + max(_LOOK_EVERY_S, 100 * (time.thread_time() - began_s))
 
     def _look_at(self, port: _Port) -> None:
         endpoint = port.endpoint
@@ -189,7 +192,9 @@ class PrivateWiring(ProcessWiring):
         if not (port := self._ports.get(door.endpoint)):
             return
         was_guarded = door.state == "guarded"
-        door.set_state("open" if port.state == "guarded" and self._may_wait(door) else port.state)
+        state = "open" if port.state == "guarded" and self._may_wait(door) else port.state
+        with suppress(OSError):  # the caller listens on this undeclared port itself
+            door.set_state(state)
         if was_guarded and door.state != "guarded":
             self._answer_bell(door.stack, unguarded=door)
 

@@ -72,14 +72,15 @@ class Proxy:
         self._endpoints = self.wiring.addresses.endpoints
         self._relays: list[Relay] = []
         self._hang_ups: list[HangUp] = []
-        self._is_starting_up = True
+        self.guesses: set[str] = set()  # about how a dead process's connections would have ended
+        self.is_starting_up = True
         self._starting: set[ProcessId] = set()
         self._may_stay_closed: set[str] = set()  # the names of such ports
         # Reading a key takes a millisecond, which not every connection should pay.
         self._wire_opener = cache(self._make_wire_opener)
 
     def process_started(self, process: ProcessId) -> None:
-        if not self._is_starting_up:
+        if not self.is_starting_up:
             self._starting.add(process)
             for endpoint in self._endpoints_of(process):
                 self.wiring.set_awaited(endpoint, endpoint.channel not in self._may_stay_closed)
@@ -96,7 +97,8 @@ class Proxy:
             self._hang_ups.remove(in_vain)
         began_s = self._poller.real_s
         for relay in [each for each in self._relays if process in each.ends]:
-            hang_up = relay.close_after(process, began_s + max(longest_s, _SLOW_DEATH_S))
+            until_s = began_s + max(longest_s, _SLOW_DEATH_S)
+            hang_up = relay.close_after(process, until_s, self.guesses.add)
             if hang_up and hang_up.tend(began_s):
                 self._hang_ups.append(hang_up)
         while self.awaits_a_death and self._poller.real_s < began_s + _SLOW_DEATH_S:
@@ -121,6 +123,15 @@ class Proxy:
     def complaints(self) -> list[str]:
         complaints = {relay.complaint for relay in self._relays} - {""}
         return [*sorted(complaints), *self.wiring.missed_calls()]
+
+    def why_to_blame(self) -> str:
+        """How the network has differed from a real one, so that a correct controller may fail."""
+        if any(relay.withholds_a_reset for relay in self._relays):
+            return (
+                "a process has not been told that its peer has hung up, since it has left more "
+                "unread than its socket holds"
+            )
+        return "; ".join(filter(None, [self.wiring.why_unfaithful(), *self.wiring.missed_calls()]))
 
     @property
     def awaits_a_death(self) -> bool:
@@ -156,7 +167,7 @@ class Proxy:
 
     def note_started(self, patience_s: float) -> None:
         """The start-up has ended, so no port is awaited any more."""
-        self._is_starting_up, self.patience_s = False, patience_s
+        self.is_starting_up, self.patience_s = False, patience_s
         for process in self.wiring.processes:
             self._note_ready(process)
         for each in filter(self.wiring.is_closed, self._endpoints):

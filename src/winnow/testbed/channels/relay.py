@@ -209,6 +209,17 @@ class Relay:
             self.close()
 
     @property
+    def withholds_a_reset(self) -> bool:
+        """Whether one end has written to a peer that had hung up, and has not been told because it
+        has yet to read what that peer sent.
+        """
+        ends = zip(self._wires, reversed(self._wires), strict=True) if self.is_open else ()
+        return any(
+            gone.was_reset() and not gone.was_aborted and writer.would_lose_by_a_reset
+            for gone, writer in ends
+        )
+
+    @property
     def is_refused(self) -> bool:
         """Whether the called process was not listening when it was last dialled."""
         return self._dial.was_refused and not self.exchange.conditions.is_stalled(self.request)
@@ -221,7 +232,9 @@ class Relay:
             sides = zip(self.wire_openers, (self.accepted, dialed), self._flows, strict=True)
             self._wires = [open_wire(end, flow.read, flow.end) for open_wire, end, flow in sides]
 
-    def close_after(self, process: ProcessId, until_s: float) -> "HangUp | None":
+    def close_after(
+        self, process: ProcessId, until_s: float, on_guess: Callable[[str], None]
+    ) -> "HangUp | None":
         """Stops relaying, since one end has died. Returns what is left to do for the other end."""
         if not (self.is_open and self._wires) or self.caller == self.called.owner:
             self.close(resetting=[process])
@@ -229,7 +242,7 @@ class Relay:
         self._stop_relaying()
         dead, survivor = self._wires if process == self.caller else reversed(self._wires)
         other = self.called.owner if process == self.caller else self.caller
-        return HangUp(dead, survivor, other, until_s)
+        return HangUp(dead, survivor, other, until_s, on_guess)
 
     def _stop_relaying(self) -> None:
         self.is_open = False

@@ -17,6 +17,7 @@ from winnow.testbed.channels.owners import far_end, sockets_of
 from winnow.testbed.channels.ports import LOOPBACK, sockets_on, tcp_connections, udp_ports
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.isolation.namespaces import Entrance
 from winnow.testbed.isolation.stacks import MACHINES_STACK
 from winnow.trace.errors import BadInputError
 
@@ -24,7 +25,9 @@ _LOOK_FOR_UDP_EVERY_S = 0.1
 
 
 class SharedWiring(ProcessWiring):
-    def __init__(self, addresses: Addresses, exchange: Exchange, entrance: str, why: str) -> None:
+    def __init__(
+        self, addresses: Addresses, exchange: Exchange, entrance: Entrance, why: str
+    ) -> None:
         """`why` says why the network is shared, and how to change that."""
         self._remedy = f"takes a network for each process, but {why}"
         if addresses.layout.uses_addresses:
@@ -48,7 +51,7 @@ class SharedWiring(ProcessWiring):
         door = Door(endpoint, None, stack, LOOPBACK, stack, self.poller, self._take_call)
         return self._sockets.enter_context(closing(door))
 
-    def entrance(self, process: ProcessId) -> str:
+    def entrance(self, process: ProcessId) -> Entrance:
         return self._entrance
 
     def dial(self, process: ProcessId, port: int) -> Dial:

@@ -14,6 +14,7 @@ from winnow.testbed.channels.conditions import affects
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.isolation.namespaces import Entrance
 from winnow.testbed.policy import Channel
 from winnow.trace.scenarios.lines import Line
 
@@ -91,7 +92,7 @@ class ProcessWiring(ABC):
         (self.awaited.add if is_awaited else self.awaited.discard)(endpoint)
 
     @abstractmethod
-    def entrance(self, process: ProcessId) -> str:
+    def entrance(self, process: ProcessId) -> Entrance:
         """Gets ready for a start of this process, or of a command. Returns where it is to run."""
 
     @abstractmethod

@@ -11,6 +11,7 @@ on the controller's clock.
 import logging
 import os
 import secrets
+import select
 import socket
 import struct
 import subprocess
@@ -34,6 +35,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 _REQUEST = struct.Struct("=iiiiqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _ANSWER = struct.Struct("=qqq200s")
+_WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 _TIMES_OF_PACKETS = "asks for the times of packets"  # as native/threads.c says it
 
 
@@ -123,24 +125,30 @@ class SkippingClock:
         return [self._timekeeper.pid] if self._timekeeper else []
 
     @property
-    def launcher(self) -> list[str]:
-        """The words to put before a command so that it runs on the controller's clock, which skips
-        idle time.
+    def tracing(self) -> str:
+        """What a reaper must be told so that its command runs on the controller's clock, which
+        skips idle time. It is empty if the machine's clock will do.
 
         The new process must then be given to `adopt`. Once any time has been skipped, every later
         process needs this, even if skipping has stopped, or its clock would be behind the others'.
         """
         is_needed = self.is_keeping_time or self._poller.skipped_s
-        mode = "pace" if self._is_real_time else "launch"
-        return [str(TIMEKEEPER), mode, str(self.pids[0])] if is_needed else []
+        mode = "pace" if self._is_real_time else "skip"
+        return f"{self.pids[0]}:{_filter_for(mode)}" if is_needed else ""
 
     def adopt(self, pid: int, its_input: socket.socket, owner: Hashable = None) -> None:
         """Has the timekeeper, the program that skips idle time, attach to a process that was
-        started with `launcher`.
+        started with `tracing`.
 
         The process writes a byte to its standard input when it is ready, and waits to hear whether
         the timekeeper has attached. All processes of one `owner` share a monotonic clock.
         """
+        waiting = select.poll()
+        waiting.register(its_input, select.POLLIN)
+        for _ in range(_MOST_WAITS_FOR_A_START):
+            if waiting.poll(_WAIT_FOR_A_START_MS):
+                break
+            self._poller.keep_up()
         with suppress(OSError):  # it has died, which its owner will find out
             if its_input.recv(1):
                 its_input.send(bytes([self._ask(_ADOPT, pid, self._pace_of(owner), 0, 0, 0)]))
@@ -154,7 +162,7 @@ class SkippingClock:
         The keys are the owners that were given to `adopt`. All other clocks go back to normal
         speed.
         """
-        for owner in {*speeds, *self.speeds} if self.launcher else ():
+        for owner in {*speeds, *self.speeds} if self.tracing else ():
             if (speed := speeds.get(owner, 1)) != self.speeds.get(owner, 1):
                 self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
         self.speeds = speeds
@@ -209,6 +217,11 @@ class SkippingClock:
             self._timekeeper.wait()
             self._timekeeper = None
             self._uptime.unlink(missing_ok=True)
+
+
+@cache
+def _filter_for(mode: str) -> str:
+    return subprocess.check_output([TIMEKEEPER, "filter", mode]).hex()
 
 
 @cache

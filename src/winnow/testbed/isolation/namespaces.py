@@ -7,12 +7,15 @@ up its rights, in processes/reaper.py.
 import errno
 import marshal
 import os
+import select
 import socket
 import subprocess
 import sys
-from contextlib import closing
+from collections.abc import Mapping, Sequence
+from contextlib import closing, suppress
 from functools import cache
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation import keeper
@@ -26,8 +29,8 @@ HOW_TO_ALLOW = (
 
 # With these errors a system says that it does not allow something. Any other may pass, and must not
 # quietly change how a run is made.
-_DENIALS = (errno.EPERM, errno.EACCES, errno.EINVAL, errno.ENOSYS, errno.ENOSPC, errno.EROFS)
-_DENIALS_OF_A_SMALL_KERNEL = (errno.ENOENT, errno.EUSERS)
+DENIALS = {errno.EPERM, errno.EACCES, errno.EINVAL, errno.ENOSYS, errno.ENOSPC, errno.EROFS}
+DENIALS |= {errno.ENOENT, errno.EUSERS, errno.EPROTONOSUPPORT, errno.EOPNOTSUPP}
 _MOST_SOCKETS = 250  # that one message can carry
 # Bits of capabilities(7). The first eight let root use anybody's files, and become another user.
 _RIGHTS_OVER_FILES_AND_USERS = 0xFF
@@ -36,6 +39,37 @@ _RIGHT_TO_LOW_PORTS = 1 << 10
 
 class NamespacesDeniedError(Exception):
     """This system does not let an ordinary user make namespaces."""
+
+
+class ForkedReaper:
+    """A child that the keeper has made for Winnow. It is waited for as a `Popen` is."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self.has_ended = False
+
+    def wait(self, timeout: float) -> None:
+        if self.has_ended:
+            return
+        ending = select.poll()
+        ending.register(process := os.pidfd_open(self.pid))
+        try:
+            if not ending.poll(1000 * timeout):
+                raise subprocess.TimeoutExpired("the reaper", timeout)
+        finally:
+            os.close(process)
+        os.waitpid(self.pid, 0)
+        self.has_ended = True
+
+
+class Entrance(NamedTuple):
+    """Where a command is to run."""
+
+    words: str = ""  # for its reaper: which namespaces to enter, and which rights to keep
+    forker: "Namespaces | None" = None  # if the keeper can make that reaper
+
+
+WINNOWS_OWN = Entrance()
 
 
 class Namespaces:
@@ -51,6 +85,7 @@ class Namespaces:
                 start_new_session=True,  # Ctrl-C is for Winnow alone
             )
         self.pid = self._keeper.pid
+        self._reapers: list[ForkedReaper] = []
 
     @classmethod
     def open(cls) -> "Namespaces":
@@ -62,7 +97,7 @@ class Namespaces:
             namespaces._ask("forbid_user_namespaces")
         except OSError as error:
             namespaces.close()
-            if error.errno in (*_DENIALS, *_DENIALS_OF_A_SMALL_KERNEL):
+            if error.errno in DENIALS:
                 why = f"this system denies user namespaces ({error.strerror})"
                 raise NamespacesDeniedError(why) from error
             raise testbed_failure(f"the run's namespaces cannot be made: {error}") from error
@@ -110,14 +145,29 @@ class Namespaces:
             raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
         return descriptors
 
-    def entrance(self, network: int | None = None, host_name: str = "") -> str:
-        """Tells a reaper which namespaces its command is to enter, and which rights it keeps."""
-        return f"{self.pid}:{'' if network is None else network}:{_kept_rights()}:{host_name}"
+    def entrance(self, network: int | None = None, host_name: str = "") -> Entrance:
+        """Without a `network` it leads to the machine's, to which the keeper cannot return."""
+        words = f"{self.pid}:{network or ''}:{_kept_rights()}:{host_name}"
+        return Entrance(words, self if network else None)
 
-    def _ask(self, *request: str | bytes | int) -> tuple[int, list[int]]:
+    def fork_reaper(
+        self, command: Sequence[str], env: Mapping[str, str], lifeline: int, output: int
+    ) -> ForkedReaper | None:
+        """Returns None if the keeper cannot, as when the command is too long for one message."""
+        try:
+            pid, _ = self._ask("fork_reaper", list(command), dict(env), lent=(lifeline, output))
+        except OSError:
+            return None
+        self._reapers = [each for each in self._reapers if not each.has_ended]
+        self._reapers.append(ForkedReaper(pid))
+        return self._reapers[-1]
+
+    def _ask(self, *words: Any, lent: Sequence[int] = ()) -> tuple[int, list[int]]:
+        if len(request := marshal.dumps(words)) > keeper.LONGEST_MESSAGE_BYTES:
+            raise OSError(errno.E2BIG, os.strerror(errno.E2BIG))
         room_bytes = socket.CMSG_SPACE(4 * _MOST_SOCKETS)
         try:
-            self._socket.send(marshal.dumps(request))
+            socket.send_fds(self._socket, [request], lent)
             answer, attached, _, _ = self._socket.recvmsg(64, room_bytes, socket.MSG_CMSG_CLOEXEC)
             error_number, result = marshal.loads(answer)
         except (OSError, EOFError) as error:
@@ -130,6 +180,9 @@ class Namespaces:
         self._socket.close()
         self._keeper.kill()
         self._keeper.wait()
+        for reaper in self._reapers:
+            with suppress(subprocess.TimeoutExpired):
+                reaper.wait(0)
 
 
 @cache

@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from winnow.testbed.isolation import netlink
-from winnow.testbed.isolation.namespaces import Namespaces, testbed_failure
+from winnow.testbed.isolation.namespaces import Entrance, Namespaces, testbed_failure
 from winnow.testbed.isolation.stacks import PrivateStack
 from winnow.trace.targets.layout import SUBNET, Layout
 
@@ -37,7 +37,7 @@ _HOSTS = Path("/etc/hosts")
 class ProcessNetwork(NamedTuple):
     inside: PrivateStack
     outside: PrivateStack | None
-    entrance: str  # for the reaper
+    entrance: Entrance
 
     @property
     def stacks(self) -> Iterator[PrivateStack]:

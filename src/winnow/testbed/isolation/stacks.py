@@ -7,18 +7,19 @@ call inside a process's network without ever entering it.
 import socket
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
 
 from winnow.testbed.isolation import netlink
-from winnow.testbed.isolation.namespaces import Namespaces
+from winnow.testbed.isolation.namespaces import DENIALS, Namespaces, testbed_failure
 from winnow.testbed.isolation.netlink import Address, SocketDetails
 
 ANY_HOST = "0.0.0.0"
 # Winnow's own packets have this mark inside a private stack, so that it can tell them from others.
 OWN_MARK = 0x57494E4E
 
-_FIRST_BATCH = 4
+_FIRST_BATCHES = {socket.SOCK_STREAM: 32, socket.SOCK_DGRAM: 4}
 _Answer = TypeVar("_Answer")
 
 
@@ -74,6 +75,8 @@ MACHINES_STACK = Stack()
 class PrivateStack(Stack):
     """A new network namespace of the run, with only a loopback interface at first."""
 
+    has_worked = False  # in this process
+
     def __init__(self, namespaces: Namespaces) -> None:
         super().__init__()
         self._namespaces = namespaces
@@ -81,7 +84,7 @@ class PrivateStack(Stack):
         self.file = Path(f"/proc/{namespaces.pid}/fd/{self.number}")
         # To wake the keeper costs ten times as much as a socket, so it makes ever larger batches.
         self._spares: dict[int, list[int]] = defaultdict(list)
-        self._batch = _FIRST_BATCH
+        self._batches: dict[int, int] = {int(kind): size for kind, size in _FIRST_BATCHES.items()}
         with self.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE) as kernel:
             netlink.bring_up(kernel, netlink.LOOPBACK_INDEX)
         self._kernel = self.make_special(socket.AF_NETLINK, netlink.SOCK_DIAG)
@@ -89,8 +92,8 @@ class PrivateStack(Stack):
     def make_socket(self, kind: int = socket.SOCK_STREAM) -> StackSocket:
         if not (spares := self._spares[kind]):
             make = self._namespaces.make_sockets
-            spares += make(self.number, socket.AF_INET, kind, 0, self._batch)
-            self._batch = 2 * len(spares)
+            spares += make(self.number, socket.AF_INET, kind, 0, self._batches[kind])
+            self._batches[kind] = 2 * len(spares)
         return self.adopt(spares.pop(), kind)
 
     def make_caller(self) -> StackSocket:
@@ -113,3 +116,24 @@ class PrivateStack(Stack):
         for spares in self._spares.values():
             while spares:
                 socket.close(spares.pop())
+
+
+def why_no_stacks(namespaces: Namespaces) -> str:
+    """Why private stacks do not work here though user namespaces do, or "" if they work."""
+    if PrivateStack.has_worked:
+        return ""
+    try:
+        with closing(PrivateStack(namespaces)) as stack, stack.make_caller() as listener:
+            stack.make_special(socket.AF_INET, socket.IPPROTO_TCP).close()
+            listener.listen()
+            if not stack.has_listener(listener.getsockname()):
+                return "this kernel does not say which ports are open (load its module tcp_diag)"
+    except OSError as error:
+        if error.errno not in DENIALS:
+            raise testbed_failure(f"a network cannot be made: {error}") from error
+        return (
+            f"this system denies network namespaces ({error.strerror}). "
+            "See `sysctl user.max_net_namespaces`"
+        )
+    PrivateStack.has_worked = True
+    return ""

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.isolation.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.processes.log_files import LineReader
@@ -43,24 +44,26 @@ class Process:
         clock: SkippingClock,
         on_line: Callable[[str], None] = lambda line: None,
         owner: Hashable = None,
-        entrance: str = "",
+        entrance: Entrance = WINNOWS_OWN,
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
         All processes that are started with the same `owner` share a monotonic clock, whose speed
-        Winnow can change. `entrance` names the namespaces to run in; see `Namespaces.entrance`.
+        Winnow can change.
         """
-        if entrance:  # the folder may exist only there
-            env, folder = {**env, reaper.ENTRANCE_VARIABLE: f"{entrance}:{folder}"}, Path("/")
+        # The reaper is traced too, since no time may be skipped while it starts or ends a command.
+        env = {**env, reaper.TRACING_VARIABLE: (tracing := clock.tracing)}
+        if entrance.words:  # the folder may exist only there
+            env[reaper.ENTRANCE_VARIABLE], folder = f"{entrance.words}:{folder}", Path("/")
         self._poller = poller
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()
         self._output, writing_end = os.pipe()
-        # The reaper is traced too, since no time may be skipped while it starts.
-        launcher = clock.launcher
         with reapers_end, open(writing_end, "wb") as output:  # noqa: PTH123
-            self._reaper = subprocess.Popen(
-                [*launcher, sys.executable, "-I", "-S", reaper.__file__, *command],
+            ends = reapers_end.fileno(), writing_end
+            forked = entrance.forker and entrance.forker.fork_reaper(command, env, *ends)
+            self._reaper = forked or subprocess.Popen(
+                [sys.executable, "-I", "-S", reaper.__file__, *command],
                 stdin=reapers_end.fileno(),
                 stdout=output,
                 stderr=output,
@@ -70,7 +73,7 @@ class Process:
             )
         os.set_blocking(self._output, False)
         self._lifeline.settimeout(_REAPER_PATIENCE_S)
-        if launcher:
+        if tracing:
             clock.adopt(self._reaper.pid, self._lifeline, owner)
         self._probe = IdleProbe(self._reaper.pid)
         self._report = b""

@@ -1,7 +1,8 @@
 """Runs one command, and makes sure that nothing which it started outlives it, or outlives Winnow.
 
-This file is run as a program, and uses only the standard library. Its standard input is a socket to
-Winnow. It writes one byte there once the command has been started, and the command's exit status at
+The run's keeper forks a reaper, or else this file is run as a program, with only the standard
+library. Its standard input is a socket to Winnow.
+It writes one byte there once the command has been started, and the command's exit status at
 the end. When the socket closes, because Winnow closed it or was killed, it kills every descendant.
 It adopts orphans, so a process cannot escape by leaving its group or its parent.
 
@@ -19,11 +20,17 @@ if TYPE_CHECKING:
 else:
     import _signal as signal  # the same without the enums, which take a fifth of a start
 
-# It holds what `Namespaces.entrance` returns. Without it the command stays in Winnow's namespaces.
+# It holds the `words` of an `Entrance`. Without it the command stays in Winnow's namespaces.
 ENTRANCE_VARIABLE = "WINNOW_ENTRANCE"
+# It holds `SkippingClock.tracing`. Without it the command is on the machine's clock.
+TRACING_VARIABLE = "WINNOW_TRACING"
 
 _PR_SET_PDEATHSIG, _PR_CAPBSET_DROP, _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 1, 24, 36, 38
 _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE = 47, 2
+_PR_SET_PTRACER = 0x59616D61
+# The timekeeper exists only for x86-64. Without the flag, some kernels slow a filtered process down
+# to guard against Spectre.
+_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, _INSTRUCTION_BYTES = 317, 1, 4, 8
 _CAPABILITY_VERSION = 0x20080522
 _NEW_HOST_NAME = 0x4000000
 _LIFELINE = 0
@@ -64,13 +71,33 @@ def send_signal(pids: list[int], number: int) -> None:
 def _check(status: int) -> None:
     if status:
         why = os.strerror(ctypes.get_errno())
-        raise OSError(ctypes.get_errno(), f"it cannot enter the run's namespaces ({why})")
+        raise OSError(ctypes.get_errno(), f"it cannot be confined ({why})")
+
+
+def _prctl(libc: ctypes.CDLL, option: int, first: int, second: int = 0) -> int:
+    status: int = libc.prctl(option, *map(ctypes.c_ulong, (first, second, 0, 0)))
+    return status
+
+
+def _submit_to(tracing: str, libc: ctypes.CDLL) -> None:
+    """Each side sends one byte: this one that the timekeeper may now attach, and Winnow whether it
+    has. With no tracer, a call that the filter stops would fail.
+    """
+    timekeeper, _, instructions = tracing.partition(":")
+    _prctl(libc, _PR_SET_PTRACER, int(timekeeper))  # some systems let only an ancestor attach
+    _tell(b" ")
+    if os.read(_LIFELINE, 1) == b"\1":
+        code = ctypes.create_string_buffer(bytes.fromhex(instructions))
+        program = (ctypes.c_ulong * 2)(len(code) // _INSTRUCTION_BYTES, ctypes.addressof(code))
+        _check(_prctl(libc, _PR_SET_NO_NEW_PRIVS, 1))
+        _check(libc.syscall(_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, program))
 
 
 def _enter(entrance: str, libc: ctypes.CDLL) -> None:
     """Moves into the run's namespaces. That gives every right there, so most are given up again."""
     keeper, network, kept_rights, host_name, folder = entrance.split(":", 4)
-    paths = ["ns/user", "ns/mnt", *([f"fd/{network}"] if network else [])]
+    is_inside = os.path.samefile("/proc/self/ns/user", f"/proc/{keeper}/ns/user")  # noqa: PTH121
+    paths = ["ns/user", "ns/mnt"] * (not is_inside) + [f"fd/{network}"] * bool(network)
     for namespace in [os.open(f"/proc/{keeper}/{path}", os.O_RDONLY) for path in paths]:
         _check(libc.setns(namespace, 0))
     if host_name:
@@ -83,19 +110,15 @@ def _enter(entrance: str, libc: ctypes.CDLL) -> None:
 def _keep_only(rights: int, libc: ctypes.CDLL) -> None:
     """Gives up all capabilities but these, for this process and all that it may start."""
 
-    def prctl(option: int, first: int, second: int = 0) -> int:
-        status: int = libc.prctl(option, *map(ctypes.c_ulong, (first, second, 0, 0)))
-        return status
-
-    _check(prctl(_PR_SET_NO_NEW_PRIVS, 1))
+    _check(_prctl(libc, _PR_SET_NO_NEW_PRIVS, 1))
     for right in range(64):
-        if not rights >> right & 1 and prctl(_PR_CAPBSET_DROP, right):
+        if not rights >> right & 1 and _prctl(libc, _PR_CAPBSET_DROP, right):
             break  # this kernel knows no more
     header = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION)
     _check(libc.capset(header, (ctypes.c_uint32 * 6)(rights, rights, rights)))
     for right in range(rights.bit_length()):
         if rights >> right & 1:  # only ambient ones outlast an exec
-            _check(prctl(_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE, right))
+            _check(_prctl(libc, _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE, right))
 
 
 def _become(command: list[str], libc: ctypes.CDLL) -> None:
@@ -146,6 +169,8 @@ def _tell(news: bytes) -> None:
 def main(command: list[str]) -> None:
     libc = ctypes.CDLL(None, use_errno=True)
     libc.prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    if tracing := os.environ.pop(TRACING_VARIABLE, ""):
+        _submit_to(tracing, libc)
     wakeups, waker = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
     signal.set_wakeup_fd(waker)
     for number in (signal.SIGCHLD, signal.SIGTERM):

@@ -3,6 +3,7 @@
 
 #include <sys/ptrace.h>
 #include <sys/shm.h>
+#include <sys/timex.h>
 
 char why_not_skipping[200];
 int lead_memory;
@@ -124,6 +125,21 @@ bool answer_clock_call(struct thread *thread, registers *call, long *result)
         return !first || write_memory(thread, first, result, sizeof *result);
     }
     return false;
+}
+
+/* The thread has stopped at the end of `adjtimex` or `clock_adjtime`, which give the time too. */
+void add_lead_to_timex(struct thread *thread, registers *call)
+{
+    bool names_a_clock = call->orig_rax == SYS_clock_adjtime;
+    long address = *argument(call, names_a_clock);
+    struct timex details;
+    if ((names_a_clock && (int)*argument(call, 0) != CLOCK_REALTIME) ||
+        !read_memory(thread, address, &details, sizeof details))
+        return;
+    struct timespec now = as_timespec(real_ns(CLOCK_REALTIME) + *lead_ns);
+    details.time.tv_sec = now.tv_sec;
+    details.time.tv_usec = details.status & STA_NANO ? now.tv_nsec : now.tv_nsec / 1000;
+    write_memory(thread, address, &details, sizeof details);
 }
 
 /* The thread has stopped at the end of `times` or `sysinfo`, which both count from the boot. */

@@ -10,6 +10,7 @@
 #include "timekeeper.h"
 
 #include <dirent.h>
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <stdlib.h>
@@ -75,17 +76,30 @@ static bool is_open_somewhere(ino_t inode)
     return listed == inode;
 }
 
+static bool leads_to(int folder, const char *link, ino_t inode)
+{
+    char wanted[32], what[32];
+    ssize_t length = snprintf(wanted, sizeof wanted, "socket:[%lu]", inode);
+    return readlinkat(folder, link, what, sizeof what) == length && !memcmp(what, wanted, length);
+}
+
+/* This is asked before every skip, and costs much less than to borrow the socket. */
+static bool is_still_listening(const struct made_socket *made)
+{
+    char link[48];
+    snprintf(link, sizeof link, "/proc/%d/fd/%d", made->process, made->descriptor);
+    return made->kind == LISTENER && leads_to(AT_FDCWD, link, made->inode);
+}
+
 /* The number by which a process knows the socket, or -1. */
 static int descriptor_in(pid_t process, ino_t inode)
 {
-    char path[32], wanted[32], what[32];
+    char path[32];
     snprintf(path, sizeof path, "/proc/%d/fd", process);
-    ssize_t length = snprintf(wanted, sizeof wanted, "socket:[%lu]", inode);
     DIR *folder = opendir(path);
     int descriptor = -1;
     for (struct dirent *entry; folder && descriptor < 0 && (entry = readdir(folder));)
-        if (readlinkat(dirfd(folder), entry->d_name, what, sizeof what) == length &&
-            !memcmp(what, wanted, length))
+        if (leads_to(dirfd(folder), entry->d_name, inode))
             descriptor = atoi(entry->d_name);
     if (folder)
         closedir(folder);
@@ -201,6 +215,10 @@ bool is_connected_outside(void)
     bool is_connected = false;
     int kept = 0;
     for (struct made_socket *made = sockets; made < sockets + socket_count; made++) {
+        if (is_still_listening(made)) {
+            sockets[kept++] = *made;
+            continue;
+        }
         int copy = borrow_socket(made);
         enum verdict verdict = judge(made, copy);
         close(copy);

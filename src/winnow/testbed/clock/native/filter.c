@@ -1,4 +1,4 @@
-/* Starts a command under the timekeeper, with a seccomp filter that stops only a few calls.
+/* The seccomp filter under which commands run. It stops only a few calls for the timekeeper.
  *
  * All other calls, and waits with no timeout, run at full speed.
  */
@@ -56,7 +56,7 @@ static void write_program(bool may_skip)
         SYS_setitimer,       SYS_getitimer,    SYS_timer_settime,  SYS_timer_gettime,
         SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
         SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
-        SYS_sysinfo,         SYS_seccomp,
+        SYS_sysinfo,         SYS_seccomp,      SYS_adjtimex,       SYS_clock_adjtime,
     };
     const struct test any = {0};
     /* The calls of a 32-bit program have other numbers. */
@@ -116,16 +116,9 @@ bool install_filter(bool may_skip)
            !syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &filter);
 }
 
-/* Standard input is a socket to Winnow. Each side sends one byte: we that the timekeeper may now
- * attach, and Winnow whether it has. With no tracer, a call that the filter stops would fail. */
-int launch(pid_t timekeeper, bool may_skip, char **command)
+/* Each command's reaper installs this for itself, once the timekeeper has attached to it. */
+int print_filter(bool may_skip)
 {
-    char is_traced = false;
-    prctl(PR_SET_PTRACER, timekeeper); /* some systems let only an ancestor attach otherwise */
-    if (write(STDIN_FILENO, "", 1) != 1 || read(STDIN_FILENO, &is_traced, 1) != 1)
-        return 1;
-    if (!is_traced || install_filter(may_skip))
-        execv(command[0], command);
-    perror(command[0]);
-    return 1;
+    write_program(may_skip);
+    return fwrite(program, sizeof *program, length, stdout) != length || fflush(stdout);
 }

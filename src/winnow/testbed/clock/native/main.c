@@ -2,8 +2,8 @@
  *
  *     timekeeper serve EPOLL UPTIME_FILE private|shared PORT...
  *                                         standard input is a socket to Winnow, whose these are
- *     timekeeper launch PID COMMAND...    becomes the command, traced by the timekeeper PID
- *     timekeeper pace PID COMMAND...      the same, for a run in which nothing will be skipped
+ *     timekeeper filter skip              prints the seccomp filter for a traced command
+ *     timekeeper filter pace              the same, for a run in which nothing will be skipped
  *
  * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
  * So the clock cannot run away while Winnow is busy, frozen or gone.
@@ -218,8 +218,8 @@ int main(int count, char **words)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
         return serve();
     }
-    if (count > 3 && (!strcmp(words[1], "launch") || !strcmp(words[1], "pace")))
-        return launch(atoi(words[2]), !strcmp(words[1], "launch"), words + 3);
+    if (count == 3 && !strcmp(words[1], "filter"))
+        return print_filter(!strcmp(words[2], "skip"));
     fputs("This program is a part of Winnow, which starts it by itself.\n", stderr);
     return 2;
 }

@@ -40,6 +40,7 @@ static struct thread *add(pid_t id)
     thread->process = proc_number(id, "status", "Tgid: %ld");
     struct thread *parent =
         find_thread(thread->process == id ? proc_number(id, "status", "PPid: %ld") : thread->process);
+    thread->lead_at_start_ns = *lead_ns;
     thread->pace = parent ? parent->pace : 0;
     thread->stat_file = open(path, O_RDONLY);
     if (thread->stat_file < 0)
@@ -89,7 +90,8 @@ static void begin_call(struct thread *thread)
     } else if (call.orig_rax == SYS_wait4 || call.orig_rax == SYS_waitid) {
         thread->waits_for_children = true;
     } else if (call.orig_rax == SYS_socket || call.orig_rax == SYS_times ||
-               call.orig_rax == SYS_sysinfo) {
+               call.orig_rax == SYS_sysinfo || call.orig_rax == SYS_adjtimex ||
+               call.orig_rax == SYS_clock_adjtime) {
         thread->has_result_to_see = true;
     } else if (call.orig_rax == SYS_io_uring_setup || call.orig_rax == SYS_io_setup) {
         stop_skipping(thread->process, "uses io_uring or Linux AIO, whose waits cannot be seen");
@@ -110,6 +112,8 @@ static void see_result(struct thread *thread)
         return;
     if (call.orig_rax == SYS_socket)
         note_socket(thread->process, thread->pace, call.rax);
+    else if (call.orig_rax == SYS_adjtimex || call.orig_rax == SYS_clock_adjtime)
+        add_lead_to_timex(thread, &call);
     else if (!finish_file_call(thread, &call))
         add_lead_to_uptime(thread, &call);
 }
@@ -131,12 +135,13 @@ static void serve_stop(pid_t id, int signal, int event)
     if (event == PTRACE_EVENT_EXEC) {
         /* Whichever thread made the call now has the process's id, and all others are gone. */
         ptrace(PTRACE_GETEVENTMSG, id, 0, &other);
-        int pace = (find_thread(id) ?: add(id))->pace;
+        struct thread before = *(find_thread(id) ?: add(id));
         forget(other);
         forget(id);
         forget_timers(id, true);
         struct thread *renewed = add(id);
-        renewed->pace = pace;
+        renewed->pace = before.pace;
+        renewed->lead_at_start_ns = before.lead_at_start_ns;
         renewed->hand_over_step = 1;
     } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
         /* The new thread may be slow to make its first stop, and must count as busy until then.

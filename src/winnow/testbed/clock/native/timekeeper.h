@@ -65,6 +65,7 @@ struct thread {
     int stat_file; /* its stat in /proc, kept open because opening costs more than reading */
     bool is_paused, waits_for_children;
     int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
+    int64_t lead_at_start_ns; /* how much time had been skipped before it began */
 
     /* The latest timed wait, which the timekeeper ends in place of the kernel. */
     const struct waiting_call *call;
@@ -80,7 +81,7 @@ struct thread {
 
     bool has_result_to_see; /* it is in a call that is no wait, and whose result matters */
 
-    /* While it opens the timekeeper's file in place of /proc/uptime. See uptime.c. */
+    /* While it opens the timekeeper's file in place of one in /proc. See uptime.c. */
     long own_path;
     char borrowed_stack[BORROWED_STACK_BYTES];
     bool has_kernels_uptime; /* that has failed, and is not tried again */
@@ -106,6 +107,7 @@ void set_speed(int pace, int percent);
 struct timespec as_timespec(int64_t ns);
 void stop_skipping(pid_t culprit, const char *why);
 bool answer_clock_call(struct thread *thread, registers *call, long *result);
+void add_lead_to_timex(struct thread *thread, registers *call);
 void add_lead_to_uptime(struct thread *thread, registers *call);
 
 /* tracee.c: the registers, the memory and the files of a traced thread. */
@@ -129,7 +131,7 @@ bool are_all_asleep(void);
 
 /* filter.c */
 bool install_filter(bool may_skip);
-int launch(pid_t timekeeper, bool may_skip, char **command);
+int print_filter(bool may_skip);
 
 /* hand_over.c */
 bool find_kernels_clock(void);
