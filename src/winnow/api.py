@@ -29,7 +29,7 @@ from winnow.fixes.counts import Counts, count
 from winnow.fixes.judging import judged_by, run_under_each_judge
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
 from winnow.fuzz import campaign
-from winnow.replay.attempt import Attempt
+from winnow.replay.attempt import Attempt, verdict_on_replays
 from winnow.report.story import steps_of
 from winnow.testbed import recorder
 from winnow.testbed.options import Options
@@ -92,10 +92,17 @@ class ReplaySummary(Struct, frozen=True):
     counts: Counts
 
     @property
+    def verdict(self) -> str:
+        """The verdict of `winnow replay`: "passed", "failed" or "unjudged"."""
+        return verdict_on_replays(self.attempts).name
+
+    @property
     def reproduced(self) -> int:
-        """Raises BadInputError if no replay could be judged, since 0 would read as a pass."""
+        """Raises BadInputError if the replays are unjudged, since 0 would read as a pass."""
         if self.attempts and not self.counts.conclusive:
             raise BadInputError(f"no replay could be judged: {self.counts.complaint}")
+        if self.attempts and self.verdict == "unjudged":
+            raise BadInputError(f"a replay could not be judged: {self.counts.complaint}")
         return self.counts.reproduced
 
 

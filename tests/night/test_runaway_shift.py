@@ -143,7 +143,6 @@ def test_a_deadlock_beside_a_polling_replica_counts_if_that_has_had_a_core(
     assert summary.unjudged and _is_proven_to_hang(summary) == has_a_core
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-a-hang-was-run-again-until-it-passed.md")
 @pytest.mark.usefixtures("troubled")
 def test_a_hang_before_the_controller_listens_counts_on_a_troubled_machine_too(
     tmp_path: Path,
@@ -151,7 +150,6 @@ def test_a_hang_before_the_controller_listens_counts_on_a_troubled_machine_too(
     settings = make_target(tmp_path / "toy", "time.sleep(10**6)") / "target.toml"
     settings.write_text(settings.read_text() + "startup = 1\n")
     shift = Shift(load_target(settings), load_topology("ring:4"), 100, 0, Knowledge())
-    shift.counts.runs = 1  # or else the shift would be made again on another worker
     list(shift.work(1, tmp_path / "trace"))
     assert shift.counts.unfinished
 

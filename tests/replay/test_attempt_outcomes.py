@@ -1,8 +1,15 @@
 """How a replay's report gives the outcome of its run."""
 
+import errno
+import time
+from collections.abc import Callable
+
 import msgspec
 import pytest
 
+from winnow import api
+from winnow.fixes.counts import count
+from winnow.fixes.replaying import side_by_side
 from winnow.replay.attempt import Attempt
 from winnow.trace.outcome import PASSED, Reason, verdict_of
 from winnow.trace.violation import Violation, Witness
@@ -32,3 +39,27 @@ def test_a_violation_in_a_frozen_replay_is_no_hit_and_no_pass() -> None:
     attempt = Attempt("inconclusive", "", cause=Reason.FROZEN, doubted_violation=seen)
     assert attempt.is_spoilt and attempt.run_outcome.reason is Reason.UNCONFIRMED
     assert verdict_of(attempt.run_outcome) != PASSED
+    attempts = [attempt, Attempt("missed", "")]
+    replays = api.ReplaySummary(attempts, count(attempts))
+    with pytest.raises(api.BadInputError, match="could not be judged"):
+        _ = replays.reproduced
+
+
+def _fill_the_disk() -> Attempt:
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+def _hang() -> Attempt:
+    time.sleep(3600)
+    return Attempt("missed", "")
+
+
+@pytest.mark.parametrize(
+    ("replay", "limit_s", "reason"),
+    [(_fill_the_disk, 600, Reason.DISK_FULL), (_hang, 0, Reason.OVER_LIMIT)],
+)
+def test_a_replay_that_hangs_or_cannot_write_its_log_is_unknown_and_no_miss_of_a_search(
+    replay: Callable[[], Attempt], limit_s: float, reason: Reason
+) -> None:
+    ((_, attempt),) = side_by_side([(replay, limit_s)], 1)
+    assert attempt.run_outcome.reason is reason and attempt.is_spoilt

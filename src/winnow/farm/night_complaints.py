@@ -40,14 +40,14 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
     `asked` names the topologies that the user chose. The night's first is always one of them.
     """
     job, coverage = report.job, report.coverage
-    if job.state != "done" or job.night is None:
-        return [f"The night is {job.state}: {job.reason}"]
     complaints = [
         f"{counted(runs, 'run')} could not be finished, such as: "
         + report.outcomes.examples.get(reason, reason)
         for reason, runs in report.outcomes.runs.items()
         if reason.ending == "unknown"
     ]
+    if job.state != "done" or job.night is None:
+        return [f"The night is {job.state}: {job.reason}", *complaints]
     complaints += _about_the_amount(report, job.night)
     for at, share in enumerate(coverage.topologies):
         if at == 0 or share.topology in asked:

@@ -1,7 +1,7 @@
 """The request for one replay, which says what to keep of a trace, and that replay's outcome."""
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 import msgspec
@@ -11,7 +11,7 @@ from msgspec.structs import force_setattr, replace
 from winnow.diagnosis.record import Diagnosis
 from winnow.replay.graph import Edge
 from winnow.replay.history import History
-from winnow.trace.outcome import CLEAN, Reason, RunOutcome
+from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome, Verdict
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
 from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import HostStart
@@ -194,15 +194,25 @@ class Attempt(Struct, frozen=True):
         return self.cause is not None and self.cause.ending == "unknown"
 
     @property
+    def has_run_short(self) -> bool:
+        """Whether it lacked CPU, room or time, which another try may have."""
+        return self.cause in (Reason.SHORT_OF_CPU, Reason.DISK_FULL, Reason.OVER_LIMIT)
+
+    @property
     def is_spoilt(self) -> bool:
         """Whether it proves nothing about the trace: the machine or Winnow kept it from a verdict,
         or the controller did not start. Any other inconclusive replay had its fair chance to
         reproduce the bug, and did not.
         """
         has_started = self.has_run or self.cause is Reason.FLOOD
-        was_short = self.was_starved or self.cause in (Reason.SHORT_OF_CPU, Reason.DISK_FULL)
+        was_short = self.was_starved or self.has_run_short
         had_its_chance = self.is_unknown and has_started and not was_short
         return self.outcome == "inconclusive" and not had_its_chance
+
+
+def verdict_on_replays(attempts: Iterable[Attempt]) -> Verdict:
+    """Any number may be lost, since the user chose how many to make, and is told of those."""
+    return OutcomeTally.of(each.run_outcome for each in attempts).verdict(allowed_lost_share=1)
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:

@@ -119,7 +119,7 @@ class Replayer:
 
         roles = Roles(self._target.replicas, leader, lambda: run.testbed.leaders)
         gate = Gate(roles.number_of, self._target.check.grace_s)
-        planned_s = time.monotonic()
+        planned_s, unmade, player = time.monotonic(), attempt, None
         try:
             with (
                 on_one_core() if has_rival else nullcontext(),
@@ -174,8 +174,9 @@ class Replayer:
             return self._attempt(asked, log, True, has_rival)
         except ControllerError as error:
             seconds = time.monotonic() - began_s
-            attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)
-            return replace(attempt, cause=error.reason)
+            attempt = replace(unmade, reason=str(error), seconds=seconds, has_run=False)
+            seen = player.first_passed if player else None
+            return replace(attempt, cause=error.reason, doubted_violation=seen)
         return attempt
 
     def whole_plan(self) -> ReplayPlan:

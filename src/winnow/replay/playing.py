@@ -50,6 +50,11 @@ class ReplayPlayer(Player):
     def has_drifted(self) -> bool:
         return bool(self._drift)
 
+    @property
+    def first_passed(self) -> Violation | None:
+        """The first of the other violations past which the run has carried on."""
+        return next(iter(self._passed), None)
+
     def play_plan(self, meanwhile: AbstractContextManager[None]) -> None:
         """Starts the controller, and then plays the plan's inputs.
 

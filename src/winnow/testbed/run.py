@@ -17,11 +17,13 @@ from winnow.builds.layers import Reading
 from winnow.builds.trees import ProvidedTree
 from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
+from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
+from winnow.testbed.processes.idleness import count_awake, cpu_waits_s
 from winnow.testbed.processes.installs import install, local_supplies
 from winnow.testbed.recording import Recording
 from winnow.testbed.settling.hangs import find_hang
@@ -172,13 +174,13 @@ class Run:
         the recording did so for an input that then never went in.
         """
         cuts_off = any(KINDS[line.do].cuts_off for line in inputs.values())
+        is_repeated = self.probes_from is not None and any(it >= self.probes_from for it in inputs)
+        if self.header.probes_before_faults and (is_repeated or cuts_off) and not self.is_over:
+            self._probe_before(min(inputs))
         if cuts_off:
             self.testbed.spin_watch.note_fault()
-        if not self.header.probes_before_faults or self.is_over:
-            return
-        is_repeated = self.probes_from is not None and any(it >= self.probes_from for it in inputs)
-        if not (is_repeated or cuts_off):
-            return
+
+    def _probe_before(self, first_input: int) -> None:
         if not self._has_seemed_deadlocked:
             probed = look_for_deadlock(self.testbed)
             self._was_starved |= probed.was_starved
@@ -187,9 +189,9 @@ class Run:
             if probed.unjudged and self.testbed.options.watches_out_grace:
                 self._note_unjudged(probed.unjudged)
         if self.obstacle and self._seeks_a_hang:
-            self._hang = find_hang(self.testbed, probe_in_mid_run(self.testbed))
+            self._seek_a_hang(probe_in_mid_run(self.testbed))
         if self.testbed.has_probed and self._probed_before is None:
-            self._probed_before = min(inputs)
+            self._probed_before = first_input
 
     @property
     def _seeks_a_hang(self) -> bool:
@@ -198,6 +200,13 @@ class Run:
         """
         is_fuzzing = self.header.made_by == "fuzz" and self.testbed.options.watches_out_grace
         return is_fuzzing and self._hang == "" and not self.is_over
+
+    def _seek_a_hang(self, probed: list[ControlPort]) -> None:
+        testbed, watch = self.testbed, self.testbed.spin_watch
+        self._hang = find_hang(testbed, probed)
+        # A replica that was only slow has now caught up, which the watch has yet to see.
+        if self._hang == "" and watch.may_have_looped:
+            testbed.run_until(lambda: not watch.spinning, testbed.target.check.grace_s)
 
     def _note_unjudged(self, why: RunOutcome) -> None:
         when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
@@ -281,7 +290,7 @@ class Run:
         )
         lacks_verdict = settled.unjudged or self.obstacle or testbed.spin_watch.doubt
         if is_last and lacks_verdict and not settled.violation and self._seeks_a_hang:
-            self._hang = find_hang(testbed, testbed.probe_replicas())
+            self._seek_a_hang(testbed.probe_replicas())
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
             testbed.recording.warn(_ENDED_UNJUDGED)
         if testbed.inputs and is_judged(testbed):
@@ -366,7 +375,7 @@ class Run:
             return replace(seen, reason=Reason.HANG, detail=seen.detail + proof)
         may_be_starved = seen.reason in (Reason.SHORT_OF_CPU, Reason.BUSY_SPELL)
         if may_be_starved and self.testbed.spin_watch.may_have_looped:
-            seen = replace(seen, reason=Reason.HANG)
+            seen = seen if strain.trouble else replace(seen, reason=Reason.HANG)
         elif may_be_starved and strain.is_by_others:
             seen = replace(seen, reason=Reason.OVERLOADED)
         return replace(seen, trouble=strain.trouble)
@@ -529,6 +538,13 @@ def open_run(
     raise explained  # only now, since the trace is put in its place as `resources` are closed
 
 
+def _slept_through_its_start(testbed: Testbed) -> bool:
+    """Whether a controller that is late wants no core now, and has not waited long for one."""
+    pids = [pid for machine in testbed.machines for pid in machine.pids()]
+    waited_s = sum(cpu_waits_s(pids).values())
+    return bool(pids) and not count_awake(pids) and waited_s < testbed.target.check.startup_s / 2
+
+
 def _explained_error(run: Run, error: InvariantError | ControllerError) -> ControllerError:
     testbed = run.testbed
     if isinstance(error, InvariantError):
@@ -545,6 +561,7 @@ def _explained_error(run: Run, error: InvariantError | ControllerError) -> Contr
     # show.
     warnings = [*testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
     # A busy machine explains a slow start, but only a stall or a full disk an exit.
+    was_asleep = not error.has_exited and _slept_through_its_start(testbed)
     strain = run.stop()
     trouble = strain.doubt(was_odd=False) if error.has_exited else strain.trouble
     if taken := next(filter(None, map(testbed.taken_port_of, testbed.supervisor.members)), None):
@@ -552,7 +569,9 @@ def _explained_error(run: Run, error: InvariantError | ControllerError) -> Contr
     warnings += [trouble.detail] if trouble else []
     warnings += filter(None, [testbed.workspace.view.hint_for(str(error))])
     text = "\n".join([*(f"Warning: {each}" for each in warnings), str(error)])
-    return StartError(text, trouble.reason if trouble else error.reason, trouble)
+    if trouble is None or (was_asleep and trouble.reason is Reason.OVERLOADED):
+        return StartError(text, error.reason, trouble)
+    return StartError(text, trouble.reason, trouble)
 
 
 @contextmanager

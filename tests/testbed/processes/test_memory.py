@@ -9,6 +9,8 @@ import typer
 from tests.minimize.toy import make_target
 from winnow.cli.local import runs
 from winnow.replay.driver import Replayer
+from winnow.report.page.explanation import explain
+from winnow.report.page.render import page_of
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes import memory
 from winnow.testbed.recorder import record
@@ -84,7 +86,9 @@ def test_a_controller_that_exits_because_its_child_was_killed_has_not_crashed(
 ) -> None:
     summary = run(counters, 2, "os._exit(bool(os.system('kill -9 $$')))")
     assert summary.outcome.reason is Reason.OUT_OF_MEMORY
-    assert read_trace(counters.with_name("run.trace")).summary.outcome == summary.outcome
+    trace = read_trace(counters.with_name("run.trace"))
+    assert trace.summary.outcome == summary.outcome
+    assert ">no verdict<" in page_of(explain(trace), "run.trace")
     with pytest.raises(typer.Exit) as ending:
         runs._finish_run(summary, None)
     assert ending.value.exit_code == 4 and "Violation:" not in "".join(capsys.readouterr())

@@ -22,10 +22,9 @@ from winnow.cli.options import (
 from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
-from winnow.replay.attempt import Attempt
+from winnow.replay.attempt import Attempt, verdict_on_replays
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
-from winnow.trace.outcome import OutcomeTally
 from winnow.trace.sameness import same_violation
 from winnow.trace.saving import CannotSaveError, check_output, save
 from winnow.trace.targets.target_file import load_target
@@ -144,8 +143,7 @@ def replay(
     if not any(each.has_run for each in attempts):
         raise BadInputError(attempts[-1].reason)
 
-    # The user chose the number of replays, and is told how many of them were lost.
-    verdict = OutcomeTally.of(each.run_outcome for each in attempts).verdict(allowed_lost_share=1)
+    verdict = verdict_on_replays(attempts)
     outcomes = Counter(attempt.outcome for attempt in attempts)
     result = {
         "verdict": verdict.name,

@@ -192,7 +192,7 @@ class Evidence:
         if attempt.outcome == "inconclusive":
             self.last_inconclusive = attempt
             self.inconclusive_in_a_row += 1
-            self.by_the_controller += attempt.is_unknown
+            self.by_the_controller += attempt.is_unknown and not attempt.has_run_short
         else:
             self.inconclusive_in_a_row = 0
         if not attempt.is_spoilt:

@@ -4,6 +4,7 @@ The processes are forked, so they share the trace that has been read and prepare
 """
 
 import ctypes
+import errno
 import gc
 import multiprocessing
 import os
@@ -18,8 +19,12 @@ from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.blocks import TraceTooLargeError
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Reason
 
 # It is given what to replay, where to write the log, whether it must run in real time, and
 # whether a busy loop shares its core.
@@ -121,7 +126,7 @@ class Pool:
             if task.worker.connection in ready:
                 ended[number] = self._answer(number)
             elif time.monotonic() > task.deadline_s:
-                ended[number] = self._give_up(number, "the replay hung")
+                ended[number] = self._give_up(number, Reason.OVER_LIMIT, "the replay hung")
         return ended
 
     @_interrupts_put_off()
@@ -139,21 +144,29 @@ class Pool:
         try:
             attempt: Attempt = worker.connection.recv()
         except (EOFError, OSError):
-            return self._give_up(number, "the replay's process died")
+            return self._give_up(number, Reason.TESTBED_FAILED, "the replay's process died")
         del self._tasks[number]
         self._idle.append(worker)
         return attempt
 
-    def _give_up(self, number: int, reason: str) -> Attempt:
+    def _give_up(self, number: int, cause: Reason, reason: str) -> Attempt:
         task = self._tasks.pop(number)
         task.worker.process.kill()
         self._dismiss(task.worker)
-        return Attempt("inconclusive", task.subsequence.identity(), reason=reason)
+        return Attempt("inconclusive", task.subsequence.identity(), reason=reason, cause=cause)
 
     def _dismiss(self, worker: _Worker) -> None:
         worker.process.terminate()
         worker.connection.close()
         self._processes = [each for each in self._processes if each.is_alive()]
+
+
+def _cause_of(error: BadInputError | OSError) -> Reason:
+    """A replay whose log found no room may have seen a violation, so it is not merely lost."""
+    if isinstance(error, TraceTooLargeError):
+        return Reason.OVER_LIMIT
+    codes = {getattr(each, "errno", None) for each in (error, error.__cause__)}
+    return Reason.DISK_FULL if codes & {errno.ENOSPC, errno.EDQUOT} else Reason.TESTBED_FAILED
 
 
 def _serve(replay: Replay, connection: Connection, parent: int) -> None:
@@ -179,7 +192,6 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
         try:
             attempt = replay(subsequence, log, real_time, has_rival)
         except (BadInputError, OSError) as error:
-            attempt = Attempt(
-                "inconclusive", subsequence.identity(), reason=str(error), has_run=False
-            )
+            attempt = Attempt("inconclusive", subsequence.identity(), reason=str(error))
+            attempt = replace(attempt, has_run=False, cause=_cause_of(error))
         connection.send(attempt)

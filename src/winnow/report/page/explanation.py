@@ -182,7 +182,7 @@ def _explanation_of(
         inputs=len(told),
         events=summary.events,
         violation=summary.violation,
-        unjudged=summary.unjudged,
+        unjudged=summary.outcome.detail,
         steps=told[len(inputs) - len(shown) :],
         orderings=orderings,
         has_a_burst=has_a_burst(trace),
