@@ -102,7 +102,11 @@ time.sleep(0.5 if replica == 1 else 0.8)
     assert elected(trace) == [2]
 
 
-@pytest.mark.xfail(strict=False, reason="asleep, it looks like one that waits for a rival's vote")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,
+    reason="asleep, it looks like one that waits for a rival's vote",
+)
 def test_or_though_it_alone_sleeps_for_long_once_it_listens(tmp_path: Path) -> None:
     target = racing_for_a_lock(b"""
 listener = socket.create_server(("127.0.0.1", port))
@@ -140,7 +144,9 @@ def with_timeouts(seconds: str) -> Target:
     return replace(KESTREL, files=tuple(files), check=replace(KESTREL.check, grace_s=30))
 
 
-_NO_QUICK_ONE = pytest.mark.xfail(strict=False, reason="nothing shows how short a timeout can be")
+_NO_QUICK_ONE = pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="nothing shows how short a timeout can be"
+)
 
 
 @pytest.mark.parametrize("usual_s", [6.9, pytest.param(12.6, marks=_NO_QUICK_ONE)])

@@ -7,7 +7,7 @@ import pytest
 from tests.minimize.toy import failure, make_target, winnow
 
 
-@pytest.mark.xfail(reason="all the timers of one process share a clock")
+@pytest.mark.xfail(raises=AssertionError, reason="all the timers of one process share a clock")
 def test_a_race_between_two_timers_of_one_process_comes_back(tmp_path: Path) -> None:
     """A retry with a random delay races with a lease. A file counts the runs, in place of chance:
     the retry is too late in the first run, which is recorded, and then in every tenth.
