@@ -18,6 +18,12 @@ the controller's doing, held up, or neither. A campaign failed on the third, a t
 | An unjudged night's status | It stays 3 | 4 would be tidier, and would break scripts for no gain |
 | Stored replays | Two unset fields are converted as an `Attempt` is decoded | Attempts lie in ledgers, logs and certificates, each of which would need its own migration |
 
+**Does the stricter rule cost correct builds their verdicts?** We fuzzed Kestrel with its bugs off (`leaf-spine:8`, 1,500 events, new seeds) on one core, for 80 s beside each number of busy loops.
+With 4 loops all 10 runs were clean, with 16 all 4, and with 40 the only run was lost. None was unknown. That is a small sample, and no farm of hundreds of workers was tried.
+
+**A mistake on the way.** The first version called a run a hang whenever a replica had seemed to spin and had not been seen to stop. Two tests of replicas that are only slow caught it.
+The search for a hang had waited until they caught up, but nothing told the watch for spinning. It is now told, and a spin on a troubled machine is called a hang only with proof.
+
 ## Runs that could not have failed
 
 A lone run is unknown if it had no input, if an invariant judged nothing, or if an input's command never worked. The pytest plugin, `fuzz` and a night each had a part of that rule, in their own words.
