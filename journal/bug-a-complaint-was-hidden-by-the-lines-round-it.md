@@ -22,3 +22,5 @@ A trace from before these rules has no such lines, so only its reports and its s
 **Cost.** `last_words` have the new fields `new_lines` and `said`. One crash is taken for two if both logs end with a harmless line of their own, which each says only once, and a result may then keep a needless input.
 So it may if a caught exception with a stack comes just before the complaint, since that may as well be the cause.
 And a silent exit that was recorded just after a new, unmarked line now comes back only in replays that say that line.
+
+**Since then.** What was left is [a limit](../docs/limits.md#crashes-whose-logs-do-not-say-which-they-are), which `crash_name` settles. Its tests are in `tests/trace/test_crash_names.py`.

@@ -14,3 +14,5 @@
 **Test.** `tests/night/test_unrunnable_inputs.py`, whose last test is expected to fail, and `test_nor_has_a_scenario_whose_own_command_never_works`, whose last case is.
 
 **Cost.** A campaign whose command can be run nowhere is made six times before it fails.
+
+**Since then.** A command that always fails costs the verdict too, and those tests pass. See [One outcome](one-outcome.md).

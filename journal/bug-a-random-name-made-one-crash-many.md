@@ -14,6 +14,6 @@ Where no fresh report names them, two crashes are again different if their very 
 A name of letters alone still makes one crash many if it stands in an unmarked last line, or in an error that the controller survived just before its end. And a survived complaint still makes two crashes one if both have the same report before it, or the same farewell.
 An independent check found three more places, since crashes are told apart by [all of a JSON line](bug-unfolding-a-log-line-hid-part-of-it.md) and by earlier lines: the `event` of a JSON line, prose in another of its fields, and an earlier line with two such names. Those mends stay, since a false certificate is worse than none.
 
-**Test.** `test_a_random_name_in_a_harmless_line_makes_no_other_crash`, `test_but_another_word_in_the_complaint_does` and `test_a_complaint_that_the_controller_survived_does_not_make_its_crash_the_same` in `tests/testbed/processes/test_crash.py`. Random names were later [found by experiment](finding-a-crashs-noise.md).
+**Test.** `test_a_random_name_in_a_harmless_line_makes_no_other_crash`, `test_another_word_in_the_complaint_makes_another_crash` and `test_a_complaint_that_the_controller_survived_does_not_make_its_crash_the_same` in `tests/testbed/processes/test_crash.py`. Random names were later [found by experiment](finding-a-crashs-noise.md).
 
 **Cost.** `last_words` have the new field `loose_lines`. Two complaints that differ in one word are one crash if they are marked as harmless in one of those ways. A replay is missed if a new, unmarked line happens to follow a plain complaint.

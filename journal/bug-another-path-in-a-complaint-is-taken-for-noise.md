@@ -14,6 +14,6 @@ Nor can the differences between two replays of one trace serve, since a trace wi
 
 **What is left.** "/etc/old-routes" and "/etc/old-leases" have the very shape of two temporary files. That case is [still open](bug-a-complaint-was-hidden-by-the-lines-round-it.md).
 
-**Test.** `test_and_so_does_another_path_in_a_complaint_after_a_caught_exception` and the two after it, in `tests/testbed/processes/test_crash.py`.
+**Test.** `test_another_path_in_a_complaint_after_a_caught_exception_makes_another_crash` and the two after it, in `tests/testbed/processes/test_crash.py`.
 
 **Cost.** A file whose random name has no stem, or fewer than six letters, and never a digit, again makes one crash many if an unmarked last line names it.
