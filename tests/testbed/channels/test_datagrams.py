@@ -243,6 +243,19 @@ def test_one_datagram_is_delivered_dropped_or_held_whatever_the_framing_of_its_p
     assert answered == [f"number{each}" for each in numbers]
 
 
+def test_a_crash_that_needs_two_datagrams_to_swap_is_replayed(tmp_path: Path) -> None:
+    """Empty datagrams go along with them, which no stream has."""
+    code = ECHO.replace(
+        "time.sleep(0.1)", 'udp().sendto(b"", asker.getpeername()); time.sleep(0.1)'
+    )
+    checking = "assert not data or data > last; last = data or last; own.sendto("
+    code = code.replace("own = udp()", 'own, last = udp(), b""').replace("own.sendto(", checking)
+    swap = [{"do": "hold", **FIRST}, GO, {"do": "release", **FIRST, "wait": 0.5}]
+    assert not run(tmp_path, talking(code), GO, WAIT).summary.violation
+    trace = run(tmp_path, talking(code), *swap, WAIT)
+    assert Replayer(trace).attempt().outcome == "reproduced"
+
+
 @pytest.mark.usefixtures("shared")
 @pytest.mark.parametrize("target", [toy(3, 0.5), over_udp(), over_udp(keeps_tcp=True)])
 def test_in_a_shared_network_a_partition_that_cannot_stop_datagrams_costs_the_verdict(
