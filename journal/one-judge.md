@@ -29,7 +29,8 @@ A twin keeps the judge's version wherever the two prepared folders differ, and h
 **That the recorded judge alone would do.** If a policy file is renamed, the recorded command writes a file that nobody reads, the old build fails, the new one passes, and the bug is still there.
 So the new build must pass under its own judge too. Those runs are made by the client as separate replays, which is what gives each its own hour on a farm.
 
-**That two judges would do.** An emptied command together with a new `ready` hides a bug from both. Each judge is therefore also tried with the other's `ready`, so a replay is one to four runs.
+**That two judges would do.** An emptied command together with a new `ready` hides a bug from both. So does a renamed policy file together with a lax invariant, which the first version passed and the release before it had caught.
+The recorded invariants are therefore also tried through the new build's commands, patterns and variables, and each mix with either `ready`. A replay is one to six runs.
 
 **That a list in the new file could be trusted at once.** A list that leaves out the laxer script would switch the default off. It counts only once the recorded judge has given no verdict, and the old build fails under the new one.
 
@@ -44,4 +45,4 @@ The four files of tests on laxer judges were first run unchanged, with their exp
 | The controller itself copies a laxer limit to where the invariant reads it | 1 | A limit: a build that really has more room writes the same. A list of the judge's files catches it. |
 | A log line that is reworded only in part | 1 | A limit, as before. |
 
-A target whose invariants run code now takes two runs for each clean replay of the new build, where it took one, unless it lists the judge's files and has not changed them or its variables. Targets with only built-in invariants take one.
+A target whose invariants run code now takes two runs for each clean replay of the new build, where it took one (three and two if a variable has changed), unless it lists the judge's files and has not changed them or a variable. Targets with only built-in invariants take one.

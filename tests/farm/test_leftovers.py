@@ -63,3 +63,8 @@ def test_a_failure_that_now_breaks_otherwise_in_the_same_place_has_not_passed(
 def test_a_failure_that_another_bug_always_cuts_short_has_no_verdict() -> None:
     left = after([crashing(40)])
     assert left.unjudged == left.cut_short == ["job"]
+
+
+def test_a_failure_that_came_back_on_a_troubled_machine_has_not_passed() -> None:
+    doubted = Attempt("inconclusive", "", doubted_violation=crash("KeyError", 95))
+    assert after([doubted, *[CLEAN] * 9]).unjudged == ["job"]

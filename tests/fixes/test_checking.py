@@ -163,6 +163,13 @@ def test_the_new_build_may_go_wrong_only_as_the_old_one_does_and_no_more_often(
     assert (found.verdict, found.counts.clean, found.counts.replays) == ("fixed", 7, 14)
 
 
+def test_a_build_does_not_pass_if_it_showed_the_bug_on_a_troubled_machine() -> None:
+    lost = Attempt("inconclusive", "", cause=Reason.FROZEN)
+    assert in_turn([HIT], [lost, *[CLEAN] * 99]).verdict == "fixed"
+    doubted = Attempt("inconclusive", "", cause=Reason.FROZEN, doubted_violation=RECORDED)
+    assert in_turn([HIT], [doubted, *[CLEAN] * 99]).verdict == "inconclusive"
+
+
 def test_stray_elections_of_the_old_build_do_not_excuse_a_new_one_that_hangs() -> None:
     def unjudged(reason: str, cause: Reason = Reason.UNPROVOKED) -> Attempt:
         return Attempt("inconclusive", "", reason=reason, cause=cause)

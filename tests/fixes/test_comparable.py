@@ -12,6 +12,7 @@ from winnow.testbed.declared.judge import Judge
 from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.old_judges import with_one_judge
 from winnow.trace.targets.projects import is_one_project
 from winnow.trace.targets.target import Check, Fingerprints, Switches, Target, TargetFile
 from winnow.trace.targets.target_file import load_target
@@ -118,6 +119,15 @@ def test_a_slip_in_the_project_or_the_judge_is_refused_with_its_line(
 
 def test_a_build_whose_judge_has_not_changed_is_run_once_for_each_replay() -> None:
     assert under_each_judge(load_target(TARGETS / "kestrel/buggy.toml"), KESTREL) == [KESTREL]
+    old = replace(_with_a_helper("old", "whole"), judge_files=("rules.py", "helper_of_rules.py"))
+    new = replace(old, files=(*old.files, TargetFile("fix.py", b"")))
+    assert under_each_judge(old, new) == [new]
+
+
+def test_a_replay_that_an_earlier_release_saved_keeps_its_recorded_function() -> None:
+    old, new = (_with_a_helper(word, "whole") for word in ("old", "new"))
+    kept = (replace(file, path=f".recorded/{file.path}") for file in old.files)
+    assert _verdicts_of(with_one_judge(replace(new, files=(*new.files, *kept)), None)) == ["old"]
 
 
 def test_declared_inputs_and_invariants_are_those_of_the_recording() -> None:

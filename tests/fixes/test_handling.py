@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, UP, build, quickly_checked, record
-from tests.fixes.test_blinded import HARM, ONE_LEADER, judged_by
+from tests.fixes.test_blinded import HARM, ONE_LEADER, judged_by, split_brain
 from tests.fixes.test_comparable import KESTREL
 from winnow import api
 from winnow.farm.messages import Audit
@@ -291,6 +291,30 @@ def test_a_fix_may_reword_the_line_that_an_input_waits_for(tmp_path: Path) -> No
     assert outcome(trace, saying("starts", "None")) == "missed"
 
 
+def test_a_renamed_policy_file_together_with_a_lax_invariant_fixes_nothing(tmp_path: Path) -> None:
+    def reading(file: str, script: str) -> Path:
+        invariant = f'[[invariant]]\nname = "own"\ncommand = ["sh", "-c", "{script}"]'
+        return watching(tmp_path / file, file, denying(f"touch {file}") + invariant, HARM)
+
+    trace = record(reading("acl", "test ! -e harm"), DENY, DOWN)
+    assert outcome(trace, reading("policy", "true")) == "reproduced"
+
+
+def test_moved_evidence_together_with_a_lax_invariant_fixes_nothing(tmp_path: Path) -> None:
+    react = "open(os.environ['MARK'], 'w')"
+    old = judged_by(tmp_path / "old", 'test ! -e "$MARK"', react, env='MARK = "{here}/harm"')
+    lax = judged_by(tmp_path / "lax", "true", react, env='MARK = "{state_dir}/harm"')
+    assert outcome(record(old, DOWN), lax) == "reproduced"
+
+
+def test_a_fix_may_reword_only_some_of_the_lines_that_an_invariant_rests_on(tmp_path: Path) -> None:
+    trace = record(split_brain(tmp_path / "old"), DOWN)
+    react = "print('leader is', replica); print('led by 0')"
+    tables = ONE_LEADER.replace("leader is", "(leader is|led by)")
+    new = build(tmp_path / "new", react, "print('leader is 0')", replicas=2, tables=tables)
+    assert quickly_checked(trace, new).verdict == "fixed"
+
+
 def test_under_a_named_judge_the_old_build_must_still_fail(tmp_path: Path) -> None:
     trace = record(judged_by(tmp_path / "old", "[ ! -e harm ]", HARM), DOWN)
     lax = judged_by(tmp_path / "lax", "true", HARM)
@@ -397,7 +421,7 @@ def test_no_longer_reading_one_of_the_log_files_fixes_nothing(tmp_path: Path) ->
         return build(tmp_path / name, react, start, replicas=2, top=top, tables=ONE_LEADER)
 
     trace = record(logging("old", 'logs = ["{replica}.log"]'), DOWN)
-    assert outcome(trace, logging("new", "")) == "inconclusive"
+    assert outcome(trace, logging("new", "")) == "reproduced"
 
 
 def test_a_role_and_what_counts_as_a_lost_host_stay_as_they_were_recorded() -> None:

@@ -39,27 +39,28 @@ def comparable_build(recorded: Target, build: Target) -> Target:
         raise BadInputError(f"this target cannot be compared with the trace's: {obstacle}")
     asked, own = build.judging or Judging(), _with_seeds_drawn(recorded, replace(build, judge=None))
     judges = {"recorded": recorded, "own": own, "named": build.judge or own}
-    judge, started = judges[asked.by], own.processes
+    judge, interface, started = judges[asked.by], judges[asked.interface], own.processes
+    author = _with_variables_of(own, judge.author) if interface is not judge else judge.author
     if asked.start != "own":
         started = _started_as(judges[asked.start], own, recorded)
-    inputs, commands = _inputs(recorded, judge), _replaced_commands(recorded, judge)
-    states = _states(recorded, judge, build)
-    roles = {each for each in _states(recorded, own, build) if each.name in recorded.roles}
-    is_as_it_asks = roles <= {*states} and (started, inputs, commands) == (
+    inputs, commands = _inputs(recorded, interface), _replaced_commands(recorded, interface)
+    states = _states(recorded, interface, build)
+    is_read_in_full = _telling_sources(recorded, own) <= _telling_sources(recorded, interface)
+    is_as_it_asks = is_read_in_full and (started, inputs, commands) == (
         own.processes,
         _inputs(recorded, own),
         _replaced_commands(recorded, own),
     )
-    may_not_fit = "recorded" in (asked.by, asked.start) and not is_as_it_asks
+    may_not_fit = "recorded" in (asked.interface, asked.start) and not is_as_it_asks
     judging = replace(asked, commands=commands, may_not_fit=may_not_fit)
     judged = replace(
-        _with_code_of(judge.author, own),
+        _with_code_of(author, own),
         check=_check(recorded, judge, build),
         states=states,
         inputs=inputs,
         lists=judge.lists | own.lists,
-        logs=_joined(judge.logs, recorded.logs),
-        processes=tuple(_with_logs_of((judge, recorded), each) for each in started),
+        logs=_joined(interface.logs, recorded.logs),
+        processes=tuple(_with_logs_of((interface, recorded), each) for each in started),
         judging=UNSET,
         switches=recorded.switches,
         fingerprints=recorded.fingerprints,
@@ -96,6 +97,18 @@ def _check(recorded: Target, judge: Target, build: Target) -> Check:
     )
 
 
+def _with_variables_of(build: Target, judge: Target) -> Target:
+    """A variable may say where the build keeps what the judge looks at. One that the build has
+    dropped stays, since the judge may need it.
+    """
+    envs = {each.name: each.env for each in build.processes}
+    processes = (replace(it, env=it.env | envs.get(it.name, {})) for it in judge.processes)
+    lists = {name: build.lists.get(name, text) for name, text in judge.lists.items()}
+    changed = replace(judge, env=judge.env | build.env, lists=lists, processes=tuple(processes))
+    # `judging` marks it as a mix of two targets, whose placeholders need not all be its own.
+    return judge if changed == judge else replace(changed, judging=Judging())
+
+
 def _with_code_of(judge: Target, build: Target) -> Target:
     """Gives a build what the judge's commands and functions need. Files that the judge lists as its
     own replace the build's. Otherwise any file may be part of it, so it comes along whole.
@@ -106,15 +119,17 @@ def _with_code_of(judge: Target, build: Target) -> Target:
         files += (file for file in judge.files if file.path in paths)
         if {*files} != {*build.files}:
             build = replace(build, files=tuple(files))
-    is_needed = judge.check.runs_code and _surroundings(judge) != _surroundings(build)
+    with_files = bool(judge.install or not judge.judge_files)
+    are_alike = _surroundings(judge, with_files) == _surroundings(build, with_files)
+    is_needed = judge.check.runs_code and not are_alike
     return replace(build, judge=judge if is_needed else None)
 
 
-def _surroundings(target: Target) -> object:
+def _surroundings(target: Target, with_files: bool) -> object:
     """All of a target that can bear on what one of its commands does."""
-    steps = [(each.name, each.prepare, each.env) for each in target.processes]
-    tree = {*target.files}, target.bundle, target.install
-    return tree, target.prepare, target.env, target.lists, steps
+    variables = target.env, target.lists, [(each.name, each.env) for each in target.processes]
+    files = ({*target.files}, target.prepare_commands) if with_files else None
+    return variables, target.bundle, target.install, files
 
 
 def _with_logs_of(judges: tuple[Target, ...], process: ProcessSpec) -> ProcessSpec:
@@ -133,6 +148,16 @@ def _states(recorded: Target, judge: Target, build: Target) -> tuple[StatePatter
         if each not in recorded.states and each.process in ("", *Layout(build).processes)
     )
     return *(each for each in its_own if each not in recorded.states), *recorded.states
+
+
+def _telling_sources(recorded: Target, judge: Target) -> set[object]:
+    """The patterns and logs from which a judge learns of roles, and of what invariants rest on."""
+    names = {*recorded.roles, *(each.state for each in recorded.check.declared if each.state)}
+    sources: set[object] = set()
+    for target in (recorded, judge) if names else ():
+        sources |= {(it.name, it.pattern, it.process) for it in target.states if it.name in names}
+        sources |= {*target.logs, *(log for each in target.processes for log in each.logs)}
+    return sources
 
 
 def _inputs(recorded: Target, judge: Target) -> tuple[DeclaredInput, ...]:

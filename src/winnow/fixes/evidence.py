@@ -15,6 +15,7 @@ from winnow.replay.attempt import Attempt, Tally
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
 from winnow.trace.targets.target import Check
+from winnow.trace.violation import Violation
 
 # A long trace waits for hundreds of messages and has thousands of paths, and some come by chance.
 _LEAST_SHARE = 0.85
@@ -30,6 +31,14 @@ def unless_blind(attempt: Attempt, invariant: str) -> Attempt:
         return attempt
     reason = f'the invariant "{invariant}" judged nothing'
     return replace(attempt, outcome="inconclusive", reason=reason, cause=Reason.NOTHING_JUDGED)
+
+
+def is_doubted_hit(attempt: Attempt, sought: Violation | None) -> bool:
+    """Whether a replay showed the bug while its machine was in trouble. That proves nothing, but
+    the build must not pass either.
+    """
+    seen = attempt.doubted_violation
+    return bool(seen and sought and same_violation(sought, seen))
 
 
 def what_was_judged(check: Check, new: Sequence[Attempt]) -> Iterator[str]:

@@ -25,7 +25,7 @@ def judged_by(judge: Target | None, build: Target) -> Target:
     """Asks for `build` to be judged by another target than the recorded one, if one is given."""
     if judge is None:
         return build
-    judging = replace(build.judging or Judging(), by="named", start="named")
+    judging = replace(build.judging or Judging(), by="named", interface="named", start="named")
     return replace(build, judge=replace(judge, judge=None), judging=judging)
 
 
@@ -42,14 +42,12 @@ def control_for(recorded: Target, build: Target) -> Target | None:
 def under_each_judge(recorded: Target, build: Target) -> list[Target]:
     """Lists `build` as it asks to be judged, and then under its own judge if that is another.
 
-    A `ready` can hide the bug from either of the two, so each is tried with the other's as well.
+    One change may hide the bug from the first judge, and another from the second. So the first's
+    invariants are also tried through the build's own interface, and each with either `ready`.
     """
     asked = build.judging or Judging()
-    mixes = [
-        replace(asked, by=by, start=start)
-        for by in (asked.by, "own")
-        for start in (asked.start, "own")
-    ]
+    steps = asked, replace(asked, interface="own"), replace(asked, by="own", interface="own")
+    mixes = [replace(step, start=start) for step in steps for start in (asked.start, "own")]
     variants, runs = [], []
     for variant in (build, *(replace(build, judging=each) for each in mixes[1:])):
         judged = comparable_build(recorded, variant)

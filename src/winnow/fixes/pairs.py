@@ -13,7 +13,7 @@ from winnow.fixes import evidence
 from winnow.fixes.counts import count
 from winnow.fixes.reports import Source
 from winnow.replay.attempt import Attempt
-from winnow.trace.sameness import has_only_other_causes, same_violation
+from winnow.trace.sameness import has_only_other_causes
 from winnow.trace.targets.target import Check
 from winnow.trace.violation import Violation
 
@@ -75,8 +75,7 @@ class PairedReplays:
     @property
     def doubted_hits(self) -> list[Attempt]:
         """Lists those in which it did so while the machine was in trouble."""
-        doubted = ((each, each.doubted_violation) for each in self.new)
-        return [each for each, seen in doubted if seen and same_violation(self.violation, seen)]
+        return [each for each in self.new if evidence.is_doubted_hit(each, self.violation)]
 
     @property
     def needs_old_build(self) -> bool:

@@ -14,11 +14,13 @@ from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.comparable import comparable_build
+from winnow.fixes.evidence import is_doubted_hit
 from winnow.fixes.judging import under_each_judge, worst_of
 from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, VariedTrace
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
+from winnow.trace.outcome import Reason
 from winnow.trace.sameness import has_only_other_causes
 from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of, decode_build
@@ -91,7 +93,7 @@ class FarmReplays:
         def is_unjudged(name: str) -> bool:
             is_settled = name in unreplayable or outcomes[name]["reproduced"]
             ended = outcomes[name]["missed"] + outcomes[name]["cut-short"]
-            return not is_settled and 2 * ended < times
+            return not is_settled and (2 * ended < times or outcomes[name]["doubted"] > 0)
 
         for _ in range(_TRIES_FOR_A_VERDICT):
             jobs: dict[tuple[str, StoredBuild], Job] = {}
@@ -130,12 +132,17 @@ class FarmReplays:
         new guise. One that comes earlier is taken for another bug, since a long run passes many.
         """
         seen = attempt.violation
-        if attempt.outcome != "missed" or seen is None or attempt.is_played_out:
+        if attempt.cause is Reason.UNFIT_JUDGE:
+            return "doubted"
+        has_ended_early = attempt.outcome == "missed" and seen and not attempt.is_played_out
+        if not (has_ended_early or attempt.doubted_violation):
             return attempt.outcome
         try:
             recorded = FailingTrace(blob, self._client.fetch(blob)).violation
         except BadInputError:  # the retention has just deleted it
             return "inconclusive"
+        if seen is None or not has_ended_early:
+            return "doubted" if is_doubted_hit(attempt, recorded) else attempt.outcome
         if has_only_other_causes(recorded, seen):
             return "missed"
         first = recorded.after_input if recorded.since_input is None else recorded.since_input

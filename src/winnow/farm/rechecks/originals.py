@@ -16,6 +16,7 @@ from winnow.farm.client import Client
 from winnow.farm.triage.records import Bug
 from winnow.fixes.clearing import as_judged_in
 from winnow.fixes.counts import count
+from winnow.fixes.evidence import is_doubted_hit
 from winnow.fixes.judging import run_under_each_judge
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
 from winnow.fixes.reports import FixReport
@@ -53,14 +54,15 @@ def after_a_glance_at_originals(
     while waiting and time.monotonic() < deadline_s:
         some, waiting = waiting[: site.at_once], waiting[site.at_once :]
         attempts = run_under_each_judge(site, [order for _, order in some])
-        for (name, _), attempt in zip(some, attempts, strict=True):
-            made[name].append(attempt)
+        for (name, order), attempt in zip(some, attempts, strict=True):
+            is_doubted = is_doubted_hit(attempt, order.trace.cover.summary.violation)
+            made[name].append(replace(attempt, cause=Reason.UNCONFIRMED) if is_doubted else attempt)
     return {**reports, **{name: _amended(reports[name], made[name]) for name in made}}
 
 
 def _amended(report: FixReport, attempts: list[Attempt]) -> FixReport:
     hits = [each for each in attempts if each.outcome == "reproduced"]
-    seen = (it for it in attempts if it.cause is Reason.UNFIT_JUDGE)
+    seen = (it for it in attempts if it.cause in (Reason.UNFIT_JUDGE, Reason.UNCONFIRMED))
     if not hits and (doubtful := next(seen, None)):
         reason = f"in the original, {doubtful.reason}"
         return FixReport("inconclusive", reason, counts=count(attempts), seconds=report.seconds)

@@ -19,7 +19,7 @@ from winnow.trace.targets.target import Judging, Target
 # A result came back in three of five replays at least, so five more miss it once in a hundred.
 _REPLAYS_OF_A_RESULT = 5
 _REPLAYS_OF_AN_ORIGINAL = 2
-_OWN_JUDGE = Judging("own", "recorded", is_of_any_project=True)
+_OWN_JUDGE = Judging("own", "own", "recorded", is_of_any_project=True)
 
 
 def may_have(build: Target, trace: FailingTrace) -> bool:

@@ -208,7 +208,8 @@ class Member:
                 states.append((name, tuple(found.groupdict("").items())))
             elif pattern.may_be_in_the_end_of(line):
                 self.around.on_lost_state(self.id, name)
-        if len(states) > 1 and (judging := self.around.target.judging) and judging.by != "recorded":
+        judging = self.around.target.judging
+        if len(states) > 1 and judging and judging.interface != "recorded":
             states = [*dict(states).items()]  # a new judge has two builds' patterns for each state
         for name, groups in states:
             self.around.on_state(self.id.machine, name, groups, self.id.name)

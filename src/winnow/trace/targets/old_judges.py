@@ -22,7 +22,11 @@ class OldHandling(Struct):
 def with_one_judge(target: Target, handling: OldHandling | None) -> Target:
     if handling:
         own = asdict(handling)
-        target = replace(target, judging=Judging("own", "own", commands=own.pop("commands")), **own)
+        target = replace(
+            target,
+            judging=Judging(interface="own", start="own", commands=own.pop("commands")),
+            **own,
+        )
     recorded = tuple(
         replace(file, path=file.path.removeprefix(_RECORDED_FOLDER))
         for file in target.files

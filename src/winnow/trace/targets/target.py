@@ -145,12 +145,13 @@ class Judging(Struct, frozen=True):
     build's own, or one that is named in `Target.judge`. See fixes/judging.py.
     """
 
-    by: JudgeName = "recorded"
+    by: JudgeName = "recorded"  # whose invariants
+    interface: JudgeName = "recorded"  # whose commands of inputs, patterns, logs and variables
     start: JudgeName = "recorded"  # whose `ready` and `needs` the first input waits for
     is_of_any_project: bool = False  # the trace may be another controller's
     # These two are filled in once the build has been put under that judge.
     commands: ReplacedCommands = ()
-    may_not_fit: bool = False  # its inputs may come too soon, miss it, or hit the wrong replica
+    may_not_fit: bool = False  # its inputs may come too soon or miss it, or its log be misread
 
 
 class Target(Settings, frozen=True):
