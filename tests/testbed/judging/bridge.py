@@ -79,6 +79,8 @@ def on_frame(switch: int, in_port: int, frame: bytes) -> None:
     destination, source = frame[:6], frame[6:12]
     if frame[12:14] == ARP:
         asyncio.get_running_loop().call_later(learns_in_s, on_move, source, switch, in_port)
+    elif hosts[source]["tenant"] != hosts[destination]["tenant"]:
+        return
     elif forwards == "hop-by-hop":
         route(switch, source, destination)
     elif forwards == "by-packet-outs" and not (bug == "ignores-the-root" and switch == 1):
@@ -127,7 +129,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             is_known, writers[switch] = switch in writers, writer
             if not (is_known and bug == "forgets-reboots"):
                 on_switch(switch)
-        elif kind == PACKET_IN:
+        elif kind == PACKET_IN and switch:
             in_port = int.from_bytes(body[24:28])
             asyncio.get_running_loop().call_later(delay_s, on_frame, switch, in_port, body[34:])
         elif kind == PORT_STATUS and switch == 1:
