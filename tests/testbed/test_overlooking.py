@@ -21,11 +21,11 @@ def test_it_is_not_found_anew_after_another_has_stood_in_front_of_it(
     found = []
 
     def look(testbed: Testbed) -> Iterator[Line]:
-        testbed.overlook(HOLE)
+        testbed.referee.overlook(HOLE)
         with monkeypatch.context() as patch:
             for now in (HOLE, MASTERLESS, HOLE, None, HOLE):
                 patch.setattr(testbed.checker, "check", lambda now=now: now)
-                found.append(testbed.find_violation())
+                found.append(testbed.referee.find_violation())
         yield SETTLE
 
     record(toy(), RING, look, tmp_path / "trace")

@@ -119,7 +119,7 @@ class _Scenario:
         yield from self._traffic()
         self.unseen_connections = unseen_connections(testbed)
         # One of the target's own may need harsher faults than these before it has work.
-        for name in sorted({*testbed.idle_invariants} & {*INVARIANTS})[:1]:
+        for name in sorted({*testbed.referee.idle_invariants} & {*INVARIANTS})[:1]:
             self.why_idle = f'the topology has no hosts that "{name}" could judge'
         self.faults_began_at = testbed.recording.next_position
         for link in self._topology.links[-1:]:

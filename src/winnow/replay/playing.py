@@ -163,7 +163,7 @@ class ReplayPlayer(Player):
         """
         recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
         tally = self._tally()
-        idle = self._testbed.idle_invariants
+        idle = self._testbed.referee.idle_invariants
         if recorded and not seen and recorded.invariant not in idle:
             was_checked = self._run.was_checked_after(recorded.invariant, recorded.after_input)
             idle += () if was_checked else (recorded.invariant,)

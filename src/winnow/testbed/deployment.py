@@ -22,6 +22,7 @@ from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
+from winnow.testbed.judging.log_watch import LogWatch
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
@@ -64,6 +65,7 @@ class Deployment:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.layout = layout = Layout(target)
         self.network = make_network(target, self.topology, options, resources)
+        self.network.follows_real_frames = options.follows_real_frames
         self.network.expect(target.check.reach, target.check.traffic)
         self.poller = resources.enter_context(closing(Poller()))
         self.clock = resources.enter_context(closing(SkippingClock(self.poller)))
@@ -78,7 +80,8 @@ class Deployment:
         workspace.freeze_build(self.namespaces, options)
         self.judge = Judge(target, workspace)
         self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
-        self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
+        self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
+        self.log_watch = LogWatch(target)
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self.memory = MemoryWatch()
         self._build_machines(workspace)
@@ -89,7 +92,7 @@ class Deployment:
         # The same, but only until that process ends.
         self._office_holders: dict[str, ProcessId] = {}
         self.voters: list[frozenset[int]] = []  # of each cluster, as the target's `members` said
-        self.crash: Violation | None = None
+        self.crash: Violation | None = None  # or any other violation that counts at once
         self.crashed_short_of_memory = False
         self._crashed: list[ProcessId] = []
         self.why_blind = ""  # if an invariant may have missed a value of its state
@@ -148,12 +151,12 @@ class Deployment:
         if name in self.target.roles and machine < self.target.replicas:
             self.leaders[name] = machine
             self._office_holders[name] = ProcessId(machine, process)
-        for invariant in self._state_invariants:
+        for invariant in self.state_invariants:
             if invariant.declared.state == name:
                 invariant.note(ProcessId(machine, process), groups)
 
     def _note_lost_state(self, process: ProcessId, name: str) -> None:
-        for invariant in self._state_invariants:
+        for invariant in self.state_invariants:
             if invariant.declared.state == name:
                 invariant.forget(process)  # what it said before may no longer be true
                 self.why_blind = (
@@ -166,6 +169,12 @@ class Deployment:
             self.recording.warn("a log line is over 64 KiB long, and no state in its end was seen")
         text = f"{process.name}: {line}" if self.target.processes else line
         self.recording.add_output(self.exchange.now_us, process.machine, text)
+        self.log_watch.saw(process, line)
+        if self.log_watch.may_have_missed(line):
+            self.why_blind = (
+                f"replica {process.machine} logged a line that is too long to be searched for the "
+                "patterns of `never` (log shorter lines)"
+            )
 
     def _require_free_ports(self, member: Member) -> None:
         """While a process is down, a program that knows nothing of Winnow can take its port. The
@@ -184,7 +193,7 @@ class Deployment:
 
     def _connect(self, member: Member) -> None:
         self.proxy.process_started(member.id)
-        for invariant in self._state_invariants:
+        for invariant in self.state_invariants:
             invariant.forget(member.id)
         if member.id.name == self.layout.controller:
             for switch in self.topology.switches:
@@ -204,9 +213,7 @@ class Deployment:
 
     def _cut_connections(self, member: Member) -> None:
         if member.id.name == self.layout.controller:
-            port = self.control_ports[member.id.machine]
-            port.cut_all()
-            port.loading_left_s = self.target.check.startup_s
+            self.control_ports[member.id.machine].cut_all()
         self.proxy.process_ended(member.id, self.target.check.grace_s / 4)
         holders = self._office_holders.items()
         self._office_holders = {role: each for role, each in holders if each != member.id}
@@ -243,6 +250,11 @@ class Deployment:
         for guess in sorted(self.proxy.guesses):
             self.recording.warn(f"before the violation, {guess} (see docs/limits.md)")
 
+    def restart_the_crashed(self) -> None:
+        crashed, self._crashed, self.crash = self._crashed, [], None
+        for member in crashed:
+            self.supervisor.start(member.machine, member.name)
+
     def stop(self) -> None:
         self.poller.urgent.clear()  # what the replicas say from now on is no part of the run
         for member in self.supervisor.members:
@@ -253,13 +265,28 @@ class Deployment:
         self.proxy.close()
         self.clock.close()
 
-    def _leads(self, process: ProcessId) -> bool:
+    def leads(self, process: ProcessId) -> bool:
         """Whether a process is a leader: the master of the switches, or the latest to log that it
         has won a role, such as leader of the controller's database.
         """
         is_master = process.machine == self.network.leading_replica()
         is_controller = process.name == self.layout.controller
         return (is_master and is_controller) or process in self._office_holders.values()
+
+    @property
+    def now_s(self) -> float:
+        return self.poller.now_s
+
+    def is_judged(self) -> bool:
+        """Whether it is fair to check the invariants now: a majority of the replicas is healthy,
+        and no control channel is down or slow.
+        """
+        is_hindered = self.cut_channels or self.exchange.conditions.is_slow
+        return not is_hindered and self.has_majority()
+
+    @property
+    def are_all_in_service(self) -> bool:
+        return all(map(self.is_in_service, range(len(self.machines))))
 
     def is_healthy(self, number: int) -> bool:
         """Whether the replica is running and ready, and can reach its peers and the switches."""
@@ -330,7 +357,7 @@ class Deployment:
             return self.has_majority() and not self.exchange.conditions.are_any
         return self.is_whole() and all(map(self.is_in_service, range(len(self.machines))))
 
-    def _is_hindered(self, machine: int) -> bool:
+    def is_hindered(self, machine: int) -> bool:
         """Whether a fault may rightly keep this machine from becoming ready. A member of a
         replicated database, for example, is not ready until it has found a majority.
         """

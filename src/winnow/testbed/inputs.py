@@ -18,7 +18,7 @@ def act(testbed: Testbed, line: Line) -> bool:
     """
     changed = _act(testbed, line)
     if changed:
-        testbed.note_input(line)
+        testbed.referee.note_input(line)
     return changed
 
 

@@ -30,7 +30,6 @@ from winnow.testbed.settling.hangs import find_hang
 from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
     Settled,
-    is_judged,
     look_for_deadlock,
     obstacle,
     probe_in_mid_run,
@@ -147,7 +146,7 @@ class Run:
 
     def carry_on(self, past: Violation) -> None:
         """Lets the run go on after a violation, which is then ignored for as long as it lasts."""
-        self.testbed.overlook(past)
+        self.testbed.referee.overlook(past)
         self._violation = self.violation_seen_s = None
 
     def end_with(self, earlier: Violation) -> None:
@@ -163,10 +162,10 @@ class Run:
     def start(self) -> None:
         self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
         self.startup_s = self.testbed.now_s
-        self.testbed.note_started()
+        self.testbed.health.note_started()
         # The bug of an older trace may need a replica to be killed in the middle of a long sleep.
         is_watched = self.header.probes_before_faults and self.testbed.options.watches_out_grace
-        self.testbed.watches_between_settles = is_watched
+        self.testbed.health.watches_between_settles = is_watched
         self.testbed.spin_watch.note_started()
 
     def begin_burst(self, inputs: Mapping[int, Line]) -> None:
@@ -190,7 +189,7 @@ class Run:
                 self._note_unjudged(probed.unjudged)
         if self.obstacle and self._seeks_a_hang:
             self._seek_a_hang(probe_in_mid_run(self.testbed))
-        if self.testbed.has_probed and self._probed_before is None:
+        if self.testbed.health.has_probed and self._probed_before is None:
             self._probed_before = first_input
 
     @property
@@ -237,7 +236,7 @@ class Run:
         testbed.inputs += 1
         if KINDS[line.do].cuts_off:
             # A replay of this input will probe before it too.
-            testbed.has_probed, self._probed_before = False, None
+            testbed.health.has_probed, self._probed_before = False, None
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         self._applied.append(number)
@@ -275,7 +274,7 @@ class Run:
         is_watched = is_last and testbed.options.watches_out_grace
         probes = is_watched or (is_last and testbed.options.probes)
         if probes:
-            patience_s += testbed.startup_left_s
+            patience_s += testbed.health.startup_left_s
         settled = settle(
             testbed,
             self._patient_s() if is_last else line.quiet_s or self.quiet_s,
@@ -290,10 +289,10 @@ class Run:
         )
         lacks_verdict = settled.unjudged or self.obstacle or testbed.spin_watch.doubt
         if is_last and lacks_verdict and not settled.violation and self._seeks_a_hang:
-            self._seek_a_hang(testbed.probe_replicas())
-        if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
+            self._seek_a_hang(testbed.health.probe_replicas())
+        if is_last and not (settled.violation or settled.unjudged or testbed.is_judged()):
             testbed.recording.warn(_ENDED_UNJUDGED)
-        if testbed.inputs and is_judged(testbed):
+        if testbed.inputs and testbed.is_judged():
             check = testbed.target.check
             own = (each.name for each in check.declared if testbed.may_judge(each))
             self._checked_after |= dict.fromkeys((*check.invariants, *own), len(self._applied))
@@ -334,11 +333,11 @@ class Run:
         unjudged = (
             settled.unjudged
             or obstacle(Reason.BUSY_SPELL, testbed.spin_watch.doubt)
-            or obstacle(Reason.NOT_READY, testbed.why_absent)
+            or obstacle(Reason.NOT_READY, testbed.health.why_absent)
             or obstacle(Reason.INVARIANT_FAILED, testbed.why_blind or testbed.judge.why_blind)
         )
         if testbed.options.watches_out_grace and not (unjudged or self.obstacle):
-            unjudged = obstacle(Reason.HANG, testbed.why_deadlock_is_hidden())
+            unjudged = obstacle(Reason.HANG, testbed.health.why_deadlock_is_hidden())
         if unjudged and not settled.violation:
             self._note_unjudged(unjudged)
         self._unheard.end_burst()
@@ -391,9 +390,9 @@ class Run:
         """Names the invariants that judged nothing, or only the network before its first input."""
         testbed, check = self.testbed, self.testbed.target.check
         if self.violation or not testbed.inputs:
-            return testbed.idle_invariants
+            return testbed.referee.idle_invariants
         names = (*check.invariants, *(each.name for each in check.declared))
-        judged = {*AT_ONCE, *self._checked_after} - {*testbed.idle_invariants}
+        judged = {*AT_ONCE, *self._checked_after} - {*testbed.referee.idle_invariants}
         return tuple(name for name in names if name not in judged)
 
     def require_a_test(self, *, needs_input: bool) -> None:
@@ -405,7 +404,9 @@ class Run:
         testbed = self.testbed
         if self.violation or self.obstacle:
             return
-        lacks = [f'the invariant "{name}" judged nothing' for name in testbed.idle_invariants]
+        lacks = [
+            f'the invariant "{name}" judged nothing' for name in testbed.referee.idle_invariants
+        ]
         settled = [name for name in testbed.target.check.names if name not in AT_ONCE]
         if settled and {*settled} <= {*self._idle_invariants()}:
             lacks.append(f'the invariant "{settled[0]}" judged nothing: {_ENDED_UNJUDGED}')
@@ -417,7 +418,7 @@ class Run:
 
     def summary(self) -> Summary:
         testbed = self.testbed
-        follows_probe = testbed.has_probed and not self._earlier and bool(self.violation)
+        follows_probe = testbed.health.has_probed and not self._earlier and bool(self.violation)
         if follows_probe and testbed.crash:
             testbed.recording.warn(_CRASHED_WHEN_PROBED)
         return Summary(
@@ -530,7 +531,7 @@ def open_run(
             explained = _explained_error(run, error)
             if explained.reason.ending != "lost":
                 run.require_undamaged_build()
-            explained.is_at_start = not testbed.has_started
+            explained.is_at_start = not testbed.health.has_started
             if not (options.keeps_unfinished and run.finish_early(explained.outcome)):
                 raise explained from error
         else:
@@ -550,7 +551,7 @@ def _explained_error(run: Run, error: InvariantError | ControllerError) -> Contr
     if isinstance(error, InvariantError):
         # It may have tripped over the very mistake that it looks for. So the run must not just be
         # made again, until one passes. But a machine that lacks a program fails so at every start.
-        kind = ControllerError if testbed.has_started else StartError
+        kind = ControllerError if testbed.health.has_started else StartError
         return kind(str(error), Reason.INVARIANT_FAILED)
     if isinstance(error, FloodError):
         logs = (f"The end of replica {it.number}'s log:\n{it.log_tail}" for it in testbed.machines)

@@ -12,6 +12,7 @@ from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.poller import OpenWire
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.framing.splitters import split_openflow
+from winnow.testbed.health.phases import Phase, ReplicaHealth, Sign
 from winnow.testbed.policy import Channel
 from winnow.trace.events import Connection
 
@@ -41,7 +42,7 @@ class ControlPort:
         self._hung_up: deque[tuple[float, int]] = deque()
         self._hang_ups_s: deque[float] = deque()  # the times of the latest ones
         self._wanted: set[int] = set()
-        self._has_answered = False
+        self.health = ReplicaHealth()
         self._probed: list[_Connection] = []  # those on which the probe may still be unread
         self._unprobed: list[_Connection] = []  # those on which it is yet to be sent
         self._at_once = 0
@@ -49,13 +50,8 @@ class ControlPort:
         self._longest_unread_s = 0.0  # at the latest look
         self._next_look_s = 0.0
         self._last_served_s = -inf  # when a connection that it had in use last closed
-        self.is_overdue = False  # it has had all of `startup` to listen, and gets no more
-        # How long it may yet take to load after a restart. That ends when it first speaks.
-        self.loading_left_s = 0.0
         self.last_opened_s = 0.0
-        self.may_stand_by = False  # whether it may rightly leave its switches to another replica
         self.is_standing_by = False  # whether it did so at the latest probe
-        self.may_greet_only = False  # whether it may stand by even after it has spoken to them
         self.has_spoken = False  # whether it has sent any OpenFlow 1.3 message in this run
 
     @property
@@ -65,7 +61,7 @@ class ControlPort:
     @property
     def may_be_loading(self) -> bool:
         """Whether the replica listens again after a restart, but has not spoken to a switch yet."""
-        return self.loading_left_s > 0 and bool(self._connections)
+        return self.health.phase is Phase.LOADING and bool(self._connections)
 
     @property
     def is_flapping(self) -> bool:
@@ -78,7 +74,7 @@ class ControlPort:
         """Whether the replica has accepted a connection since it started, or no switch
         wants one.
         """
-        return self._has_answered or not self._wanted
+        return self.health.has_listened or not self._wanted
 
     def want(self, switch: int) -> None:
         self._wanted.add(switch)
@@ -95,7 +91,7 @@ class ControlPort:
             self.cut(switch, reset=True)
             self.poller.keep_up()
         self.listener.cancel()
-        self._has_answered = self.is_overdue = False
+        self.health.saw(Sign.ENDS)
 
     @property
     def has_greeted_only(self) -> bool:
@@ -104,7 +100,9 @@ class ControlPort:
         return any(each.was_never_read for each in islice(spoken_on, 1))
 
     def _is_in_use(self, connection: "_Connection") -> bool:
-        return connection.has_spoken and not (self.may_greet_only and connection.was_never_read)
+        return connection.has_spoken and not (
+            self.health.may_greet_only and connection.was_never_read
+        )
 
     def _in_use(self) -> Iterator["_Connection"]:
         return filter(self._is_in_use, self._connections.values())
@@ -140,7 +138,7 @@ class ControlPort:
         greetings wait there already.
         """
         self._unprobed = list(self._in_use())
-        self.is_standing_by = self.may_stand_by and not self._unprobed
+        self.is_standing_by = self.health.may_stand_by and not self._unprobed
         if not (self._unprobed or may_be_waiting):
             self._unprobed = list(self._connections.values())
         self._at_once = at_once or len(self._unprobed)
@@ -226,7 +224,7 @@ class ControlPort:
 
     def _open(self, switch: int, connection: socket) -> None:
         del self._waiting[switch]
-        self._has_answered = True
+        self.health.saw(Sign.ACCEPTS)
         self.last_opened_s = self.poller.now_s
         self._connections[switch] = _Connection(self, switch, connection)
         position = self._record(switch, is_open=True)
@@ -283,7 +281,9 @@ class _Connection:
 
     def _read(self, data: bytes) -> None:
         port = self._port
-        self.has_spoken, port.loading_left_s = True, 0.0
+        if not self.has_spoken:
+            self.has_spoken = True
+            port.health.saw(Sign.SPEAKS)
         messages, rest = split_openflow(self._unframed + data)
         for message in messages:
             port.has_spoken |= message[0] == VERSION

@@ -74,11 +74,11 @@ class Member:
             for state in target.states
             if state.process in ("", spec.name)
         ]
-        self._logs = [
+        self.logs = [
             LogFile(self.where_written(here / expand(path, placeholders)), self._read_logged_line)
             for path in spec.logs
         ]
-        for log in self._logs:
+        for log in self.logs:
             log.pass_over()  # it may have come with the target's files
         port = spec.ready.port
         dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
@@ -163,7 +163,7 @@ class Member:
             self.process.kill()
             self.read_logs()
             # Only if it ended by itself, since a kill may have cut a line in two.
-            for log in self._logs if self.has_exited else ():
+            for log in self.logs if self.has_exited else ():
                 log.end_line()
         self.readiness.cancel()
         self.is_alive = self.is_due = self.is_paused = False
@@ -187,11 +187,11 @@ class Member:
         return not (self.process and self.is_running) or self.process.is_idle(heard)
 
     def read_logs(self) -> None:
-        for log in self._logs:
+        for log in self.logs:
             log.read()
 
     def close(self) -> None:
-        for log in self._logs:
+        for log in self.logs:
             log.close()
 
     def _read_logged_line(self, line: str) -> None:

@@ -76,7 +76,7 @@ class GraceClock:
         self._last_look: _Look | None = None
         # When other programs, or a pause of the machine, last took most of the time between looks.
         self.upset_at_s = -inf
-        self._excused_before_s = testbed.slowed_s + testbed.loading_s
+        self._excused_before_s = testbed.steering.slowed_s + testbed.health.loading_s
 
     def elapsed_s(self) -> float:
         testbed = self._testbed
@@ -97,7 +97,7 @@ class GraceClock:
 
     def _unfrozen_s(self) -> float:
         testbed, stalls = self._testbed, self._stalls()
-        excused_s = testbed.slowed_s + testbed.loading_s - self._excused_before_s
+        excused_s = testbed.steering.slowed_s + testbed.health.loading_s - self._excused_before_s
         return testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - excused_s
 
     def _pids(self) -> list[int]:
@@ -113,7 +113,7 @@ class GraceClock:
         passed_s = self._looked_s - looked_s
         wait_s = min(max(waits_s, default=0), max(passed_s, self._look_every_s))
         commands_wait_s = min(self._commands.wait_s(), passed_s)
-        if not self._testbed.is_loading:  # that time is left out already
+        if not self._testbed.health.is_loading:  # that time is left out already
             self._starved_s += max(wait_s, commands_wait_s)
             self._commands_wait_s += commands_wait_s
         self._note_upset(wait_s, pids)

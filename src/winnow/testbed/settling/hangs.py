@@ -41,11 +41,13 @@ def find_hang(testbed: Testbed, probed: list[ControlPort]) -> str | None:
         waited_s = testbed.poller.real_s - began_s
         busy = {it for it in busy if waited_s < 2 * allowed_s[it] and not testbed.is_idle(it)}
         suspects = {number: f"replica {number} was busy without a pause" for number in busy}
-        suspects |= {port.replica: why for port in probed if (why := testbed.why_unread([port]))}
+        suspects |= {
+            port.replica: why for port in probed if (why := testbed.health.why_unread([port]))
+        }
         suspects |= {
             port.replica: f"replica {port.replica} had stopped accepting its switches"
             for port in probed
-            if testbed.leaves_switches_waiting(port)
+            if testbed.health.leaves_switches_waiting(port)
         }
         if not suspects:
             break
@@ -71,7 +73,7 @@ def _allowed_s(testbed: Testbed, number: int) -> float:
     machine, is_replica = testbed.machines[number], number < len(ports)
     has_served = not is_replica or ports[number].served_until_s > machine.main.started_s
     has_loaded = has_served and machine.is_ready
-    loading_s = testbed.startup_left_s if has_loaded else check.startup_s
+    loading_s = testbed.health.startup_left_s if has_loaded else check.startup_s
     return LONGEST_IN_GRACES * check.grace_s + check.warmup_s + loading_s
 
 

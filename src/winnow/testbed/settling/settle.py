@@ -156,7 +156,7 @@ def settle(
                 continue
             looked_at = situation
             checked_s = testbed.poller.stalls.checked_s
-            found = testbed.find_violation() if testbed.is_judged() else None
+            found = testbed.referee.find_violation() if testbed.is_judged() else None
             # A slow check uses up none of `grace`, so the controller must get time between two.
             took_s = testbed.poller.stalls.checked_s - checked_s
             next_check_s = elapsed_s + min(took_s, testbed.target.check.grace_s / 2)
@@ -170,7 +170,7 @@ def settle(
             is_finished = is_quiet and not (awaits_takeover and _lacks_master(testbed))
             if elapsed_s < least_s:
                 has_seemed_sound |= is_finished
-            elif has_commands and testbed.is_loading:
+            elif has_commands and testbed.health.is_loading:
                 continue  # a command might fail, and may have only one try
             elif is_finished or is_overdue or elapsed_s >= grace_s:
                 unjudged = obstacle(Reason.DISCONNECTED, _why_unconnected(testbed))
@@ -194,7 +194,7 @@ def settle(
             if is_late and age.has_had_its_chance(clock):
                 if testbed.proxy.has_waiting_calls:
                     return Settled(None, unjudged=_CALL_WAITS)
-                testbed.warn_of_the_restarted()
+                testbed.referee.warn_of_the_restarted()
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
 
@@ -212,20 +212,20 @@ def probe_in_mid_run(testbed: Testbed) -> list[ControlPort]:
     is_slowed = testbed.exchange.conditions.is_slow or testbed.exchange.holds_any
     if is_slowed or not testbed.are_all_in_service:
         return []
-    return testbed.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
+    return testbed.health.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
 
 
 def look_for_deadlock(testbed: Testbed) -> Settled:
     """Probes the replicas in the middle of a run. If one reads nothing, the run is unjudged."""
     probed = probe_in_mid_run(testbed)
     if not probed:
-        testbed.warn_of_the_unread()
+        testbed.health.warn_of_the_unread()
         return Settled(None)
     patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
-    patience_s += testbed.startup_left_s
+    patience_s += testbed.health.startup_left_s
     clock = GraceClock(testbed, 2 * patience_s)
     to_send = sum(port.probes_to_send for port in probed)
-    while (why := testbed.why_unread(probed)) and not testbed.crash:
+    while (why := testbed.health.why_unread(probed)) and not testbed.crash:
         is_late, left = clock.elapsed_s() >= patience_s, sum(it.probes_to_send for it in probed)
         # The probes go in batches, each after the last was read. That may take many ticks.
         if left < to_send and (is_late or clock.is_exhausted()):
@@ -252,9 +252,9 @@ def _judge_by_commands(testbed: Testbed, clock: GraceClock, grace_s: float) -> S
     if violation and testbed.proxy.has_waiting_calls and not testbed.crash:
         return Settled(None, unjudged=_CALL_WAITS)
     if violation and not testbed.crash:
-        testbed.warn_of_the_restarted()
+        testbed.referee.warn_of_the_restarted()
     elif not violation:
-        testbed.note_sound()
+        testbed.referee.note_sound()
     return Settled(violation, unjudged=_why_dead(testbed))
 
 
@@ -262,11 +262,7 @@ def is_violated(testbed: Testbed) -> bool:
     """Whether an invariant is violated at this moment, though the controller may be about to mend
     it.
     """
-    return testbed.is_judged() and testbed.find_violation() is not None
-
-
-def is_judged(testbed: Testbed) -> bool:
-    return testbed.is_judged()
+    return testbed.is_judged() and testbed.referee.find_violation() is not None
 
 
 def _lacks_master(testbed: Testbed) -> bool:
@@ -380,5 +376,5 @@ class _WorkWatch:
     def why_stuck(self) -> str:
         """Probes the replicas at the first call, and names one that has not read its probe yet."""
         if self._probed is None:
-            self._probed = self._testbed.probe_replicas()
-        return self._testbed.why_unread(self._probed)
+            self._probed = self._testbed.health.probe_replicas()
+        return self._testbed.health.why_unread(self._probed)

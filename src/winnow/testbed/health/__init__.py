@@ -1,0 +1,1 @@
+"""Tells a replica that is starting, loading or standing by from one that is deadlocked."""

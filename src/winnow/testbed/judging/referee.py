@@ -1,0 +1,140 @@
+"""Says which invariant is violated at this moment, and which have had nothing to judge.
+
+Nothing here waits. A settle decides when to ask, and whether a violation has outlasted `grace`. One
+that counts at once is put in the deployment's `crash`, which ends the run.
+"""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from winnow.testbed.deployment import Deployment
+from winnow.testbed.judging.leaks import LeakWatch
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.processes import Readiness
+from winnow.trace.targets.target import AT_ONCE
+from winnow.trace.violation import Violation
+
+
+class Referee:
+    def __init__(self, deployment: Deployment) -> None:
+        self._deployment = deployment
+        self._network, self._quiet = deployment.network, deployment.quiet
+        self._check = deployment.target.check
+        self._sound_s = inf  # when a settle last found no violation
+        self._leak_watch = LeakWatch(self._network, self._deployment.target)
+        # The invariant of each violation that the run has carried on past, by its kind and place.
+        self._overlooked: dict[tuple[str, str], str] = {}
+
+    def find_violation(self) -> Violation | None:
+        """Checks the invariants at this moment, and returns a violation or None.
+
+        Invariants that are checked by running a command take time, and are left out.
+        """
+        deployment = self._deployment
+        with deployment.stand_in.on_duty():
+            found = deployment.checker.check()
+        judged = (
+            each for each in deployment.state_invariants if deployment.may_judge(each.declared)
+        )
+        of_states = filter(None, (each.check(deployment.is_answerable) for each in judged))
+        found = found or next(of_states, None)
+        if not self._overlooked:
+            return found
+        witnesses = found.witnesses if found else ()
+        still = {(each.kind, each.place) for each in witnesses}
+        # Only the first violated invariant is found, so one that it hides may not have been mended.
+        self._overlooked = {
+            fault: invariant
+            for fault, invariant in self._overlooked.items()
+            if invariant in AT_ONCE or (found and (fault in still or invariant != found.invariant))
+        }
+        return found and self._news_in(found)
+
+    def judge_real_leaks(self) -> None:
+        """Call it soon after frames have moved, while the tables are still those that they met."""
+        if strays := self._network.real_frames.strays:
+            if self._seeks_real_leaks and self._is_fair():
+                leaks = self._leak_watch.leaks(self._quiet.idle_clock_s)
+                self._end_with(Violation("isolation", leaks))
+            strays.clear()
+
+    def judge_log(self) -> None:
+        self._end_with(self._deployment.log_watch.take_violation())
+
+    def _end_with(self, violation: Violation) -> None:
+        deployment = self._deployment
+        deployment.crash = deployment.crash or self._news_in(violation)
+
+    def _news_in(self, violation: Violation) -> Violation | None:
+        news = [it for it in violation.witnesses if (it.kind, it.place) not in self._overlooked]
+        return replace(violation, witnesses=tuple(news)) if news else None
+
+    def overlook(self, violation: Violation) -> None:
+        """Ignores a violation from now until it is mended, so that the run can go on. Any process
+        that had crashed is started again.
+        """
+        for each in violation.witnesses:
+            self._overlooked[each.kind, each.place] = violation.invariant
+        self._network.give_up_frames()
+        self._deployment.restart_the_crashed()
+
+    def note_input(self, line: Line) -> None:
+        if self._seeks_real_leaks:
+            has_rested = self._quiet.rest_s >= self._check.grace_s / 2 and self._is_fair()
+            self._leak_watch.note_input(line, self._quiet.idle_clock_s, has_rested)
+
+    def note_sound(self) -> None:
+        """Notes that the network has settled, and has been judged to have no violation."""
+        self._sound_s = self._deployment.now_s
+        self._network.give_up_frames()
+        if self._seeks_real_leaks:
+            self._leak_watch.note_settled(self._quiet.idle_clock_s)
+
+    def warn_of_the_restarted(self) -> None:
+        """Call it when a violation has outlasted `grace`."""
+        deployment = self._deployment
+        since_s = max(self._sound_s, deployment.now_s - self._check.startup_s)
+        for member in (each.main for each in deployment.replicas):
+            if member.is_alive and member.started_s > since_s and member.spec.ready == Readiness():
+                deployment.recording.warn(
+                    f"{member} had just been started again, and may still have been loading (a "
+                    "`ready` condition would tell)"
+                )
+
+    @property
+    def idle_invariants(self) -> tuple[str, ...]:
+        """The names of the invariants that have judged nothing: the network has no hosts for them,
+        their state was never seen, or their command was never run.
+        """
+        deployment = self._deployment
+        seen = {each.declared.name for each in deployment.state_invariants if each.has_had_a_value}
+        names = (each.name for each in self._check.declared)
+        # The defaults name the network's invariants even if Winnow has no network to look at.
+        built_in = (
+            () if deployment.target.openflow.own_switches else deployment.checker.idle_invariants()
+        )
+        return *built_in, *(name for name in names if name not in seen | deployment.commands_tried)
+
+    @property
+    def _seeks_real_leaks(self) -> bool:
+        return self._network.follows_real_frames and self._deployment.checker.judges("isolation")
+
+    def _is_fair(self) -> bool:
+        deployment = self._deployment
+        return deployment.is_judged() and not deployment.exchange.holds_any
+
+    @property
+    def warnings(self) -> list[str]:
+        deployment = self._deployment
+        idle = [
+            f'invariant "{each.declared.name}" judged nothing: its state was never seen'
+            for each in deployment.state_invariants
+            if not each.has_had_a_value
+        ]
+        if deployment.checker.lacks_real_frames:
+            idle.append(
+                "every frame would go to the controller, so `blackhole` has seen none arrive (add "
+                "`host-send` inputs)"
+            )
+        return idle
