@@ -54,6 +54,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Feedback did not pay](feedback.md)
 - [Giving the night back to the fuzzer](the-fuzzers-night.md)
 - [A rare bug behind 1,000 duplicates](floods.md)
+- [One verdict for a night, and control runs](control-runs.md)
 
 ## The testbed
 

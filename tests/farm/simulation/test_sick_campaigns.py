@@ -256,7 +256,9 @@ def test_a_sick_machine_that_vanishes_before_its_retries_fails_no_campaign(
         False,
         pytest.param(
             True,
-            marks=pytest.mark.xfail(strict=True, reason="journal/bug-junk-is-never-removed.md"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-junk-is-never-removed.md"
+            ),
         ),
     ],
 )
