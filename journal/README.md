@@ -61,6 +61,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A switch that is cheap, and that behaves like a real one](switch-emulation.md)
 - [One process for all switches, or one each](switch-processes.md)
 - [Checking the invariants without following every frame again](incremental-checking.md)
+- [Judging real frames](real-frames.md)
+- [A thread dies, and its process lives](dead-threads.md)
 - [Sitting between processes that all have the same addresses](sitting-between-processes.md)
 - [A network for each process](a-network-for-each-process.md)
 - [Faults between processes](faults-between-processes.md)
@@ -217,7 +219,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A linked folder was left out of a target in silence](bug-a-linked-folder-was-left-out.md)
 - [A log file from before a run was read as that run's output](bug-an-old-log-was-read-as-the-runs-own.md)
 - [A log that was emptied and filled again lost its first lines](bug-a-log-that-was-filled-anew-lost-its-first-lines.md)
-- [A log that was overwritten in place was not read (partly open)](bug-a-log-that-was-overwritten-in-place-was-not-read.md)
+- [A log that was overwritten in place was not read](bug-a-log-that-was-overwritten-in-place-was-not-read.md)
 - [A long deadlock between two settles went unseen](bug-a-deadlock-between-two-settles-went-unseen.md)
 - [A machine that had once filled its quota never got a failing trace of over 1 MiB in again](bug-a-quota-kept-a-trace-out-for-ever.md)
 - [A merge forgot that its bugs were fixed, so `regress` stopped replaying them](bug-a-merge-forgot-that-bugs-were-fixed.md)
@@ -260,10 +262,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A replica that was deadlocked, or never came back from a restart, counted as finished](bug-a-deadlocked-replica-counted-as-finished.md)
 - [A replica with a ticking main loop was taken for deadlocked on a large network](bug-a-ticking-replica-was-taken-for-deadlocked.md)
 - [A restart that took much CPU was taken for spinning](bug-a-costly-restart-was-taken-for-spinning.md)
-- [A restart wiped out a deadlock, and the run was called clean (partly open)](bug-a-restart-wiped-out-a-deadlock.md)
+- [A restart wiped out a deadlock, and the run was called clean](bug-a-restart-wiped-out-a-deadlock.md)
 - [A restarted controller that never spoke again was called clean](bug-a-restarted-controller-that-never-spoke-was-clean.md)
 - [A restarted leader excused a slow takeover](bug-a-restarted-leader-excused-a-slow-takeover.md)
-- [A restarted replica that was still loading was taken for deadlocked (partly open)](bug-a-replica-that-was-still-loading-was-taken-for-deadlocked.md)
+- [A restarted replica that was still loading was taken for deadlocked](bug-a-replica-that-was-still-loading-was-taken-for-deadlocked.md)
 - [A restore brought back deleted traces, and could lose one that it had put back](bug-a-restore-and-the-retention.md)
 - [A restore dropped copies that it had not replaced](bug-a-restore-dropped-copies-that-it-had-not-replaced.md)
 - [A restore from a store's own file left out its last writes](bug-a-restore-left-out-a-stores-last-writes.md)
