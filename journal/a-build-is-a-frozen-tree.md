@@ -44,8 +44,14 @@ A replay of one input takes 0.79 s on Kestrel and 5.5 s on Osprey, so that is 0.
 Kestrel's medians of 15 were 0.79, 0.82 and 0.76 s, and Osprey's of 9 were 5.49, 5.66 and 5.81 s, in a range of 4.5 to 12.7 s.
 A failing replay also reads its layers, for at most 2% of the time.
 
+## Under fire
+
+Four loops made 60 recordings of a correct toy controller, while a fifth overwrote a file of its bundle and one of its install about every two seconds.
+56 runs passed, 4 ended with "the run does not count", and none blamed the controller.
+
 ## Wrong guesses
 
 - We took the neighbours for the only copies in a check. Every replay's log carried the files too. Both are now cut at the same place, and put together byte for byte when they are read.
 - A first version called a layer correct after a run if its list was unreadable. An old test showed that damage to the list then hid damage to a file. Now the layer is compared with its archive.
 - We meant to delete shared folders. Our own check of a farm counts the controllers' starts through one, and a user may get logs out in that way. They remain under the name `shared`.
+- To keep the working tree's path out of the build's hash was not enough. A farm compares a repeated request by its bytes, and would have refused a retry from another checkout.
