@@ -190,3 +190,26 @@ def test_one_machine_cannot_flood_a_coordinator(tmp_path: Path) -> None:
                     assert len(heard) < 20_000
 
     uvloop.run(story())
+
+
+def test_an_idle_worker_finds_the_bus_on_machines_that_its_file_does_not_list(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its file is from before every store but the first was replaced, and then that one is lost."""
+    monkeypatch.setattr("winnow.farm.blobs.client.FOLLOW_EVERY_S", 0.05)
+    replace = msgspec.structs.replace
+
+    async def story() -> None:
+        async with running_stores(tmp_path) as rig:
+            access = rig.farm.config().worker.access
+            gone = (replace(each, host="127.0.0.9", incarnation=0) for each in access.stores[1:])
+            outdated = replace(access, stores=(access.stores[0], *gone))
+            async with connect(outdated, tmp_path / "worker") as worker:
+                await until(lambda: worker.bus.voters() == access.voters)
+                await until(worker.bus.connected.is_set)
+                await rig.kill("store1")
+                others = [store.client_port for store in access.stores[1:]]
+                await until(lambda: any(map(is_connected_to, others)))
+                await until(worker.bus.connected.is_set)
+
+    uvloop.run(story())

@@ -11,6 +11,7 @@ Only "there is no such blob" needs every store's word, since the silent one may 
 import asyncio
 import contextlib
 import math
+import random
 from collections.abc import (
     AsyncGenerator,
     AsyncIterable,
@@ -32,6 +33,7 @@ from winnow.farm.blobs.remote import (
     PREFIXES,
     SILENCE_S,
     CallFailedError,
+    KnownStores,
     Listing,
     RemoteStore,
     by_preference,
@@ -46,8 +48,10 @@ from winnow.farm.blobs.sealed import (
 )
 from winnow.farm.config import COPIES, Access
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
+from winnow.farm.store.members import Members
 from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, is_blob_id, manifest_of
 
+FOLLOW_EVERY_S = 60.0
 # New work is promised its refusal within 5 s, however many stores have to be asked in turn.
 REFUSE_WITHIN_S = 4.3
 # A download goes on from the chunk at which it stalled. So a path that carries this much between
@@ -89,6 +93,18 @@ class StoredBlobs:
         self.unix_s: Callable[[], float] = lambda: math.inf
         # The largest upload and download that got no answer, until as much has got through.
         self._stalled_up_bytes = self._stalled_down_bytes = 0
+
+    @property
+    def members(self) -> Members:
+        """The farm's stores, as far as their answers have shown them."""
+        return self._stores.members if isinstance(self._stores, KnownStores) else Members()
+
+    async def keep_following(self) -> None:
+        """Keeps `members` up to date on a node that makes no other calls, as an idle worker."""
+        while True:
+            await asyncio.sleep(FOLLOW_EVERY_S * random.uniform(0.5, 1.5))
+            with contextlib.suppress(CallFailedError):
+                await random.choice(self._stores).ask_for_members()
 
     async def put(self, source: bytes | Path, generation: int = 0) -> str:
         manifest = await asyncio.to_thread(manifest_of, source)

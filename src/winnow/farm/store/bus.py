@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import random
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar, cast
 
@@ -39,6 +39,8 @@ class StoreBus:
     """A node's connection to the NATS bus. Messages are dropped while it has none."""
 
     def __init__(self, access: Access) -> None:
+        # Gives the voters as far as this node knows, which may be ahead of its configuration.
+        self.voters: Callable[[], tuple[StoreAddress, ...]] = lambda: access.voters
         self._access = access
         self._client: Client | None = None
         self._listeners: list[tuple[str, Callable[[Msg], Awaitable[None]]]] = []
@@ -78,9 +80,11 @@ class StoreBus:
 
     async def run(self) -> None:
         """Stays connected to one store, and moves on when that one fails or is cut off."""
-        stores, failures = list(self._access.voters), 0
-        random.shuffle(stores)
-        for store in itertools.cycle(stores):
+        failures, tried_s = 0, dict[StoreAddress, float]()
+        while True:
+            stores = random.sample(self.voters(), len(self.voters()))
+            store = min(stores, key=lambda each: tried_s.get(each, 0.0))
+            tried_s[store] = time.monotonic()
             try:
                 async with asyncio.timeout(SILENCE_S / 2 if failures < len(stores) else LOGIN_S):
                     client = await dial(self._access, store, "bus")

@@ -33,6 +33,7 @@ class ReplicatedStorage:
         self.blobs = blobs
         blobs.unix_s = self.ledger.unix_s
         self.bus = StoreBus(caller.access)
+        self.bus.voters = lambda: caller.members.merged_with(blobs.members).voters
         self._bases: list[int] = []
 
     def health(self) -> Health:
@@ -68,7 +69,9 @@ async def connect(access: Access, folder: Path) -> AsyncIterator[ReplicatedStora
     async with contextlib.aclosing(Caller(access)) as caller, connect_blobs(access) as blobs:
         storage = ReplicatedStorage(caller, blobs, folder)
         for_ledger = [storage.ledger.run(), storage.monitor.run()] if access.ledger_secret else []
-        running = start_watched(keep_running(storage.bus.run(), *for_ledger))
+        running = start_watched(
+            keep_running(storage.bus.run(), blobs.keep_following(), *for_ledger)
+        )
         try:
             # Waits briefly for the stores. On a healthy farm the node's first message is then not
             # lost, and it does not begin by reporting that there is no quorum.
