@@ -1,7 +1,7 @@
 PYTHON ?= $(shell command -v python3.11 || command -v python3)
 BIN := .venv/bin
 # Each test waits until the cores that it needs are free (tests/runner/).
-TEST_JOBS ?= $(shell nproc)
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 5 / 4 )))
 
 .PHONY: chaos costs demo dev dist install lint lock quick site test timekeeper
 

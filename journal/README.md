@@ -118,6 +118,9 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
 - [Less code in the farm](less-code-in-the-farm.md)
+- [Sharing workers by night](sharing-workers-by-night.md)
+- [One order for every queue](one-order-for-every-queue.md)
+- [Signing out ends a cookie](signing-out.md)
 
 ## The repository
 

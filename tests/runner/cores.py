@@ -1,50 +1,54 @@
 """Lets test processes reserve cores, so that a heavy test cannot starve a sensitive one.
 
-The machine is divided into groups of four cores. A test reserves as many of one group's cores as it
-needs, and is pinned to that whole group. A reservation is a lock on a file for each core, so it
-ends with a process that crashes.
+The cores are divided into pairs, since every test may count on two. Light tests share a pair, and a
+heavy one has one or two pairs to itself. A reservation is a lock on a file for each half of a core,
+so it ends with a process that crashes.
 """
 
 import fcntl
+import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from tests.runner.costs import MOST_CORES
-
 _RETRY_S = 0.02
 
 
-def groups_of(cores: Sequence[int]) -> list[Sequence[int]]:
-    count = max(len(cores) // MOST_CORES, 1)
+def pairs_of(cores: Sequence[int]) -> list[Sequence[int]]:
+    """An odd core goes with the last pair."""
+    count = max(len(cores) // 2, 1)
     return [cores[len(cores) * at // count : len(cores) * (at + 1) // count] for at in range(count)]
 
 
 @contextmanager
-def reserving(wanted: int, cores: Sequence[int], folder: Path) -> Iterator[Sequence[int]]:
-    """Waits until one group has `wanted` cores free, or all that it has, and yields that group."""
+def reserving(wanted: float, cores: Sequence[int], folder: Path) -> Iterator[list[int]]:
+    """Waits until `wanted` of the cores are free, or all of them, and yields those to run on."""
     with ExitStack() as reservation:
         # Only one process looks for cores at a time, or light tests would always get there first.
         with _locking(folder / "queue", fcntl.LOCK_EX):
-            while (group := _try_groups(wanted, cores, folder, reservation)) is None:
-                time.sleep(_RETRY_S)
-        yield group
+            taken: list[int] = []
+            while len(taken) < min(wanted, len(cores)):
+                for pair in pairs_of(cores):
+                    if locks := _try_pair(pair, min(wanted, len(pair)), folder):
+                        reservation.push(locks)
+                        taken += pair
+                        break
+                else:
+                    time.sleep(_RETRY_S)
+        yield taken
 
 
-def _try_groups(
-    wanted: int, cores: Sequence[int], folder: Path, reservation: ExitStack
-) -> Sequence[int] | None:
-    for group in groups_of(cores):
-        lacking = min(wanted, len(group))
-        for core in group:
+def _try_pair(pair: Sequence[int], wanted: float, folder: Path) -> ExitStack | None:
+    lacking = math.ceil(2 * wanted)
+    with ExitStack() as locks:
+        for half in range(2 * len(pair)):
             with suppress(BlockingIOError):
-                lock = _locking(folder / str(core), fcntl.LOCK_EX | fcntl.LOCK_NB)
-                reservation.enter_context(lock)
+                path = folder / f"{pair[0]}-{half}"
+                locks.enter_context(_locking(path, fcntl.LOCK_EX | fcntl.LOCK_NB))
                 lacking -= 1
             if not lacking:
-                return group
-        reservation.close()
+                return locks.pop_all()
     return None
 
 

@@ -15,18 +15,19 @@ TABLE = Path(__file__).with_name("costs.tsv")
 MOST_CORES = 4  # enough for three replicas beside Winnow
 SLOW_S = 15
 BATCH_S = 60
-# Real controllers' processes are not waited for by the test, so their CPU time is not measured.
+# These tests start processes that they do not wait for, whose CPU time cannot be measured.
 _UNMEASURED = ("tests/targets/", "tests/deploy/", "tests/docs/test_guides.py::test_its_commands")
 
 
 class Cost(NamedTuple):
-    cores: int
+    cores: float
     seconds: int
 
 
 class Measured(NamedTuple):
     seconds: float
-    children_cpu_s: float  # the test's own process needs one core at most
+    children_cpu_s: float
+    own_cpu_s: float = 0.0
 
 
 class Batch(NamedTuple):
@@ -38,7 +39,7 @@ class Batch(NamedTuple):
 
 def read_table(path: Path = TABLE) -> dict[str, Cost]:
     rows = (line.split("\t") for line in path.read_text().splitlines())
-    return {name: Cost(int(cores), int(seconds)) for cores, seconds, name in rows}
+    return {name: Cost(float(cores), int(seconds)) for cores, seconds, name in rows}
 
 
 def write_table(tests: Mapping[str, Measured], path: Path = TABLE) -> None:
@@ -46,7 +47,7 @@ def write_table(tests: Mapping[str, Measured], path: Path = TABLE) -> None:
     for test, measured in tests.items():
         rows[test if measured.seconds >= SLOW_S else _file_of(test)].append(measured)
     costs = ((name, _cost_of(name, rows[name])) for name in sorted(rows))
-    path.write_text("".join(f"{cost.cores}\t{cost.seconds}\t{name}\n" for name, cost in costs))
+    path.write_text("".join(f"{cost.cores:g}\t{cost.seconds}\t{name}\n" for name, cost in costs))
 
 
 def batch_of(test: str, table: Mapping[str, Cost]) -> Batch:
@@ -60,12 +61,14 @@ def batch_of(test: str, table: Mapping[str, Cost]) -> Batch:
 
 
 def _cost_of(name: str, tests: list[Measured]) -> Cost:
-    """Processes work in bursts, so a test gets well over the cores that it uses on average."""
     seconds = max(math.ceil(sum(test.seconds for test in tests)), 1)
-    busy_cores = sum(test.children_cpu_s for test in tests) / seconds
-    if busy_cores > 1.25 or name.startswith(_UNMEASURED):
+    children_cores = sum(test.children_cpu_s for test in tests) / seconds
+    own_cores = sum(test.own_cpu_s for test in tests) / seconds
+    if children_cores > 2:
         return Cost(MOST_CORES, seconds)
-    return Cost(2 if busy_cores > 0.6 else 1, seconds)
+    if children_cores > 0.8 or name.startswith(_UNMEASURED):
+        return Cost(2, seconds)
+    return Cost(1 if children_cores + own_cores > 0.3 else 0.5, seconds)
 
 
 def _file_of(test: str) -> str:

@@ -88,7 +88,9 @@ class TestProcess:
 
 def _spent() -> Measured:
     times = os.times()
-    return Measured(time.perf_counter(), times.children_user + times.children_system)
+    return Measured(
+        time.perf_counter(), times.children_user + times.children_system, time.process_time()
+    )
 
 
 def register(config: pytest.Config) -> None:
