@@ -70,9 +70,10 @@ The suite checks one try to start an epoch. These wider bounds were checked once
 | `VOTERS=6 WRITES=2 REVERTS=1 SLOW_RETURNS=1`, with any number of crashes | 1.8 |
 | `VOTERS=5 WRITES=1 TRIES=3 CRASHES=0` | 5.1 |
 | `VOTERS=5 GROWTH=1 WRITES=1 BAD_DISKS=1 TRIES=2 CRASHES=0` | 20.6 |
+| `VOTERS=5 REPLACEMENT=1 WRITES=1 BAD_DISKS=2 TRIES=2 CRASHES=0` | 25.6 |
 | `VOTERS=6 REPLACEMENT=1 WRITES=1 BAD_DISKS=1 TRIES=2 CRASHES=0` | 25.1 |
 
 The last of them [at first lost a write](an-identity-for-each-store.md#what-the-model-found). The model also shows where the promise ends: an unnoticed revert beside one bad disk can lose a write, if two more stores lag and the last two are absent.
-It leaves out the heartbeats, the choice of a leader, the carrying over of an unfinished batch, and the blobs.
+Two tries with two bad disks were not checked to the end on six stores. The model leaves out the heartbeats, the choice of a leader, the carrying over of an unfinished batch, and the blobs.
 
 The code itself went through 76 random rounds of lost zones, wipes, reverts, power cuts and cuts between pairs, with six voters in one process. None of 2,272 acknowledged writes was lost, and writes resumed within 5.8 s.
