@@ -51,6 +51,7 @@ nav:
       - docs/blobs.md
       - docs/guarantees.md
       - docs/limits.md
+      - docs/known-issues.md
       - docs/promises.md
       - docs/checking-a-farm.md
       - docs/performance.md

@@ -148,7 +148,7 @@ Their code is in commit 4488833.
 
 ## Bugs
 
-One file for each bug: how it showed, who found it, what caused it, how it was fixed, and which test shows it. Those that are still open are also among [the known issues](../README.md#known-issues).
+One file for each bug: how it showed, who found it, what caused it, how it was fixed, and which test shows it. Those that are still open are also among [the known issues](../docs/known-issues.md).
 
 - ["No input can go" was false for a bug with a window in time](bug-no-input-can-go-from-a-window-in-time.md)
 - ["No input can go" was said of an early result](bug-an-early-result-was-called-minimal.md)

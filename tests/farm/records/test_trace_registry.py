@@ -265,7 +265,9 @@ def test_a_trace_that_was_spared_is_judged_by_the_retention_that_holds_now() -> 
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="nothing removes a blob that no record names", strict=True)
+@pytest.mark.xfail(
+    reason="nothing removes a blob that no record names", strict=True, raises=AssertionError
+)
 def test_junk_that_a_worker_has_written_goes_with_the_retention() -> None:
     async def story() -> None:
         frontend, storage = _frontend()

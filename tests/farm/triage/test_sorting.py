@@ -269,7 +269,9 @@ def test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other(
             "flap",
             "flap",
             id="a result",
-            marks=pytest.mark.xfail(reason="the bug is then summed up anew", strict=True),
+            marks=pytest.mark.xfail(
+                reason="the bug is then summed up anew", strict=True, raises=AssertionError
+            ),
         ),
         pytest.param(None, None, id="a duplicate in an unsorted pile"),
     ],
