@@ -32,6 +32,9 @@ The old machine is like a store that was reverted and does not know it. So a new
 
 The step from five to six has a rule of the same kind, which we did foresee: while the best copy is from an epoch of five, the sixth is no witness. The model loses a write without it.
 
+The model has only one replacement. An independent check lost a write with two: a voter was away for both, two others got old disks, and both old machines returned, one of them wiped.
+Those five see just what they would after a plain power cut. The wiped machine was one of the four that had saved the first replacement, so it is a third bad disk.
+
 ## What it costs
 
 `host` can no longer be edited by hand to move a store, since that machine looks just like an old one. A change of voters takes one new epoch.

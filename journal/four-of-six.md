@@ -50,6 +50,7 @@ These did go: the restart of the whole launcher after a pause, leaving when amon
 
 - **Being sure must outlast a fence.** It used to end with the store's NATS server. With an epoch for each change of leader, a second loss in the midst of one would have left all four in doubt.
 - **A leader that can call but cannot be called** would have stayed confirmed for ever, with no client able to reach it. Stores now count as in touch only if their own calls are answered.
+- **We first took a store for sure only if two others were in touch with it.** An independent check stalled a quorum with one cut link, and with two stores that had never met. Any three that are linked will do.
 - **A lost leader may have synced a batch alone.** It would have had to set its ledger aside and fetch all of it. So the next leader first commits the batch that the others held.
 - **Every answer waits for the leader's disk,** so a leader whose disk is much slower than the others' hands over.
 

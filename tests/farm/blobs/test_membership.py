@@ -87,3 +87,25 @@ async def test_nodes_with_the_old_files_use_two_new_machines_with_no_restart(rig
             after = await outdated.put(b"after")
             assert len(rig.copies(after) | new.copies(after)) >= COPIES
             assert blob_id(await outdated.get(before)) == before
+
+
+@pytest.mark.parametrize("count", [5, 6])
+async def test_coordinators_and_workers_save_blobs_while_two_stores_are_lost(
+    tmp_path: Path, count: int
+) -> None:
+    async with blob_servers(tmp_path, stores=count) as rig:
+        rig.kill(*SIX[:2])
+        for is_worker in (False, True):
+            async with rig.client(is_worker) as blobs:
+                for data in (b"trace %d of %d" % (number, is_worker) for number in range(20)):
+                    assert await blobs.get(await blobs.put(data)) == data
+
+
+async def test_a_deleted_blob_can_be_saved_again_while_a_store_with_its_tombstone_is_lost(
+    rig: BlobRig,
+) -> None:
+    data = a_trace_for(rig, "store1")
+    async with rig.client() as blobs:
+        await blobs.delete(blob_id(data))
+        rig.kill("store1")
+        assert await blobs.get(await blobs.put(data)) == data

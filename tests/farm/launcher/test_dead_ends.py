@@ -87,3 +87,31 @@ async def test_a_follower_that_has_missed_more_than_the_leader_keeps_catches_up_
             farm.cut_off([])
             await farm.whole()
         assert len(await farm.entries(names[-1])) == 100
+
+
+@pytest.mark.parametrize("count", [5, 6])
+async def test_the_last_quorum_works_though_its_leader_is_cut_off_from_one_of_it(
+    tmp_path: Path, count: int
+) -> None:
+    async with running_voters(tmp_path, count) as farm:
+        names = await farm.whole()
+        farm.cuts = {frozenset(names[:2])}
+        await farm.kill(*names[-2:])
+        for name in names[:-2]:
+            await farm.write(name, name, within_s=30)
+        await until(lambda: all(farm.report(name).is_serving for name in names[:-2]), 30)
+
+
+async def test_a_store_of_five_returns_once_three_others_commit_and_no_sooner(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 5) as farm:
+        *_, returning, late, lost = await farm.whole()
+        farm.cut_off([late])
+        await farm.kill(returning, lost)
+        await farm.start(returning)
+        await until(lambda: f"waiting for {late}, {lost}" in farm.report(returning).detail)
+        assert farm.report(returning).state == "waiting"
+        farm.cut_off([])
+        await farm.whole()
+        assert {voter.role and voter.role.epoch.number for voter in farm.voters.values()} == {1}

@@ -72,9 +72,11 @@ def test_the_rule_allows_just_the_groups_that_meet_every_quorum_despite_two_bad_
         assert (obstacle(members, reports_of("".join(states))) is None) == is_safe
 
 
-def test_a_store_is_not_taken_for_sure_until_two_others_are_in_touch_with_it() -> None:
-    reports = reports_of("sssr--")
-    reports["store1"] = structs.replace(reports["store1"], hears=frozenset({"store2"}))
+def test_two_stores_that_are_in_touch_only_with_each_other_are_not_taken_for_sure() -> None:
+    """They may have been reverted together, and so still believe that they hear the others."""
+    reports = reports_of("ssss--")
+    for name, other in itertools.permutations(("store1", "store2")):
+        reports[name] = structs.replace(reports[name], hears=frozenset({other}))
     assert obstacle(SIX, reports)
 
 

@@ -86,6 +86,22 @@ async def assert_no_answer(farm: Voters, name: str) -> None:
         await farm.entries(name, within_s=20)
 
 
+async def test_three_sure_stores_go_on_with_a_fourth_though_two_of_them_have_never_met(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        leader, cut_off, restarted, fourth, *lost = await farm.whole()
+        farm.cut_off([cut_off])
+        await farm.kill(restarted)
+        await farm.start(restarted)
+        await farm.whole(restarted)
+        await farm.write(leader, "before")
+        await farm.kill(fourth, *lost)
+        await farm.start(fourth)
+        farm.cut_off([])
+        assert await farm.entries(cut_off, RESUMPTION_S) == ["before"]
+
+
 async def pause(rig: Rig, *names: str) -> None:
     rig.signal(signal.SIGSTOP, *names)
     await asyncio.sleep(LAPSE_S + 1)

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from winnow.farm.launcher.epochs import start_epoch
 from winnow.farm.launcher.leader import Leader
 from winnow.farm.launcher.place import StorePlace
-from winnow.farm.launcher.quorum import has_a_slow_disk, obstacle, sure_among
+from winnow.farm.launcher.quorum import contacts_of, has_a_slow_disk, obstacle, sure_among
 from winnow.farm.launcher.voter import LOOK_EVERY_S, Voter
 from winnow.farm.store.calls import Caller, Report
 from winnow.farm.store.interface import StoreError
@@ -67,11 +67,12 @@ def founders_among(members: Members, reports: Mapping[str, Report]) -> list[str]
     Stores in doubt are left out unless they are needed, since they may have a whole ledger to check
     or to fetch. They return to the new epoch by themselves.
     """
-    sure = sure_among(reports)
-    for chosen in ({name: reports[name] for name in reports if name in sure}, reports):
-        if obstacle(members, chosen) is None:
-            return list(chosen)
-    return []
+    sure_names = sure_among(reports)
+    sure = {name: report for name, report in reports.items() if name in sure_names}
+    can_one_lead = any(1 + len(contacts_of(name, sure)) >= members.quorum for name in sure)
+    if can_one_lead and obstacle(members, sure) is None:
+        return list(sure)
+    return [] if obstacle(members, reports) else list(reports)
 
 
 def has_a_leader(members: Members, reports: Mapping[str, Report]) -> bool:

@@ -37,7 +37,7 @@ from msgspec import Struct
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
 from winnow.farm.launcher.quorum import (
-    count_contacts,
+    contacts_of,
     has_a_slow_disk,
     lack_of_former_voters,
     most_advanced,
@@ -107,7 +107,7 @@ def leader_among(fenced: Mapping[str, Fenced], convener: StoreAddress | None) ->
 
     def merit(name: str) -> tuple[int, bool, int, bool]:
         is_convener = convener is not None and name == convener.name
-        contacts = count_contacts(name, reports)
+        contacts = len(contacts_of(name, reports))
         return fenced[name].reaches, not has_a_slow_disk(name, reports), contacts, is_convener
 
     return max(fenced, key=merit)

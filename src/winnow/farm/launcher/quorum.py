@@ -29,23 +29,30 @@ from winnow.farm.store.calls import Epoch, Head, Report
 from winnow.farm.store.members import Members
 
 BAD_DISKS = 2  # that the farm bears at a time
-# A store that has gone back in time may not know it until it has met others (see witnesses.py).
-WITNESSES = 2
 # A disk counts as slow if a write takes this long, and this many times as long as on most others.
 SLOW_WRITE_S, SLOW_FACTOR = 0.1, 4
 
 
-def count_contacts(name: str, reports: Mapping[str, Report]) -> int:
-    """How many of these stores are in touch with the named one, both ways."""
-    return sum(name in reports[other].hears for other in reports[name].hears & reports.keys())
+def contacts_of(name: str, reports: Mapping[str, Report]) -> set[str]:
+    """Those of these stores that are in touch with the named one, both ways."""
+    return {other for other in reports[name].hears & reports.keys() if name in reports[other].hears}
 
 
 def sure_among(reports: Mapping[str, Report]) -> set[str]:
-    """The stores that are sure of themselves, and in touch with two of the others."""
+    """The stores that are sure of themselves, and linked with two others, directly or through one.
+
+    A store that has gone back in time finds that out when it meets one that has not (see
+    witnesses.py). Two may go back together, but one of any three has not.
+    """
+
+    def linked_with(name: str) -> set[str]:
+        contacts = contacts_of(name, reports)
+        return contacts.union(*(contacts_of(each, reports) for each in contacts)) - {name}
+
     return {
         name
         for name, report in reports.items()
-        if report.is_sure and count_contacts(name, reports) >= WITNESSES
+        if report.is_sure and len(linked_with(name)) >= BAD_DISKS
     }
 
 

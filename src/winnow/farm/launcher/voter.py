@@ -108,7 +108,7 @@ class Voter:
         return structs.replace(
             self._disk.describe(structs.replace(report, detail=complaint or report.detail)),
             state=(report.state if self._has_served else "catching-up") if is_sure else "waiting",
-            in_touch=self.greeter.has_a_quorum,
+            in_touch=is_confirmed or self.greeter.has_a_quorum,
             is_confirmed=is_confirmed,
             is_whole=report.is_whole and not complaint,
             is_fenced=is_fenced,
