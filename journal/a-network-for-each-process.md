@@ -58,5 +58,6 @@ The first guess was that the namespaces themselves would be the cost. They were 
 - A process in a child user namespace may not open `/proc/PID/fd/N` of the timekeeper, which is how it was shown `/proc/uptime`. That is now a temporary file.
 - A sandbox whose user is 0, with no capabilities, cannot map itself into a new user namespace. The sandbox's user is now another.
 - Two tests reached outside the run by abstract Unix sockets.
+- An independent check had a correct controller's crash certified: its replicas used UDP on an undeclared port, and only TCP calls that went nowhere were noticed. Winnow now reads the kernel's "port unreachable" too.
 - A wrong guess: that a blocking `connect` on loopback never fails with `EINTR`. With no Winnow and a signal every 0.2 ms, 419 of 3,000 did. Only one that does not block can be held to that.
 - The sockets grow with the square of the machines. 24 machines with two fixed ports were fuzzed, and 64 ran out of 20,000 descriptors. One listener for each port number in a process's far side would mend that.

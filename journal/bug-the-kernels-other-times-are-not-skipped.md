@@ -17,7 +17,7 @@ A run whose trace goes into a pipe cannot, nor can a variation that tests a fix.
 | Have `record` and `fuzz` replay each failure in real time | That can take hours, and a true race often misses, so a miss would prove nothing |
 
 Three more were mended later. `adjtimex` is stopped, and its time is moved on. The first idea above was wrong about `stat`: a copy that is made when the file is opened need follow nothing, and is needed only for a process that began after a skip.
-And a fuzzer's run whose controller asks for the times of packets too late gives no verdict on a violation. `rdtsc` and TCP's timers remain.
+And a fuzzer's run whose controller asks for the times of packets too late gives no verdict on a violation. Under load two tests of that failed: the news came only with the timekeeper's next answer, and a busy loop could see the crash without asking. Winnow now asks before it decides. `rdtsc` and TCP's timers remain.
 
 Such a failure is never certified, since a certificate's replays are in real time, and the search says that it came back only while idle time was skipped. A farm lists it as unsorted, and files no ticket.
 Once the searches of such failures have said so, `night` and `fuzz --keep-going` end as nights that could not be judged, unless some other failure may be a bug. `record`, `fuzz` and `replay` still exit with 1, and so does a night that ends before those searches do.

@@ -220,6 +220,27 @@ def test_a_controller_is_not_blamed_for_missing_a_service_outside_the_run(
             assert raised.value.outcome.ending == "unknown"
 
 
+@pytest.mark.parametrize(
+    "own", ['"127.0.0.1", 0', '"127.0.0.1", 7000 + {replica}', '"127.0.1{replica}.1", 7000']
+)
+def test_a_controller_is_not_blamed_for_missing_datagrams_on_an_undeclared_port(
+    tmp_path: Path, own: str
+) -> None:
+    greets = """
+        own = socket.socket(type=socket.SOCK_DGRAM)
+        own.bind((OWN))
+        open("at{replica}", "w").write(repr(own.getsockname()))
+        print("up", flush=True)
+        wait_for("go")
+        own.sendto(b"hello", eval(open("at%d" % (1 - {replica})).read()))
+        own.settimeout(0.5)
+        own.recv(9)
+    """.replace("OWN", own)
+    with pytest.raises(ControllerError, match="list that port") as raised:
+        run(tmp_path, having(process("greets", greets)), touch("go"), WAIT)
+    assert raised.value.outcome.ending == "unknown"
+
+
 @pytest.mark.parametrize("does_listen", [False, True])
 def test_another_program_cannot_take_a_port_of_the_run(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, does_listen: bool

@@ -104,6 +104,7 @@ class Datagrams:
         """Datagrams between the same two sockets get one number, as a connection does."""
         self._next_number, self._on_use = next_number, on_use
         self._slots: dict[PathToPort, Slot] = {}
+        self.senders: set[tuple[ProcessId, int]] = set()  # each with a port that it has sent from
         # In both, those that were used longest ago come first.
         self._reply_slots: OrderedDict[PathToPort, Slot] = OrderedDict()
         self._channels: OrderedDict[tuple[Slot, _Envelope], Channel] = OrderedDict()
@@ -154,6 +155,7 @@ class Datagrams:
             if not (oldest.held or its_slot.exchange.conditions.is_in_transit(oldest)):
                 its_slot.exchange.close(oldest)
         sender, receiver = slot.way.sender, slot.way.receiver
+        self.senders.add((sender, envelope.source[1]))
         number = self._next_number()
         route = MessageRoute(slot.channel, sender.name, receiver.name, number, slot.is_reply)
         deliver = partial(self._deliver, slot, envelope)

@@ -24,6 +24,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from winnow.testbed.channels.addresses import COMMANDS, Addresses, Endpoint, ProcessId
+from winnow.testbed.channels.bounces import Bounces
 from winnow.testbed.channels.datagrams import Datagrams, PathToPort
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Bell, Door, DoorState, Ring
@@ -41,7 +42,8 @@ _TCP, _UDP = socket.IPPROTO_TCP, socket.IPPROTO_UDP
 # In real time, Winnow sees this late that a process has closed a port. A call in between is reset,
 # as if the port had been closed just after the call.
 _LOOK_EVERY_S = 0.025
-_MOST_MISSED_CALLS = 20
+_MOST_MISSED_CALLS, _MOST_BOUNCES = 20, 256
+_NAME_SERVERS_PORT = 53  # libraries ask it unbidden, and do without an answer
 
 
 @dataclass(eq=False)
@@ -77,6 +79,8 @@ class PrivateWiring(ProcessWiring):
         # Both by a machine and a number: the undeclared ports that it has had, and has called.
         self._once_found: set[tuple[int, int]] = set()
         self._missed: dict[tuple[int | None, int], str] = {}
+        self._bounces: list[Bounces] = []
+        self._bounced: dict[tuple[ProcessId, Address], None] = {}  # the latest come last
 
     def connect_all(self) -> None:
         for process in self.processes:
@@ -91,6 +95,10 @@ class PrivateWiring(ProcessWiring):
             bell = Bell(stack)
             self._bells[stack] = process, bell
             self.poller.watch(bell.fileno(), partial(self._answer_bell, stack))
+            self._bounces.append(bounces := Bounces(stack))
+            self.poller.watch(
+                bounces.socket.fileno(), partial(self._note_bounces, process, bounces)
+            )
 
     def _add_doors(self, port: _Port, caller: ProcessId) -> None:
         endpoint, owner = port.endpoint, port.endpoint.owner
@@ -230,7 +238,7 @@ class PrivateWiring(ProcessWiring):
         declared = {it.real_port for it in self.addresses.endpoints if it.owner == owner}
         doors = {it.endpoint.real_port for it in ports for at in it.doors if at.stack is inside}
         tcp = inside.waiting_ports(_TCP) - declared - doors
-        udp = inside.waiting_ports(_UDP) - declared - self._datagrams.ports_in(inside)
+        udp = self._udp_ports_of(owner) - declared
         # A UDP socket that only sends cannot be told from a server, except by its port.
         found = {(_TCP, it) for it in tcp} | {
             (_UDP, it) for it in udp if it not in ephemeral_ports()
@@ -270,25 +278,67 @@ class PrivateWiring(ProcessWiring):
         listeners = sorted(each for each in self._alive if self._listens(each, called))
         for each in listeners:
             self._find_undeclared(each)
-        what = f'"{caller.name}" called port {number}'
         if (stack, ANY_HOST, number) in self._doors or (stack, *called) in self._doors:
             return  # it will get through if it tries again, as after any call that came too soon
-        if len(self._missed) >= _MOST_MISSED_CALLS:
-            return
+        self._note_missed(caller, called, listeners, MACHINES_STACK.has_listener(called))
+
+    def _note_missed(
+        self, caller: ProcessId, called: Address, listeners: list[ProcessId], is_outside: bool
+    ) -> None:
+        host, number = called
         # A call to its own machine may yet prove to be for a process there that was not up.
-        key = (caller.machine if stack is self._networks[caller].inside else None, number)
+        is_own = host in self.addresses.hosts_of(caller.machine)
+        key = (caller.machine if is_own else None, number)
+        if (
+            key in self._once_found
+            or len(self._missed.keys() - self._once_found) >= _MOST_MISSED_CALLS
+        ):
+            return
+        what = f'"{caller.name}" called port {number}'
         if listeners:
             self._missed[key] = (
-                f'{what}, on which "{listeners[0].name}" of another machine listens, and was '
+                f'{what}, on which "{listeners[0].name}" listens in another network, and was '
                 "refused (list that port under the process's `ports`)"
             )
-        elif MACHINES_STACK.has_listener(called) and called[0].startswith("127."):
+        elif is_outside and host.startswith("127.") and number != _NAME_SERVERS_PORT:
             self._missed[key] = (
                 f"{what}, on which a program outside the run listens, and was refused (make that "
                 "a process of the target, or set WINNOW_NETWORK=shared)"
             )
 
+    def _note_bounces(self, sender: ProcessId, bounces: Bounces) -> None:
+        declared = {each.real_port for each in self.addresses.endpoints}
+        is_any_new = False
+        for called in bounces.addresses():
+            # Winnow's own datagrams bounce too, if their receiver has closed its socket.
+            if called[1] not in declared and (sender, called[1]) not in self._datagrams.senders:
+                is_any_new |= (sender, called) not in self._bounced
+                self._bounced[sender, called] = None
+        if is_any_new:
+            self._follow_bounces()
+        while len(self._bounced) > _MOST_BOUNCES:
+            del self._bounced[next(iter(self._bounced))]
+
+    def _follow_bounces(self) -> None:
+        """Looks for a process that has the UDP port to which a datagram could not be delivered."""
+        bound = {each: self._udp_ports_of(each) for each in sorted(self._alive)}
+        outside = MACHINES_STACK.waiting_ports(_UDP)
+        for sender, called in self._bounced:
+            number = called[1]
+            listeners = [it for it, ports in bound.items() if number in ports and it != sender]
+            for each in listeners:
+                self._find_undeclared(each)
+            if number not in self.addresses.unique_ports:
+                is_outside = number in outside and number not in ephemeral_ports()
+                self._note_missed(sender, called, listeners, is_outside)
+
+    def _udp_ports_of(self, process: ProcessId) -> set[int]:
+        inside = self._networks[process].inside
+        return inside.waiting_ports(_UDP) - self._datagrams.ports_in(inside)
+
     def missed_calls(self) -> list[str]:
+        if self._bounced:
+            self._follow_bounces()
         for process in self._alive if self._missed.keys() - self._once_found else ():
             self._find_undeclared(process)
         return sorted({text for key, text in self._missed.items() if key not in self._once_found})
@@ -304,3 +354,6 @@ class PrivateWiring(ProcessWiring):
         for _, bell in self._bells.values():
             self.poller.forget(bell.fileno())
             bell.close()
+        for bounces in self._bounces:
+            self.poller.forget(bounces.socket.fileno())
+            bounces.socket.close()

@@ -118,6 +118,8 @@ class SkippingClock:
         """Whether time was skipped before the controller was found to read a clock that stays
         behind. The run then proves nothing, and should be made again in real time.
         """
+        if self.is_keeping_time:  # only an answer brings the news, and a busy loop asks for none
+            self.pass_time(0, 0, may_skip=False)
         return _TIMES_OF_PACKETS in self.obstacle and self._poller.skipped_s > 0
 
     @property
