@@ -22,7 +22,9 @@ from winnow.cli.farm import bisect, bugs, fixes, jobs, night, regress, tickets
 from winnow.cli.local import export, minimize, onboarding, replay, runs, show, topology
 from winnow.cli.operator import admin, configure, nodes, operate, stores
 from winnow.cli.output import CommandError, Status, example, finish, invocation, note, printable
+from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Reason, verdict_of
 from winnow.trace.saving import protecting_inputs
 
 _HEADINGS = {
@@ -97,6 +99,8 @@ class _Commands(TyperGroup):
         except (typer.Exit, typer.TyperException):
             raise
         except BadInputError as error:
+            if isinstance(error, ControllerError) and error.reason is Reason.UNCONFIRMED:
+                _fail(str(error), Status.of(verdict_of(error.outcome)))
             _fail(str(error), Status.BAD_INPUT)
         except CommandError as error:
             _fail(str(error), error.status)
