@@ -102,6 +102,20 @@ async def test_three_sure_stores_go_on_with_a_fourth_though_two_of_them_have_nev
         assert await farm.entries(cut_off, RESUMPTION_S) == ["before"]
 
 
+async def test_three_of_five_go_on_if_one_restarted_during_a_cut_and_two_are_lost_as_it_heals(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 5) as farm:
+        leader, lost, cut_off, restarted, _ = await farm.whole()
+        farm.cut_off([cut_off])
+        await farm.kill(restarted)
+        await farm.start(restarted)
+        await farm.whole(restarted)
+        await farm.kill(leader, lost)
+        farm.cut_off([])
+        await farm.write(cut_off, "after", RESUMPTION_S)
+
+
 async def pause(rig: Rig, *names: str) -> None:
     rig.signal(signal.SIGSTOP, *names)
     await asyncio.sleep(LAPSE_S + 1)
@@ -150,3 +164,10 @@ async def test_four_stores_go_on_if_two_are_lost_just_as_a_paused_one_wakes(six:
     # Had it been reverted, its blob server would have an old idea of what its disk holds.
     assert "may have gone back in time" in six.farm.log_of("store3").read_text()
     await until(lambda: blob_servers.isdisjoint(six.children("store3")))
+
+
+@pytest.mark.xfail(reason="a pause looks like a revert", raises=TimeoutError, strict=True)
+async def test_three_of_five_go_on_though_one_was_paused_after_two_were_lost(rig: Rig) -> None:
+    await rig.kill("store4", "store5")
+    await pause(rig, "store3")
+    await assert_writes_resume(rig, "after")

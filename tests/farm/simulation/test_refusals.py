@@ -22,9 +22,10 @@ from winnow.farm.api.app import make_app
 from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.store.calls import Answer, Head, LedgerCall, Reply, Report
+from winnow.farm.store.calls import Answer, Caller, Head, LedgerCall, Reply, Report
 from winnow.farm.store.client import ReplicatedStorage
 from winnow.farm.store.interface import UnavailableError, UnknownOutcomeError
+from winnow.farm.store.members import Members
 from winnow.minimize.search import Limits
 
 NOTICE_S = REFUSAL_S = 5
@@ -37,9 +38,12 @@ BODIES = {
 class PlayedStores:
     """Stands in for a `Caller`. Once `fault` is set, the first three stores have it."""
 
+    for_each_store = Caller.for_each_store
+
     def __init__(self) -> None:
         stores = tuple(StoreAddress(f"store{at}", "nowhere", 1, 2, 3, 4) for at in range(5))
         self.access = Access("farm", stores, "coordinator", "password")
+        self.members = Members.of(self.access)
         self.fault = ""
 
     async def report(self, store: StoreAddress) -> Report | None:
