@@ -22,15 +22,20 @@ def pairs_of(cores: Sequence[int]) -> list[Sequence[int]]:
 
 
 @contextmanager
-def reserving(wanted: float, cores: Sequence[int], folder: Path) -> Iterator[list[int]]:
-    """Waits until `wanted` of the cores are free, or all of them, and yields those to run on."""
+def reserving(
+    wanted: float, cores: Sequence[int], folder: Path, is_bursty: bool = False
+) -> Iterator[list[int]]:
+    """Waits until `wanted` of the cores are free, or all of them, and yields those to run on.
+
+    A bursty test shares a pair only with other bursty ones.
+    """
     with ExitStack() as reservation:
         # Only one process looks for cores at a time, or light tests would always get there first.
         with _locking(folder / "queue", fcntl.LOCK_EX):
             taken: list[int] = []
             while len(taken) < min(wanted, len(cores)):
                 for pair in pairs_of(cores):
-                    if locks := _try_pair(pair, min(wanted, len(pair)), folder):
+                    if locks := _try_pair(pair, min(wanted, len(pair)), folder, is_bursty):
                         reservation.push(locks)
                         taken += pair
                         break
@@ -39,9 +44,13 @@ def reserving(wanted: float, cores: Sequence[int], folder: Path) -> Iterator[lis
         yield taken
 
 
-def _try_pair(pair: Sequence[int], wanted: float, folder: Path) -> ExitStack | None:
+def _try_pair(
+    pair: Sequence[int], wanted: float, folder: Path, is_bursty: bool
+) -> ExitStack | None:
     lacking = math.ceil(2 * wanted)
-    with ExitStack() as locks:
+    others = _locking(folder / f"{pair[0]}-{not is_bursty}", fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with suppress(BlockingIOError), others, ExitStack() as locks:
+        locks.enter_context(_locking(folder / f"{pair[0]}-{is_bursty}", fcntl.LOCK_SH))
         for half in range(2 * len(pair)):
             with suppress(BlockingIOError):
                 path = folder / f"{pair[0]}-{half}"

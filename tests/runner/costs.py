@@ -17,6 +17,18 @@ SLOW_S = 15
 BATCH_S = 60
 # These tests start processes that they do not wait for, whose CPU time cannot be measured.
 _UNMEASURED = ("tests/targets/", "tests/deploy/", "tests/docs/test_guides.py::test_its_commands")
+# These overload their cores on purpose, which would spoil a test beside them.
+_OVERLOADING = (
+    "tests/farm/worker/test_endless_loops.py",
+    "tests/farm/worker/test_limits.py",
+    "tests/farm/worker/test_runaway_controllers.py",
+    "tests/night/test_runaway_shift.py",
+    "tests/replay/test_stalls.py",
+    "tests/replay/test_starving.py",
+    "tests/testbed/test_declared.py",
+)
+# These load a farm at a fixed rate, so fewer cores would not merely make them slower.
+_UNDER_LOAD = ("tests/chaos/test_promises.py", "tests/farm/operate/test_operating.py")
 
 
 class Cost(NamedTuple):
@@ -35,6 +47,16 @@ class Batch(NamedTuple):
 
     cost: Cost
     name: str
+
+    @property
+    def is_bursty(self) -> bool:
+        """Whether it may start dozens of processes at once, which would spoil a replay nearby."""
+        return self.name.startswith(("tests/farm/", "tests/chaos/", "tests/cli/farm/"))
+
+    @property
+    def rank(self) -> tuple[float, bool, int, str]:
+        """The highest goes first."""
+        return self.cost.cores, self.cost.cores < 2 and self.is_bursty, self.cost.seconds, self.name
 
 
 def read_table(path: Path = TABLE) -> dict[str, Cost]:
@@ -64,11 +86,11 @@ def _cost_of(name: str, tests: list[Measured]) -> Cost:
     seconds = max(math.ceil(sum(test.seconds for test in tests)), 1)
     children_cores = sum(test.children_cpu_s for test in tests) / seconds
     own_cores = sum(test.own_cpu_s for test in tests) / seconds
-    if children_cores > 2:
+    if children_cores > 2.5 or name.startswith(_UNDER_LOAD):
         return Cost(MOST_CORES, seconds)
-    if children_cores > 0.8 or name.startswith(_UNMEASURED):
+    if children_cores > 0.8 or name.startswith(_UNMEASURED + _OVERLOADING):
         return Cost(2, seconds)
-    return Cost(1 if children_cores + own_cores > 0.3 else 0.5, seconds)
+    return Cost(1 if children_cores + own_cores > 0.2 else 0.5, seconds)
 
 
 def _file_of(test: str) -> str:

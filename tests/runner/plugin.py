@@ -57,7 +57,7 @@ class TestProcess:
 
     @pytest.hookimpl(trylast=True)
     def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
-        items.sort(key=lambda item: batch_of(item.nodeid, _COSTS), reverse=True)
+        items.sort(key=lambda item: batch_of(item.nodeid, _COSTS).rank, reverse=True)
 
     # This is the outermost wrapper, so that the wait for cores is not part of a test's time limit.
     @pytest.hookimpl(wrapper=True, tryfirst=True)
@@ -67,7 +67,7 @@ class TestProcess:
         batch = batch_of(item.nodeid, _COSTS)
         if self._reservation is None:
             self._reservation = ExitStack()
-            cores = reserving(batch.cost.cores, self._cores, self._locks)
+            cores = reserving(batch.cost.cores, self._cores, self._locks, batch.is_bursty)
             os.sched_setaffinity(0, self._reservation.enter_context(cores))
         self._before = _spent()
         try:

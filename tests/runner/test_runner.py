@@ -21,6 +21,11 @@ def test_light_tests_share_a_pair_and_a_heavy_one_has_its_own(tmp_path: Path) ->
         assert (light, other, heavy) == ([0, 1], [0, 1], [2, 3, 4, 5])
 
 
+def test_a_bursty_test_shares_no_pair_with_a_calm_one(tmp_path: Path) -> None:
+    with reserving(1, range(4), tmp_path) as calm, reserving(1, range(4), tmp_path, True) as bursty:
+        assert (calm, bursty) == ([0, 1], [2, 3])
+
+
 def test_a_heavy_test_waits_for_the_whole_of_a_small_machine(tmp_path: Path) -> None:
     heavy = reserving(4, range(2), tmp_path)
     with ThreadPoolExecutor() as pool:

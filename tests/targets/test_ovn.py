@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.cli.test_commands import as_json
+from tests.runner.costs import batch_of, read_table
 
 OVN = Path(__file__).parents[2] / "targets" / "ovn"
 DATABASE = OVN / "database.toml"
@@ -96,7 +97,11 @@ def test_a_new_tunnel_key_leaves_flows_that_a_recompute_removes(tmp_path: Path) 
     assert "a recompute removes flows" in violation_of(tmp_path, [*THREE_VMS, new_key])
 
 
-@pytest.mark.timeout(600 if len(os.sched_getaffinity(0)) >= 4 else 1800)
+_SEARCH = "tests/targets/test_ovn.py::test_the_crash_on_a_freed_datapath_is_dug_out_of_other_inputs"
+_ITS_CORES = min(len(os.sched_getaffinity(0)), batch_of(_SEARCH, read_table()).cost.cores)
+
+
+@pytest.mark.timeout(600 if _ITS_CORES >= 4 else 1800)
 def test_the_crash_on_a_freed_datapath_is_dug_out_of_other_inputs(tmp_path: Path) -> None:
     """The search is held to a number of replays, since each takes about 8 s of CPU time."""
     cause = (OVN / "scenarios" / "freed-datapath.jsonl").read_text().splitlines()
