@@ -14,14 +14,14 @@ Four known issues had one root: a run shared its build's folders with the rest o
 
 A bundle and the output of `install` are both *layers*: a folder, its archive and a list of hashes. A run gets each under an overlay
 of its own, so any change to a layer is damage. One piece of code provides, checks and repairs them, on a laptop as on a worker.
-The working tree is covered with an empty folder. A worker's `writable` folders get an overlay too, in the job's measured scratch folder.
+A worker's `writable` folders get an overlay too, in the job's measured scratch folder.
+The first of the four issues is still open, since [its cure was worse](#hiding-the-working-tree-failed).
 
 | Choice | Options | Why |
 |---|---|---|
 | Where `install` runs | once, at the submitter, with its output sent along; **on each machine** | Its output holds the paths of one machine's Python. A trace of Faucet would also stop being a file that replays anywhere, and name 157 MB. |
 | `{here}` | an overlay; **a plain copy for each run** | It is already private, and Winnow itself reads logs and invariants there. |
 | The check before a run | read every file; **look at their statuses** | Osprey's 5,667 entries take 193 ms to read, and 31 ms to look at. Faucet's 8,423 take 321 and 65 ms. Reading waits for a failure. |
-| What to hide | all of the working tree; **all but the folders that the target or a search path names** | Winnow's own Python often lives there, and a target may name its program by an absolute path. |
 | Large files in a trace | name them in every trace; **only where a farm stores a check's traces and logs** | A user's trace may be the only copy of a failure, and should need nothing else. |
 
 So the tree is not one archive with one hash, as was first planned. It is the target's files and up to two layers, each named by a hash.
@@ -31,7 +31,7 @@ a file that differs although its ctime is older than the run counts as damage, s
 
 ## What it costs
 
-The time to set a run's folders and namespaces up and to take them down, in ms. Each is the median of 40, made in turns on four cores of a busy machine.
+The time to set a run's folders and namespaces up and to take them down, in ms. Each is the median of 40, made in turns on four cores of a busy machine. The mounts then included those that hid the working tree.
 
 | Target | Neither | With the mounts | With the check too | The worst of those |
 |---|---|---|---|---|
@@ -49,9 +49,39 @@ A failing replay also reads its layers, for at most 2% of the time.
 Four loops made 60 recordings of a correct toy controller, while a fifth overwrote a file of its bundle and one of its install about every two seconds.
 56 runs passed, 4 ended with "the run does not count", and none blamed the controller.
 
+## Hiding the working tree failed
+
+We covered the target's repository with an empty, read-only folder, but for the top folders that the target file, a search path or Winnow's own Python named.
+The guess was that a controller which needs the tree would fail to start and name the path, and Winnow would then explain. Our tests had only such controllers.
+An independent check tried ordinary layouts:
+
+| Layout | The release, and now | With the tree hidden |
+|---|---|---|
+| A controller loads each plugin in a folder beside it, and one has a bug | fails | passes, since an empty folder is no error |
+| The release's trace of that, checked against the unchanged build | not fixed | "Fixed", since only the new target named a tree to hide |
+| A sound controller appends to a log in its repository when a link goes down | passes | crashes, and the crash is certified |
+| The repository's `.venv` has the controller from `pip install --editable` | passes | does not start, with no hint |
+
+A program may answer a missing file in any way, and Winnow cannot see that it has looked for one. These were the options, of which only the last was built:
+
+| Option | Why not |
+|---|---|
+| Follow `.pth` files, search the logs for the path, and give both builds of a check one view | Each is a rule for one layout, and the first false pass stays. |
+| Hide the tree, and give no verdict once anything looks into it | inotify does not report a failed look-up, so this needs FUSE or tracing. All four layouts would still lose their answers. |
+| Hide it only if the target asks | The default keeps the old bug, and whoever asks gets the new ones. |
+| Freeze the whole tree with each trace | It holds secrets, logs and gigabytes, and any edit would make another build. |
+| Note the files that a run opens in the tree, with their hashes, and compare at a replay | It changes nothing that the controller sees, so it is the one to try next. It needs the opens of static programs too, and must tell code from logs. |
+| **Take the hiding out** | The old bug is open again. |
+
+The code is in commit `53758c77`.
+
+The overlays make one such difference too, which we found by looking for more of the kind. `rename` fails with `EXDEV` across an overlay's edge, and for a folder of its lower layer, since an unprivileged overlay has no `redirect_dir`.
+They stay: the manual had always said to treat `{bundle}` as read-only, and without them one run's writes can change the next run's verdict.
+It is a known issue, and `test_a_controller_can_rename_in_its_build_as_in_any_folder` shows it.
+
 ## Wrong guesses
 
 - We took the neighbours for the only copies in a check. Every replay's log carried the files too. Both are now cut at the same place, and put together byte for byte when they are read.
 - A first version called a layer correct after a run if its list was unreadable. An old test showed that damage to the list then hid damage to a file. Now the layer is compared with its archive.
 - We meant to delete shared folders. Our own check of a farm counts the controllers' starts through one, and a user may get logs out in that way. They remain under the name `shared`.
-- To keep the working tree's path out of the build's hash was not enough. A farm compares a repeated request by its bytes, and would have refused a retry from another checkout.
+- To keep the working tree's path out of the build's hash was not enough. A farm compares a repeated request by its bytes, and would have refused a retry from another checkout. The path left the target together with the hiding.

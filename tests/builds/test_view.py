@@ -1,6 +1,7 @@
-"""A run gets its build as it was frozen, whatever happens to the working tree or on the disk."""
+"""A run gets its build as it was frozen, and the rest of the machine as the user has it."""
 
 import json
+import sys
 from pathlib import Path
 
 import pytest
@@ -11,12 +12,11 @@ from winnow.builds import bundles
 from winnow.builds.layers import Layer
 from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.builds.trees import ProvidedTree
-from winnow.testbed.errors import ControllerError, StartError
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.processes.installs import install, tree_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import StateChange, Trace
-from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.targets.target_file import load_target
 
@@ -64,29 +64,53 @@ def _said(trace: Trace) -> list[str]:
 
 
 @pytest.mark.parametrize("part", ["bundle", "files", "install"])
+def test_a_trace_keeps_its_build_when_the_working_tree_changes(project: Path, part: str) -> None:
+    recorded = run(project.parent, _target(project, "echo said $(cat $OWN/word)", part), LINK_DOWN)
+    (project / "dist/word").write_text("new\n")
+    again = run(project.parent, recorded.header.target, LINK_DOWN)
+    assert _said(recorded) == _said(again) == ["old"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-a-bundles-links-led-to-a-later-build.md"
+)
+@pytest.mark.parametrize("part", ["bundle", "files", "install"])
 def test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files(project: Path, part: str) -> None:
     target = _target(project, f"echo said $(cat $OWN/word {project}/*/word)", part)
     recorded = run(project.parent, target, LINK_DOWN)
     for name in ("lib", "dist"):
         (project / name / "word").write_text("new\n")
     again = run(project.parent, recorded.header.target, LINK_DOWN)
-    assert _said(recorded) == _said(again) == ["old"]
+    assert _said(recorded) == _said(again) == ["old old old"]
 
 
-def test_a_build_that_needs_its_working_tree_does_not_start_and_is_told_why(project: Path) -> None:
-    with pytest.raises(StartError, match=f"{project} is hidden"):
-        run(project.parent, _target(project, f"cat {project}/lib/word"))
-
-
-@pytest.mark.parametrize("named", ["lib/word", "lib", ".", "target.toml", "yet-to-be-made"])
-def test_a_path_that_the_target_names_is_not_hidden(project: Path, named: str) -> None:
-    target = _target(project, f"echo said $(cat {project}/lib/word)", NAMED=f"{project}/{named}")
+@pytest.mark.parametrize("part", ["bundle", "files", "install"])
+def test_a_controller_finds_what_is_in_its_working_tree(project: Path, part: str) -> None:
+    target = _target(project, f"echo said $(cat {project}/lib/*)", part)
     assert _said(run(project.parent, target, LINK_DOWN)) == ["old"]
 
 
-def test_a_build_is_the_same_in_any_working_tree(project: Path) -> None:
-    build = build_of(_target(project, ""))
-    assert build_of(_target(project.rename(project.with_name("other")), "")) == build
+@pytest.mark.parametrize("part", ["bundle", "files", "install"])
+def test_a_controller_can_keep_a_log_in_its_working_tree(project: Path, part: str) -> None:
+    target = _target(project, f"echo started >> {project}/lib/log", part)
+    assert run(project.parent, target, LINK_DOWN).summary.violation is None
+    assert (project / "lib/log").read_text() == "started\n"
+
+
+def test_a_target_is_the_same_in_any_working_tree(project: Path) -> None:
+    target = _target(project, "")
+    assert _target(project.rename(project.with_name("other")), "") == target
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/a-build-is-a-frozen-tree.md")
+@pytest.mark.parametrize("moved", ["$OWN/sub", "$PROJECT/lib/word"])
+def test_a_controller_can_rename_in_its_build_as_in_any_folder(project: Path, moved: str) -> None:
+    (project / "dist/sub").mkdir()
+    (project / "dist/sub/word").touch()
+    rename = f"'{sys.executable}' -c 'import os, sys; os.rename(*sys.argv[1:])'"
+    script = f"{rename} {moved} $OWN/moved && echo said done"
+    target = _target(project, script, PROJECT=str(project))
+    assert _said(run(project.parent, target, LINK_DOWN)) == ["done"]
 
 
 @pytest.mark.parametrize("part", ["bundle", "install"])

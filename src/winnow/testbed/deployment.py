@@ -77,7 +77,7 @@ class Deployment:
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
-        workspace.freeze_build(self.namespaces, options)
+        workspace.freeze_build(self.namespaces)
         self.judge = Judge(target, workspace)
         self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]

@@ -568,7 +568,6 @@ def _explained_error(run: Run, error: InvariantError | ControllerError) -> Contr
     if taken := next(filter(None, map(testbed.taken_port_of, testbed.supervisor.members)), None):
         trouble = Trouble(Reason.PORT_TAKEN, f"another program has taken the port {taken}")
     warnings += [trouble.detail] if trouble else []
-    warnings += filter(None, [testbed.workspace.view.hint_for(str(error))])
     text = "\n".join([*(f"Warning: {each}" for each in warnings), str(error)])
     if trouble is None or (was_asleep and trouble.reason is Reason.OVERLOADED):
         return StartError(text, error.reason, trouble)

@@ -1,8 +1,6 @@
 import asyncio
 
-import pytest
-from msgspec import UNSET, UnsetType, msgpack
-from msgspec.structs import replace
+from msgspec import msgpack
 
 from tests.farm.store.memory import MemoryStorage
 from tests.testbed.toys import RING, toy
@@ -11,12 +9,13 @@ from winnow.farm.records.encodings import holds_the_same
 from winnow.trace.targets.target import Target
 
 
-@pytest.mark.parametrize("first_from", [UNSET, b"/builds/1"])
-def test_a_request_is_the_same_from_another_checkout(first_from: bytes | UnsetType) -> None:
+def test_a_request_is_the_same_though_it_was_stored_without_a_newer_field() -> None:
+    stored = msgpack.decode(msgpack.encode(CampaignPlan(toy(), RING)))
+    del stored["target"]["judge_files"]
+
     async def is_same(again: Target) -> bool:
         blobs = MemoryStorage().blobs
-        both = (replace(toy(), working_tree=first_from), replace(again, working_tree=b"/builds/2"))
-        earlier, wanted = [msgpack.encode(CampaignPlan(it, RING)) for it in both]
+        earlier, wanted = msgpack.encode(stored), msgpack.encode(CampaignPlan(again, RING))
         return await holds_the_same(blobs, await blobs.put(earlier), wanted, CampaignPlan)
 
     assert asyncio.run(is_same(toy()))

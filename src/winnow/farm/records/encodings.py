@@ -13,7 +13,7 @@ from winnow.trace.hashing import blob_id
 
 
 async def holds_the_same(blobs: Blobs, earlier: str, wanted: bytes, shape: type) -> bool:
-    """Whether the blobs differ only in their encoding, or in where their target was read from."""
+    """Whether the blobs differ only in their encoding."""
     if earlier == await asyncio.to_thread(blob_id, wanted):
         return True
     with suppress(NoSuchBlobError, DamagedError, msgspec.DecodeError):
@@ -24,16 +24,4 @@ async def holds_the_same(blobs: Blobs, earlier: str, wanted: bytes, shape: type)
 
 
 def _id_of_content(data: bytes, shape: type) -> str:
-    record: object = msgspec.msgpack.decode(data, type=shape)
-    return blob_id(msgspec.msgpack.encode(_without_working_tree(record)))
-
-
-def _without_working_tree(value: object) -> object:
-    if not isinstance(value, msgspec.Struct):
-        return value
-    fields = msgspec.structs.asdict(value).items()
-    return {
-        name: _without_working_tree(each)
-        for name, each in fields
-        if name != "working_tree" and each is not msgspec.UNSET
-    }
+    return blob_id(msgspec.msgpack.encode(msgspec.msgpack.decode(data, type=shape)))

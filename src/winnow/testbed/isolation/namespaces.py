@@ -126,10 +126,6 @@ class Namespaces:
         words = map(os.fsencode, (source, target, kind))
         self._ask("mount", *words, flags, os.fsencode(options))
 
-    def seen_from_outside(self, path: Path) -> Path:
-        """The path by which Winnow itself finds what the run's commands see at `path`."""
-        return Path(f"/proc/{self.pid}/root{path.absolute()}")
-
     def make_network(self) -> int:
         """Makes an empty network namespace, and returns its number."""
         return self._ask("make_network")[0]

@@ -8,14 +8,11 @@ import shutil
 import tempfile
 import time
 from contextlib import ExitStack, suppress
-from itertools import chain
 from pathlib import Path
 
 from winnow.builds import bundles
 from winnow.builds.view import BuildView, MountNamespace
-from winnow.testbed.options import Options
 from winnow.testbed.processes.installs import installed_folder, tree_of
-from winnow.testbed.processes.named_paths import named_paths
 from winnow.trace.removal import locked, remove_folder
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Target
@@ -54,14 +51,11 @@ class Workspace:
 
             self._keys = make_keys(self.folder, Layout(target).hosts)
 
-    def freeze_build(self, namespace: MountNamespace | None, options: Options) -> None:
+    def freeze_build(self, namespace: MountNamespace | None) -> None:
         """Arranges what the run's commands see of the build. Call it before the first starts."""
         self.view = BuildView(namespace, self.folder)
         for layer in tree_of(self._target).layers:
             self.view.cover(layer)
-        if working_tree := self._target.working_tree:
-            needed = named_paths(self._target, (*options.env.values(), *options.wrapper))
-            self.view.hide(Path(os.fsdecode(working_tree)), chain(needed, [str(self.folder)]))
 
     def placeholders(self, machine: int) -> dict[str, str]:
         state_dir = _made(self.folder / f"state-{machine}")

@@ -35,7 +35,7 @@ class Build(Struct, frozen=True):
 
 
 def build_of(target: Target) -> Build:
-    """Identifies a target's build, by a hash of all but its label, its place and its [fuzz] table.
+    """Identifies a target's build, by a hash of all of it except its label and its [fuzz] table.
 
     A field that has its default value is left out of the hash. Otherwise a new setting in a later
     version of Winnow would change the identity of every build.
@@ -44,9 +44,7 @@ def build_of(target: Target) -> Build:
     content = {
         name: value
         for name, value in msgspec.structs.asdict(target).items()
-        if name not in ("label", "working_tree")
-        and not name.startswith("fuzz")
-        and value != getattr(blank, name)
+        if name != "label" and not name.startswith("fuzz") and value != getattr(blank, name)
     }
     digest = hashlib.sha256(msgspec.msgpack.encode(content, order="sorted")).hexdigest()
     return Build(digest, target.label[:MAX_LABEL_LENGTH])

@@ -164,8 +164,6 @@ class Target(Settings, frozen=True):
     bundle: Bundle | None = None  # unpacked as {bundle}, once on each machine
     processes: tuple[ProcessSpec, ...] = ()
     label: str = ""  # a name for this build, from `--build` or else the git commit
-    # The path of the repository that it was read from, which is hidden from the controller.
-    working_tree: bytes | UnsetType = UNSET
     # The keys of the file's [fuzz] table.
     fuzz_weights: dict[str, float] = {}
     fuzz_drops_per_burst: Count = DROPS_PER_BURST

@@ -8,11 +8,10 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path, PurePosixPath
 from typing import Any, Literal
 
-from msgspec import UNSET, Struct, field, structs
+from msgspec import Struct, field, structs
 
 from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.builds.records import MAX_BUNDLE_BYTES, write_files
-from winnow.builds.view import working_tree_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
 from winnow.trace.positions import toml_line
@@ -202,15 +201,13 @@ def _target_of(document: _Document, path: Path) -> Target:
     settings["check"] = structs.replace(document.check, declared=declared)
     settings |= {f"fuzz_{key}": value for key, value in structs.asdict(document.fuzz).items()}
     states = [structs.replace(state, process=each.name) for each in tables for state in each.state]
-    tree = working_tree_of(folder.resolve(), has_bundle=bool(document.bundle))
     target = Target(
         **settings,
         states=(*document.state, *states),
         processes=tuple(_process_of(each, index) for index, each in enumerate(tables)),
         inputs=document.input,
         fingerprints=records.Fingerprints(*structs.astuple(document.fingerprints)),
-        bundle=_packed(folder / document.bundle, tree) if document.bundle else None,
-        working_tree=os.fsencode(tree) if tree else UNSET,
+        bundle=_packed(folder / document.bundle, folder) if document.bundle else None,
     )
     check_target(target)
     paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
@@ -231,10 +228,21 @@ def _process_of(table: _WrittenProcess, index: int) -> ProcessSpec:
     return structs.replace(ProcessSpec(**_fields(table, ProcessSpec)), ports=ports)
 
 
-def _packed(folder: Path, tree: Path | None) -> Bundle:
+def _working_tree(folder: Path) -> Path | None:
+    """The git repository that a target's folder is in, or else that folder.
+
+    The home folder and those above it do not count, since installed software lives there too.
+    """
+    home = Path(os.path.realpath(os.path.expanduser("~")))  # noqa: PTH111 (there may be none)
+    places = [each for each in (folder, *folder.parents) if not home.is_relative_to(each)]
+    return next((each for each in places if (each / ".git").exists()), folder if places else None)
+
+
+def _packed(folder: Path, targets_folder: Path) -> Bundle:
     if not folder.is_dir():
         raise FlawError(("bundle",), f"there is no folder {folder} (build or unpack it first)")
     try:
+        tree = _working_tree(targets_folder.resolve())
         if link := tree and next(links_into(tree, folder.resolve()), None):
             raise FlawError(
                 ("bundle",),
