@@ -79,7 +79,7 @@ def obstacle(members: Members, reports: Mapping[str, Report]) -> str | None:
 
 def lack_of_former_voters(members: Members, best: Head | None, names: Iterable[str]) -> str | None:
     """Why these stores are too few to change the voters from those of the best copy's epoch."""
-    if best is None or best == Head():
+    if best is None or best.epoch == Epoch():  # No epoch has run, so there are no former voters.
         return None
     present, former = {members.named(name).identity for name in names}, best.epoch.voters
     if len(present.intersection(former)) >= (quorum := quorum_of(len(former))):
