@@ -32,6 +32,9 @@ So the new build must pass under its own judge too. Those runs are made by the c
 **That two judges would do.** An emptied command together with a new `ready` hides a bug from both. So does a renamed policy file together with a lax invariant, which the first version passed and the release before it had caught.
 The recorded invariants are therefore also tried through the new build's commands, patterns and variables, and each mix with either `ready`. A replay is one to six runs.
 
+**That any run with no verdict shows that the recorded judge does not fit.** A build that broke an invariant's command once was then checked again under its own judge, and passed.
+The judge is now changed only if the recorded one fails in every replay of a trace, and the build's own in none.
+
 **That a list in the new file could be trusted at once.** A list that leaves out the laxer script would switch the default off. It counts only once the recorded judge has given no verdict, and the old build fails under the new one.
 
 ## Numbers

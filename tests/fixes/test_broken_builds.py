@@ -64,7 +64,7 @@ def test_a_build_that_spins_for_ever_whenever_the_old_one_crashed_is_not_fixed(
     assert_not_fixed(record(old, DOWN), new, "the new build spun for ever in half of its replays")
 
 
-def test_nor_is_one_that_once_keeps_an_invariant_from_being_run(tmp_path: Path) -> None:
+def test_a_build_that_once_keeps_an_invariant_from_being_run_is_not_fixed(tmp_path: Path) -> None:
     """The command calls a missing program just when it has something to complain of."""
     script = "test ! -e harm || no-such-program"
     tables = f'[[invariant]]\nname = "own"\ncommand = ["sh", "-c", "{script}"]'

@@ -137,7 +137,7 @@ def test_the_bugs_of_other_controllers_take_no_time_from_an_original(
     monkeypatch.setattr(regress, "_fixed_bugs", lambda _: bugs)
     monkeypatch.setattr(regress, "_traces_of", lambda *_: ({}, {}))
     monkeypatch.setattr(clearing, "check_bugs", lambda *_: {"bug": FixReport("fixed", "")})
-    monkeypatch.setattr(regress, "_back_under_another_name", use_up_the_time)
+    monkeypatch.setattr(regress, "_shown_all_the_same", use_up_the_time)
     monkeypatch.setattr(regress, "_report", lambda _, found, *__: verdicts.append(found["bug"]))
     regress.regress(toy)
     assert [each.verdict for each in verdicts] == ["still-there"]

@@ -155,10 +155,17 @@ class BugCheck:
         """
         if self._obstacle or any(each.hits or each.doubted_hits for each in self._trials):
             return False
+        if any(each.has_troubled_its_own_judge for each in self._trials):
+            return False
         troubles = [each for trial in self._trials for each in trial.new_troubles]
         if any(each.outcome == "missed" for each in troubles):
             return False  # it has broken another invariant, which a new judge might lack
-        return bool(troubles or (hits_among(self._result.old) and not self._result.was_set_up))
+        if not troubles:
+            return bool(hits_among(self._result.old)) and not self._result.was_set_up
+        # A judge that does not fit fails every time. What fails now and then is the build, and must
+        # not be run again until it passes.
+        troubled = [each for each in self._trials if each.new_troubles]
+        return len(troubles) > 1 and not any(each.chances_in(each.of_new) for each in troubled)
 
     def report(self) -> FixReport:
         verdict, reason = self._judge()

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from winnow.fixes.checking import Assurance, BugCheck
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.counts import count
-from winnow.fixes.judging import control_for, judged_by, run_under_each_judge, under_each_judge
+from winnow.fixes.judging import control_for, judged_by, runs_for, under_each_judge, worst_of
 from winnow.fixes.neighbourhood import (
     WIDEST_STEP_S,
     Neighbour,
@@ -105,9 +105,10 @@ def _compare(
     while wishes := [*filter(None, (each.wanted() for each in checks.values()))]:
         share = math.ceil(_ROUND_IN_SLOTS * site.at_once / len(wishes))
         wanted = [*chain.from_iterable(each[:share] for each in wishes)]
-        attempts = run_under_each_judge(site, [orders[each] for each in wanted])
-        for (trial, is_old), attempt in zip(wanted, attempts, strict=True):
-            (trial.old if is_old else trial.new).append(attempt)
+        made = runs_for(site, [orders[each] for each in wanted])
+        for (trial, is_old), runs in zip(wanted, made, strict=True):
+            (trial.old if is_old else trial.new).append(worst_of(runs, trial.violation)[1])
+            trial.has_troubled_its_own_judge |= not is_old and runs[-1].is_unknown
         if time.monotonic() >= deadline_s:
             break
     return checks

@@ -78,9 +78,16 @@ def worst_of(attempts: Sequence[Attempt], sought: Violation | None) -> tuple[int
 
 
 def run_under_each_judge(site: ReplaySite, orders: Sequence[ReplayOrder]) -> list[Attempt]:
-    """Like `site.run`, but a replay on a new build is clean only if it is so under each judge.
+    """Like `site.run`, but a replay on a new build is clean only if it is so under each judge."""
+    return [
+        worst_of(runs, order.trace.cover.summary.violation)[1]
+        for order, runs in zip(orders, runs_for(site, orders), strict=True)
+    ]
 
-    Each run is a replay of its own to the site, with its own limit of time.
+
+def runs_for(site: ReplaySite, orders: Sequence[ReplayOrder]) -> list[list[Attempt]]:
+    """Gives each order's runs, of which the last is under the build's own judge unless the first
+    has shown the bug. Each is a replay of its own to the site, with its own limit of time.
     """
     made = [[attempt] for attempt in site.run(orders)]
     further = [
@@ -92,10 +99,7 @@ def run_under_each_judge(site: ReplaySite, orders: Sequence[ReplayOrder]) -> lis
     attempts = site.run([order for _, order in further]) if further else []
     for (index, _), attempt in zip(further, attempts, strict=True):
         made[index].append(attempt)
-    return [
-        worst_of(runs, order.trace.cover.summary.violation)[1]
-        for order, runs in zip(orders, made, strict=True)
-    ]
+    return made
 
 
 def replay_in_turn(replayers: Sequence[Replayer], sought: Violation | None, log: Path) -> Attempt:

@@ -46,6 +46,7 @@ class PairedReplays:
     check: Check = Check(())  # noqa: RUF009 (frozen); the judge's
     old: list[Attempt] = field(default_factory=list)
     new: list[Attempt] = field(default_factory=list)
+    has_troubled_its_own_judge: bool = False  # even that could not judge a run of the new build
 
     @property
     def is_measured(self) -> bool:
