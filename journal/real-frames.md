@@ -58,3 +58,5 @@ Four of Faucet's runs ended in violations of the tables. The two of one replica 
 One run of OVN had no verdict, since a database was busy for 40 s.
 
 The "correct" reactive toy of the tests failed when it was first fuzzed, and both times rightly. It passed on frames that were addressed to another tenant, and it looped for ever on a packet-in that came before the switch's features. Corrected, it passed six runs of 28,719 inputs in all.
+
+A `drop` at first excused leaks from the moment that it was set. An independent check hid a leak behind one that never caught anything. The excuse now begins when a message is caught.

@@ -302,6 +302,9 @@ class Run:
             testbed.quiet.learn()
         if is_last and not (settled.violation or settled.unjudged or self.obstacle):
             self._heal_for_the_unready()
+        if is_last and not settled.violation:
+            testbed.referee.judge_last_words()
+            settled = Settled(testbed.crash) if testbed.crash else settled
         self._end_settle(line, began_us, settled)
 
     def _heal_for_the_unready(self) -> None:
@@ -391,9 +394,8 @@ class Run:
         testbed, check = self.testbed, self.testbed.target.check
         if self.violation or not testbed.inputs:
             return testbed.referee.idle_invariants
-        names = (*check.invariants, *(each.name for each in check.declared))
         judged = {*AT_ONCE, *self._checked_after} - {*testbed.referee.idle_invariants}
-        return tuple(name for name in names if name not in judged)
+        return tuple(name for name in check.names if name not in judged)
 
     def require_a_test(self, *, needs_input: bool) -> None:
         """Takes the verdict from a run that has ended, if a part of it could not have failed.

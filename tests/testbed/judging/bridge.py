@@ -110,7 +110,7 @@ def on_change() -> None:
     if bug == "task-dies":
         loop.create_task(renew_later())  # noqa: RUF006 (that nobody awaits it is the bug)
     if bug == "complains":
-        print(f"ERROR: lease {os.getpid()} is inconsistent")
+        print(f"ERROR: lease {os.getpid()} is inconsistent", end=os.environ.get("END", "\n"))
 
 
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -9,10 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.judging.bridges import CHANGE, bridge, fault_of, run
+from winnow.replay.driver import Replayer
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.judging.log_watch import LogWatch
 from winnow.testbed.processes.log_files import LineReader
 from winnow.trace.errors import BadInputError
+from winnow.trace.file import read_trace
 from winnow.trace.sameness import same_violation
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Check, Target
@@ -56,6 +58,23 @@ def test_an_exception_that_was_caught_and_logged_is_no_death(path: Path) -> None
     assert judged(f"Process list:\n1 poller\n{path.read_text()}") is None
 
 
+@pytest.mark.parametrize(
+    "words", ["ERROR:root:Exception in thread poll:", "Exception in thread poll:", "Process poll:"]
+)
+def test_a_handler_that_logs_the_runtimes_words_is_no_death_and_hides_none(words: str) -> None:
+    caught = f"{words}\n{(LOGS / 'survived' / 'python-printed.txt').read_text()}"
+    assert judged(caught) is None
+    violation = judged(caught + died("python-thread").replace("KeyError", "ValueError"))
+    assert violation and violation.witnesses[0].place == "ValueError in poll: #"
+
+
+def test_colours_hide_neither_a_forbidden_word_nor_a_death() -> None:
+    for start in ("", "route " * 50_000):
+        assert judged(f"{start}\x1b[1;31mCRITICAL\x1b[0m lost\n", r"\bCRITICAL lost$")
+    coloured = "".join(f"\x1b[35m{line}\x1b[0m\n" for line in died("python-thread").splitlines())
+    assert judged(coloured) == judged(died("python-thread"))
+
+
 def test_deaths_are_the_same_if_their_errors_and_functions_are() -> None:
     def is_same(log: str) -> bool:
         recorded, seen = judged(died("python-thread")), judged(log)
@@ -82,7 +101,9 @@ def test_a_death_that_ends_the_process_is_a_crash(tmp_path: Path) -> None:
 
 def test_a_target_that_lists_its_invariants_without_exception_bears_one(tmp_path: Path) -> None:
     target = replace(bridge(BUG="thread-dies"), check=Check(("crash", "blackhole")))
-    assert fault_of(run(tmp_path, target, CHANGE)) is None
+    summary = run(tmp_path, target, CHANGE)
+    assert fault_of(summary) is None
+    assert any("died of an exception" in each for each in summary.warnings)
 
 
 @pytest.mark.parametrize("bug", ["complains", ""])
@@ -98,6 +119,37 @@ def test_a_forbidden_line_in_a_log_file_is_a_violation(tmp_path: Path) -> None:
     assert summary.violation and summary.violation.invariant == "never"
 
 
+@pytest.mark.parametrize("is_made", [False, True])
+def test_never_has_judged_nothing_if_a_log_was_never_made(tmp_path: Path, is_made: bool) -> None:
+    prepare = ("touch", "{state_dir}/log") if is_made else ()
+    target = replace(bridge(never=("^ERROR",)), logs=("{state_dir}/log",), prepare=prepare)
+    summary = run(tmp_path, target, CHANGE)
+    assert summary.idle_invariants == (() if is_made else ("never",))
+    assert any("{state_dir}/log" in each for each in summary.warnings) != is_made
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_forbidden_line_that_is_never_flushed_is_a_violation(tmp_path: Path) -> None:
+    target = bridge(never=("^ERROR",), BUG="complains", PYTHONUNBUFFERED="")
+    assert run(tmp_path, target, CHANGE).violation
+
+
+@pytest.mark.parametrize("redirect", ["", ">> {state_dir}/log"], ids=["output", "file"])
+def test_a_last_line_needs_no_newline_to_be_forbidden(tmp_path: Path, redirect: str) -> None:
+    target = bridge(never=("inconsistent$",), BUG="complains", END="")
+    command = ("sh", "-c", f'"$@" {redirect}', "sh", *target.command)
+    summary = run(tmp_path, replace(target, command=command, logs=("{state_dir}/log",)), CHANGE)
+    assert fault_of(summary) == ("never", "forbidden-line", "ERROR: lease # is inconsistent")
+    attempt = Replayer(read_trace(tmp_path / "run.trace")).attempt()
+    assert attempt.violation or attempt.doubted_violation
+
+
+def test_a_line_that_a_full_buffer_has_cut_is_not_taken_for_a_last_one() -> None:
+    reader = LineReader(lambda _line: None)
+    reader.feed((b"errors: 0\n" * 500)[:4096])
+    assert reader.unfinished and not reader.last_words
+
+
 def test_a_forbidden_word_is_found_far_into_a_long_line() -> None:
     assert judged("route " * 50_000 + "corrupt\n", "corrupt")
 
@@ -109,7 +161,15 @@ def test_forbidden_lines_are_the_same_if_only_their_values_differ() -> None:
     assert same_violation(first, again) and not same_violation(first, other)
 
 
-@pytest.mark.parametrize(("pattern", "why"), [("(", "no regular expression"), ("a|", "empty line")])
+@pytest.mark.parametrize(
+    ("pattern", "why"),
+    [
+        ("(", "no regular expression"),
+        ("a|", "empty line"),
+        (r"\bERROR\b", "backspace"),
+        (r"\\x1b.31m", "colours"),
+    ],
+)
 def test_a_useless_pattern_is_refused(tmp_path: Path, pattern: str, why: str) -> None:
     (tmp_path / "target.toml").write_text(f'command = ["true"]\n[check]\nnever = ["{pattern}"]\n')
     with pytest.raises(BadInputError, match=rf"target\.toml:3: .*{why}"):

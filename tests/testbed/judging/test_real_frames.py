@@ -85,6 +85,21 @@ def test_a_packet_out_to_another_tenant_is_a_leak(tmp_path: Path) -> None:
     assert fault_of(run(tmp_path, target, SEND)) == ("isolation", "leak", "port 2:3")
 
 
+def test_a_drop_that_has_caught_nothing_excuses_no_leak(tmp_path: Path) -> None:
+    target = bridge("isolation", FORWARDS="by-packet-outs", BUG="floods-packet-outs")
+    drop = {"do": "drop", "switch": 3, "direction": "to-switch", "type": "GROUP_MOD"}
+    assert fault_of(run(tmp_path, target, drop, SEND)) == ("isolation", "leak", "port 2:3")
+
+
+@pytest.mark.parametrize("pause", [[], [SETTLE]], ids=["at once", "after a settle"])
+def test_a_dropped_message_excuses_a_leak_until_the_network_has_settled(
+    tmp_path: Path, pause: list[object]
+) -> None:
+    target = bridge("isolation", FORWARDS="by-packet-outs", BUG="floods-packet-outs")
+    drop = {"do": "drop", "switch": 1, "type": "PORT_STATUS"}
+    assert bool(fault_of(run(tmp_path, target, drop, CHANGE, *pause, SEND))) == bool(pause)
+
+
 @pytest.mark.parametrize("design", ["by-routes", "by-packet-outs"])
 @pytest.mark.parametrize("pause", [[], [SETTLE]], ids=["at once", "after settles"])
 def test_a_controller_has_grace_to_learn_that_a_port_has_another_tenant(

@@ -51,6 +51,16 @@ class LeakWatch:
         self._ports = {host.name: (host.switch, host.port) for host in network.topology.hosts}
         self._doubts: dict[Place | str, _Doubt] = {}
         self._is_settled = False
+        self._drops = 0
+
+    def note_drops(self, drops: int, idle_s: float) -> None:
+        """Takes the number of messages that `drop` inputs have caught so far. One that is still
+        waiting for its message has put nothing out of date.
+        """
+        if drops != self._drops:
+            self._drops = drops
+            packet_ins = self._network.real_frames.packet_ins
+            self._doubts[_DROP] = _Doubt(idle_s, packet_ins, follows_another=False)
 
     def note_input(self, line: Line, idle_s: float, has_rested: bool) -> None:
         """Call it when an input has changed the network, before the controller hears of that.
@@ -59,9 +69,8 @@ class LeakWatch:
         for subject in self._subjects_of(line):
             last = self._doubts.get(subject)
             follows_another = last is not None and (idle_s < last.until_s or not last.is_cleared)
-            until_s = idle_s + (0.0 if subject == _DROP else self._grace_s)
             packet_ins = self._network.real_frames.packet_ins
-            self._doubts[subject] = _Doubt(until_s, packet_ins, follows_another)
+            self._doubts[subject] = _Doubt(idle_s + self._grace_s, packet_ins, follows_another)
         if self._is_settled or has_rested:
             # The tables do not show yet what the inputs behind the other doubts will do.
             self._clear([each for key, each in self._doubts.items() if isinstance(key, tuple)])
@@ -91,8 +100,6 @@ class LeakWatch:
             case Line(do="link-up", a=int(one), b=int(other)):
                 towards = self._network.wiring.port_towards
                 return [(one, towards[one][other]), (other, towards[other][one])]
-            case Line(do="drop"):
-                return [_DROP]
         return [_RULES] if line.name in self._changes_rules else []
 
     def _moved_hosts(self, switch: int | None = None, port: int | None = None) -> Iterator[str]:

@@ -1,15 +1,17 @@
 """Judges what the controller logs, for the invariants `exception` and `never`. No I/O."""
 
+import re
+from collections import defaultdict
 from dataclasses import dataclass
 
 from winnow.testbed.channels.addresses import ProcessId
-from winnow.testbed.judging.uncaught import begins_a_death, read_uncaught
-from winnow.testbed.processes.log_files import LinePattern
+from winnow.testbed.judging.uncaught import MOST_LINES, DeathReader, read_uncaught
+from winnow.testbed.processes.log_files import CutLine, LinePattern
 from winnow.trace.crashes import SHORTENED_LINE, masked
 from winnow.trace.targets.target import NEVER, Target
 from winnow.trace.violation import Violation, Witness
 
-_MOST_LINES = 5000  # of one stack
+_COLOUR = re.compile(r"\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)")  # or another order to a terminal
 _LONGEST_QUOTE = 300
 
 
@@ -25,7 +27,8 @@ class LogWatch:
         self._seeks_exceptions = "exception" in target.check.invariants
         self._forbidden = [LinePattern(pattern) for pattern in target.check.never or ()]
         self._names_processes = bool(target.processes)
-        self._last_lines: dict[ProcessId, str] = {}
+        self._readers: defaultdict[ProcessId, DeathReader] = defaultdict(DeathReader)
+        self.warnings: list[str] = []
         self._sighting: _LogSighting | None = None
 
     @property
@@ -33,20 +36,25 @@ class LogWatch:
         return self._sighting is not None
 
     def saw(self, process: ProcessId, line: str) -> None:
-        sighting = self._sighting
+        sighting, plain = self._sighting, _COLOUR.sub("", line)
         if sighting and sighting.invariant == "exception":
-            if sighting.process == process and len(sighting.lines) < _MOST_LINES:
-                sighting.lines.append(line)
-        elif self._seeks_exceptions and (lines := self._announcement(process, line)):
-            self._sighting = _LogSighting("exception", process, lines)
-        elif not sighting and any(each.is_in(line) for each in self._forbidden):
-            self._sighting = _LogSighting(NEVER, process, [line])
+            if sighting.process == process and len(sighting.lines) < MOST_LINES:
+                sighting.lines.append(plain)
+            return
+        death = self._readers[process].feed(plain)
+        if death and self._seeks_exceptions:
+            self._sighting = _LogSighting("exception", process, death)
+        elif not sighting and self._is_forbidden(line):
+            self._sighting = _LogSighting(NEVER, process, [plain])
+        elif death and not self.warnings:
+            self.warnings.append(
+                f"a thread or task of replica {process.machine} died of an exception (to make that "
+                'a violation, add "exception" to `invariants` under [check])'
+            )
 
-    def _announcement(self, process: ProcessId, line: str) -> list[str]:
-        before, self._last_lines[process] = self._last_lines.get(process, ""), line
-        if begins_a_death(line):
-            return [line]
-        return [before, line] if before.endswith(":") and begins_a_death(before, line) else []
+    def _is_forbidden(self, line: str) -> bool:
+        whole = line.whole if isinstance(line, CutLine) else line
+        return any(each.is_in(_COLOUR.sub("", whole or line)) for each in self._forbidden)
 
     def may_have_missed(self, line: str) -> bool:
         """Whether this line was too long to be searched for a forbidden pattern."""
@@ -56,7 +64,7 @@ class LogWatch:
         """Describes what was seen, and watches on. Call it once the stack has been printed."""
         sighting, self._sighting = self._sighting, None
         assert sighting
-        self._last_lines.clear()
+        self._readers.clear()
         who, prefix = f"replica {sighting.process.machine}", ""
         if self._names_processes:
             who, prefix = f"process {sighting.process.name} of {who}", f"{sighting.process.name}: "

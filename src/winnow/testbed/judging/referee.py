@@ -12,7 +12,7 @@ from winnow.testbed.deployment import Deployment
 from winnow.testbed.judging.leaks import LeakWatch
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import Readiness
-from winnow.trace.targets.target import AT_ONCE
+from winnow.trace.targets.target import AT_ONCE, NEVER
 from winnow.trace.violation import Violation
 
 
@@ -53,6 +53,7 @@ class Referee:
 
     def judge_real_leaks(self) -> None:
         """Call it soon after frames have moved, while the tables are still those that they met."""
+        self._leak_watch.note_drops(self._deployment.policy.orders.drops, self._quiet.idle_clock_s)
         if strays := self._network.real_frames.strays:
             if self._seeks_real_leaks and self._is_fair():
                 leaks = self._leak_watch.leaks(self._quiet.idle_clock_s)
@@ -61,6 +62,16 @@ class Referee:
 
     def judge_log(self) -> None:
         self._end_with(self._deployment.log_watch.take_violation())
+
+    def judge_last_words(self) -> None:
+        """Call it as a run ends, for the lines that are still waiting for their newline."""
+        watch = self._deployment.log_watch
+        for member in self._deployment.supervisor.members:
+            for source in (member.process, *member.logs) if member.is_running else ():
+                if source and source.last_words:
+                    watch.saw(member.id, source.last_words.rstrip("\r"))
+        if watch.has_seen_any:
+            self.judge_log()
 
     def _end_with(self, violation: Violation) -> None:
         deployment = self._deployment
@@ -114,7 +125,17 @@ class Referee:
         built_in = (
             () if deployment.target.openflow.own_switches else deployment.checker.idle_invariants()
         )
-        return *built_in, *(name for name in names if name not in seen | deployment.commands_tried)
+        own = (name for name in names if name not in seen | deployment.commands_tried)
+        return *built_in, *own, *([NEVER] if self._missing_logs() else [])
+
+    def _missing_logs(self) -> list[str]:
+        """The `logs` that `never` should have searched, and that no replica has ever had."""
+        found: dict[tuple[str, str], bool] = {}
+        for member in self._deployment.supervisor.members if self._check.never else ():
+            for path, log in zip(member.spec.logs, member.logs, strict=True):
+                key = member.id.name, path
+                found[key] = found.get(key, False) or log.has_existed
+        return [path for (_, path), has_existed in found.items() if not has_existed]
 
     @property
     def _seeks_real_leaks(self) -> bool:
@@ -137,4 +158,9 @@ class Referee:
                 "every frame would go to the controller, so `blackhole` has seen none arrive (add "
                 "`host-send` inputs)"
             )
-        return idle
+        idle += (
+            f"`never` could not search the log {path}, which was never made (mend `logs`, or make "
+            "the file in `prepare`)"
+            for path in self._missing_logs()
+        )
+        return idle + deployment.log_watch.warnings

@@ -14,9 +14,7 @@ from winnow.trace.crashes import frame_in, masked
 _DEATHS = (
     r'Exception in thread \\?"[^"]{0,200}" ',  # the JVM
     r"Exception occurred from thread .*",  # ZooKeeper's own handler
-    r"Exception in thread .{1,200}:(?:$|\\n|Traceback)",  # Python's `threading`
     r"Exception ignored in thread started by",  # `_thread`
-    r"Process [\w:-]{1,200}:$",  # `multiprocessing`, if a traceback follows
     r"Task exception was never retrieved",  # asyncio
     r"Exception in callback (?:<|[\w.<>]{1,200}\()",
     r"Unhandled exception in client_connected_cb",
@@ -32,8 +30,17 @@ _DEATHS = (
     r"UnhandledPromiseRejectionWarning: ",  # Node.js
     r"Error in process <[\d.]{1,30}> (?:on node \S{1,200} )?with exit value:",  # Erlang
 )
-_DEATH = re.compile("|".join(_DEATHS))
-_TRACEBACK = "Traceback (most recent call last):"
+# Python's `threading` and `multiprocessing` use words that anybody's `except` clause might log too.
+# But a traceback begins at the frame that caught the exception, and theirs begin in the runtime.
+_COMMON_WORDS = r"Exception in thread .{1,200}:(?:$|\\n|Traceback)|Process [\w:-]{1,200}:$"
+_DEATH = re.compile("|".join([*_DEATHS, f"(?P<common>{_COMMON_WORDS})"]))
+_STEP_OF_A_TRACEBACK = re.compile(
+    r"(?P<top>Traceback \(most recent call last\):)"
+    r'|(?P<runtime>(?:threading|multiprocessing/process)\.py\\?", line \d+, in _+bootstrap)'
+    r'|(?P<frame>", line \d+, in )'
+)
+MOST_LINES = 5000  # of one stack
+_MOST_LINES_BEFORE_A_FRAME = 50
 # Threads that die at once write over each other, as in "KeyErrorKeyError: : 57".
 _PYTHON_ERROR = re.compile(r"(?:[\w<>]+\.)*[A-Z]\w*?(?:Error|Exception)|[\w.<>]+(?=: |$)")
 # Rust's file would be masked together with its line, and Erlang's reason together with its tuple.
@@ -47,10 +54,29 @@ class Uncaught(NamedTuple):
     name: str  # the same in each run of one bug, such as "KeyError in poll: no port #"
 
 
-def begins_a_death(line: str, next_line: str | None = None) -> bool:
-    """Whether a thread's death is announced here. Some lines show that only with the next one."""
-    found = _DEATH.search(line)
-    return found is not None and (not found[0].startswith("Process ") or next_line == _TRACEBACK)
+class DeathReader:
+    """Reads the lines of one process, and finds the deaths that they announce."""
+
+    def __init__(self) -> None:
+        self._lines: list[str] = []  # since words that only a traceback can bear out
+        self._last_step: str | None = None
+
+    def feed(self, line: str) -> list[str]:
+        """If this line proves a death, it returns all the lines since that was announced."""
+        found = _DEATH.search(line)
+        if found and not found["common"]:
+            self._lines = []
+            return [line]
+        if found and (self._last_step == "frame" or len(self._lines) > _MOST_LINES_BEFORE_A_FRAME):
+            self._lines, self._last_step = [], None
+        if found or 0 < len(self._lines) < MOST_LINES:
+            self._lines.append(line if found else line[:_LONGEST_LINE])
+            for step in _STEP_OF_A_TRACEBACK.finditer(line):
+                if step["runtime"] and self._last_step == "top":
+                    lines, self._lines, self._last_step = self._lines, [], None
+                    return lines
+                self._last_step = "top" if step["top"] else "frame"
+        return []
 
 
 def read_uncaught(log: Sequence[str]) -> Uncaught:

@@ -18,6 +18,7 @@ from winnow.testbed.processes.log_writers import RewriteWatch
 _MAX_LINE_BYTES = 64 << 10
 _MAX_KEPT_BYTES = 1 << 20  # of a longer line, to tell whether a state may have been in its end
 _READ_BYTES = 1 << 20
+_BLOCK_BYTES = 4096  # a program's output buffer is a multiple of this
 _HEAD_BYTES = 64 << 10  # how much of a log file is watched for being overwritten
 _LONGEST_SHORT_LINE = 1000  # on which even a pattern that begins with ".*" takes a millisecond
 _LONGEST_SEARCH_S = 0.5
@@ -36,8 +37,15 @@ class LineReader:
     def __init__(self, on_line: Callable[[str], None]) -> None:
         self._on_line = on_line
         self.unfinished = b""
+        self._bytes = 0
+
+    @property
+    def last_words(self) -> str:
+        """A last line that has no newline, unless a full buffer seems to have cut it in two."""
+        return self.unfinished.decode(errors="replace") if self._bytes % _BLOCK_BYTES else ""
 
     def feed(self, data: bytes) -> None:
+        self._bytes += len(data)
         *lines, rest = (self.unfinished + data).split(b"\n")
         self.unfinished = rest[: _MAX_KEPT_BYTES + 1]
         for line in lines:
@@ -143,6 +151,7 @@ class LogFile:
         self._tripwire: _Tripwire | None = None
         self._head = b""  # the start of what has been read
         self._rewriting = RewriteWatch()
+        self.has_existed = False
 
     def read(self) -> None:
         # What was written just before a rotation is still in the old file.
@@ -151,6 +160,7 @@ class LogFile:
             if self._is_another_file(self._path.stat()) and self._path.is_file():
                 self.close()
                 self._stream = self._path.open("rb", buffering=0)
+                self.has_existed = True
                 self._drain()
 
     @property
@@ -162,6 +172,10 @@ class LogFile:
             f"the old lines of {self._path.name} were skipped or written again, and count only "
             "once (open a log for appending, or empty it)"
         )
+
+    @property
+    def last_words(self) -> str:
+        return self._lines.last_words
 
     def pass_over(self) -> None:
         """Goes past what the file holds already, and hands none of it on."""

@@ -98,6 +98,10 @@ class Process:
     def ending_and_last_line(self) -> str:
         return f"{self.ending}: {self.tail[-1] if self.tail else 'no output'}"
 
+    @property
+    def last_words(self) -> str:
+        return self._lines.last_words
+
     def pids(self) -> list[int]:
         return reaper.descendants(self._reaper.pid) if self._is_watched else []
 

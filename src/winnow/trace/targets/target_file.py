@@ -290,6 +290,16 @@ def _check_pattern(pattern: str, keys: Keys) -> None:
         raise FlawError(keys, f"this is no regular expression: {error} ({remedy})") from error
 
 
+def _check_forbidden(pattern: str, keys: Keys) -> None:
+    _check_pattern(pattern, keys)
+    if re.search(pattern, ""):
+        raise FlawError(keys, "this matches an empty line (put a word of the forbidden line in it)")
+    if "\b" in pattern:
+        raise FlawError(keys, r"between double quotes, \b is a backspace (use single quotes)")
+    if any(escape in pattern.lower() for escape in ("\x1b", r"\x1b", r"\033", r"\u001b")):
+        raise FlawError(keys, "lines are searched without their colours (match their words)")
+
+
 def _check_invariants(check: Check) -> None:
     if not check.traffic:
         raise FlawError(("check", "traffic"), 'list a kind of traffic, such as "udp:9"')
@@ -298,10 +308,7 @@ def _check_invariants(check: Check) -> None:
     for index, rule in enumerate(check.reach):
         check_traffic(rule.traffic, ("check", "reach", index, "traffic"))
     for index, pattern in enumerate(check.never or ()):
-        _check_pattern(pattern, ("check", "never", index))
-        if re.search(pattern, ""):
-            remedy = "put a word of the forbidden line in it"
-            raise FlawError(("check", "never", index), f"this matches an empty line ({remedy})")
+        _check_forbidden(pattern, ("check", "never", index))
     if isinstance(check.crash_name, str):
         _check_pattern(check.crash_name, ("check", "crash_name"))
         if re.search(check.crash_name, ""):
