@@ -16,7 +16,12 @@ MOST_CORES = 4  # enough for three replicas beside Winnow
 SLOW_S = 15
 BATCH_S = 60
 # These tests start processes that they do not wait for, whose CPU time cannot be measured.
-_UNMEASURED = ("tests/targets/", "tests/deploy/", "tests/docs/test_guides.py::test_its_commands")
+_UNMEASURED = (
+    "tests/farm/launcher/test_server.py",
+    "tests/targets/",
+    "tests/deploy/",
+    "tests/docs/test_guides.py::test_its_commands",
+)
 # These overload their cores on purpose, which would spoil a test beside them.
 _OVERLOADING = (
     "tests/farm/worker/test_endless_loops.py",
@@ -90,7 +95,7 @@ def _cost_of(name: str, tests: list[Measured]) -> Cost:
         return Cost(MOST_CORES, seconds)
     if children_cores > 0.8 or name.startswith(_UNMEASURED + _OVERLOADING):
         return Cost(2, seconds)
-    return Cost(1 if children_cores + own_cores > 0.2 else 0.5, seconds)
+    return Cost(1 if children_cores > 0.05 or own_cores > 0.3 else 0.5, seconds)
 
 
 def _file_of(test: str) -> str:
