@@ -1,19 +1,23 @@
 """Crashes whose logs alone cannot say whether they are one."""
 
 import json
+from collections.abc import Iterable, Iterator
+from itertools import cycle, permutations
 from pathlib import Path
 
 import pytest
 
 from tests.minimize.toy import failure, make_target, winnow
 from tests.testbed.processes.test_crash import crash, loaded, python
-from winnow.replay.attempt import Attempt
-from winnow.replay.crash_noise import CrashNoise
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.crash_noise import SIGHTINGS, CrashNoise
 from winnow.testbed.processes.crash import crash_violation
+from winnow.trace.crash_names import templates_between, with_noise
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
 from winnow.trace.sameness import same_violation
 from winnow.trace.targets.target_file import load_target
+from winnow.trace.violation import Violation, Witness
 
 WITH_A_RANDOM_WORD = [
     "ERROR request WORD failed\nno route",
@@ -38,18 +42,30 @@ AMBIGUOUS = {
 }
 
 
-def outcomes(recorded: str, logs: list[str]) -> list[str]:
-    """Replays a controller whose runs crash with these logs in turn, until none is left."""
+def outcomes(recorded: str, logs: list[str], whole: Iterable[str] | None = None) -> list[str]:
+    """Replays a controller whose runs crash with these logs in turn, until none is left. With
+    `whole`, they are those of a subsequence, and `whole` has those of the whole trace.
+    """
     noise, left, made = CrashNoise(crash(recorded)), logs[::-1], []
+    asked, of_whole = None if whole is None else Subsequence(()), iter(whole or ())
 
-    def run(_log: Path | None) -> Attempt:
-        seen = noise.marked(crash(left.pop()))
+    def run(inputs: Subsequence | None, _log: Path | None) -> Attempt:
+        if inputs is asked and not left:
+            return Attempt("missed", "")
+        seen = noise.marked(crash(left.pop() if inputs is asked else next(of_whole)))
         is_hit = same_violation(crash(recorded), seen)
         return Attempt("reproduced" if is_hit else "missed", "", violation=seen)
 
     while left:
-        made.append(noise.replay(run, None))
+        made.append(noise.replay(run, asked, None))
     return [each.outcome for each in made]
+
+
+NAMES = ["".join(letters) for letters in permutations("bxrtem")][:SIGHTINGS]
+
+
+def ever_new(log: str) -> Iterator[str]:
+    return (log.replace("WORD", "".join(letters)) for letters in permutations("vdlpyc"))
 
 
 def worded(log: str, *words: str) -> list[str]:
@@ -59,7 +75,7 @@ def worded(log: str, *words: str) -> list[str]:
 @pytest.mark.parametrize("log", WITH_A_RANDOM_WORD)
 def test_noise_that_looks_like_a_complaint_makes_no_other_crash(log: str) -> None:
     """Only the first replay is repeated."""
-    recorded, *runs = worded(log, "qhzkwa", "mbxrte", "vdlpyc", "sfgjno")
+    recorded, *runs = worded(log, "qhzkwa", *NAMES, "sfgjno")
     assert outcomes(recorded, runs) == ["reproduced"] * 2
 
 
@@ -73,9 +89,34 @@ def test_a_repetition_that_happens_to_meet_the_recorded_crash_raises_no_rate() -
 
 
 def test_a_random_word_hides_no_other_complaint_in_its_line() -> None:
-    same = worded("request WORD cannot read", "mbxrte", "vdlpyc")
+    same = worded("request WORD cannot read", *NAMES)
     other = worded("request WORD cannot send", "sfgjno", "uitcbe")
     assert outcomes("request qhzkwa cannot read", same + other) == ["reproduced", "missed"]
+
+
+@pytest.mark.parametrize("bugs", range(2, 8))
+def test_a_few_bugs_that_take_turns_are_not_taken_for_a_random_word(bugs: int) -> None:
+    logs = worded("FATAL WORD table full", *NAMES[:bugs]) * 10
+    assert set(outcomes("FATAL route table full", logs)) == {"missed"}
+
+
+def test_the_random_word_of_another_bug_does_not_stand_in_for_a_recorded_word() -> None:
+    recorded, logs = "cannot open config", worded("cannot open WORD", *NAMES, "sfgjno")
+    assert outcomes(recorded, logs, cycle([recorded])) == ["missed"] * 2
+    assert outcomes(recorded, logs, ever_new("cannot open WORD")) == ["reproduced"] * 2
+
+
+def test_noise_that_some_inputs_have_shown_hides_no_fixed_word_of_other_inputs() -> None:
+    recorded, whole = crash("cannot open qhzkwa"), ever_new("cannot open WORD")
+    noise = CrashNoise(recorded)
+
+    def run(inputs: Subsequence | None, _log: Path | None) -> Attempt:
+        seen = noise.marked(crash(next(whole) if inputs is None else "cannot open config"))
+        is_hit = same_violation(recorded, seen)
+        return Attempt("reproduced" if is_hit else "missed", "", violation=seen)
+
+    assert noise.replay(run, None, None).outcome == "reproduced"
+    assert noise.replay(run, Subsequence(()), None).outcome == "missed"
 
 
 def are_one_by(pattern: str, logs: tuple[str, ...]) -> bool:
@@ -126,13 +167,8 @@ def test_a_target_names_its_crash_in_a_trace_and_its_replay(tmp_path: Path) -> N
 
 
 def certified(folder: Path, last_words: str) -> dict[str, object]:
-    result = folder / "minimal.trace"
-    status, _, errors = winnow(
-        "minimize", failure(folder, toy(folder, last_words), 2), "-o", result
-    )
-    assert status == 0, errors
-    status, answer, errors = winnow("verify", result)
-    assert status == 0 and answer["inputs"] == 1, errors
+    answer = verified(folder, toy(folder, last_words))
+    assert answer["inputs"] == 1
     return answer
 
 
@@ -142,6 +178,45 @@ def test_a_crash_with_a_random_name_gets_a_certified_result_with_no_declaration(
     assert "no route for request" in str(
         certified(tmp_path, 'f"no route for request {name}"')["claim"]
     )
+
+
+def verified(folder: Path, target: Path) -> dict[str, object]:
+    result = folder / "minimal.trace"
+    status, _, errors = winnow("minimize", failure(folder, target, 2), "-o", result)
+    assert status == 0, errors
+    status, answer, errors = winnow("verify", result)
+    assert status == 0, errors
+    return answer
+
+
+def test_two_other_crashes_that_fewer_inputs_bring_by_chance_are_not_certified(
+    tmp_path: Path,
+) -> None:
+    others = 'random.SystemRandom().choice(["FATAL lease table full", "FATAL flow table missing"])'
+    target = toy(tmp_path, f'"FATAL route table corrupt" if 1 in down else {others}')
+    assert verified(tmp_path, target)["inputs"] == 2
+
+
+def test_uncaught_exceptions_are_one_only_by_the_noise_that_one_has_noted() -> None:
+    recorded, seen, other = (
+        Violation("exception", (Witness("uncaught", f"LookupError: no session {it}", ""),))
+        for it in ("qhzkwa in greet", "mbxrte in greet", "mbxrte in part")
+    )
+    templates = templates_between(seen.witnesses[0], recorded.witnesses[0])
+    noted = Violation("exception", (with_noise(seen.witnesses[0], templates),))
+    assert same_violation(recorded, noted) and same_violation(noted, recorded)
+    assert not same_violation(recorded, seen) and not same_violation(other, noted)
+
+
+@pytest.mark.xfail(reason="the recorded word never came back", raises=AssertionError, strict=True)
+def test_a_crash_that_never_comes_back_is_told_from_one_with_a_random_word_in_its_place() -> None:
+    assert "reproduced" not in outcomes("cannot open config", worded("cannot open WORD", *NAMES))
+
+
+@pytest.mark.xfail(reason="the misses end the proof", raises=AssertionError, strict=True)
+def test_a_random_word_is_found_in_a_crash_that_seldom_comes_back() -> None:
+    logs = [log for hit in worded("cannot open WORD", *NAMES) for log in (hit, *["bye"] * 9)]
+    assert "reproduced" in outcomes("cannot open qhzkwa", logs)
 
 
 def test_a_certificate_quotes_both_logs_where_it_cannot_tell_a_remark_from_another_crash(

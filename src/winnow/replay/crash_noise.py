@@ -1,6 +1,9 @@
-"""Finds out which words of a crash's log are random, by repeating a replay.
+"""Finds out which words of a crash or an uncaught exception are random, by repeating a replay.
 
-trace/crash_names.py has an example.
+trace/crash_names.py has an example. A word is random only if it *never comes twice*, in the
+recording and in `SIGHTINGS` runs of the same inputs. Fewer bugs than that cannot feign it. It must
+hold for the replay's inputs, or another bug's fixed word could stand in for a random one. And it
+must hold for the recording's, or another bug's random word could stand in for a fixed one.
 """
 
 from collections.abc import Callable
@@ -8,10 +11,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from winnow.replay.attempt import Attempt
-from winnow.trace.crash_names import templates_between, with_noise
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.crash_names import starred_words, templates_between, with_noise
 from winnow.trace.sameness import same_violation
 from winnow.trace.violation import Violation
+
+SIGHTINGS = 8
+_MOST_MISSES_IN_A_ROW = 6
+
+Templates = tuple[str, ...]
+RunOnce = Callable[[Subsequence | None, Path | None], Attempt]
 
 
 class CrashNoise:
@@ -20,48 +29,75 @@ class CrashNoise:
     def __init__(self, recorded: Violation | None) -> None:
         self._recorded = recorded
         words = recorded and recorded.witnesses[0].last_words
-        self._templates = [*words.noise] if words else []
+        self._inherited = words.noise if words else ()
+        self._assumed: Templates = ()  # by the run that is under way
+        self._proven: dict[str | None, Templates] = {}  # by the identity of the inputs
+        self._holds_for_whole: dict[Templates, bool] = {}
         self._steady: list[Violation] = []  # other crashes, whose words came again unchanged
-        self._repeated: Violation | None = None  # the crash whose replay is being repeated
 
     def marked(self, violation: Violation) -> Violation:
         """Notes in the violation of the run that is under way which of its words are noise."""
-        witness = violation.witnesses[0]
-        news = templates_between(witness, self._repeated.witnesses[0]) if self._repeated else []
-        return _with_noise(violation, [*self._templates, *news])
+        return _with_noise(violation, (*self._inherited, *self._assumed))
 
-    def replay(self, run: Callable[[Path | None], Attempt], log: Path | None) -> Attempt:
+    def replay(self, run: RunOnce, inputs: Subsequence | None, log: Path | None) -> Attempt:
         """Makes a run, and repeats it if only some words keep its crash from being the recorded
-        one. The repetition counts in its place only if it shows those words to be noise.
+        one. The last repetition counts in its place only if those words have proved to be noise.
         """
-        first, recorded = run(log), self._recorded
+        identity = None if inputs is None else inputs.identity()
+        self._assumed = self._proven.get(identity, ())
+        first = run(inputs, log)
         seen = first.violation if first.outcome == "missed" else None
-        if not (seen and recorded and self._may_be_the_same(recorded, seen)):
+        if not (seen and (supposed := self._supposed_for(seen))):
             return first
-        other_log, self._repeated = log and log.with_name(f"{log.name}.again"), seen
+        other_log, self._assumed = log and log.with_name(f"{log.name}.again"), supposed
         try:
-            second = run(other_log)
-            again = second.violation and _with_noise(second.violation, self._templates)
-            if again and same_violation(seen, again):
-                self._steady.append(seen)
-            # If it is a hit anyway, there are two crashes, and the first run met the other.
-            if not again or second.outcome != "reproduced" or same_violation(recorded, again):
+            last = self._never_twice(lambda: run(inputs, other_log), seen)
+            if last and supposed not in self._holds_for_whole:
+                whole = last if inputs is None else self._never_twice(lambda: run(None, None))
+                self._holds_for_whole[supposed] = whole is not None
+            if not (last and self._holds_for_whole[supposed]):
                 return first
-            self._templates += templates_between(again.witnesses[0], seen.witnesses[0])
+            self._proven[identity] = supposed
             if log and other_log:
                 other_log.replace(log)
-            return second
+            return last
         finally:
-            self._repeated = None
             if other_log:
                 other_log.unlink(missing_ok=True)
 
-    def _may_be_the_same(self, recorded: Violation, seen: Violation) -> bool:
-        supposed = templates_between(seen.witnesses[0], recorded.witnesses[0])
+    def _supposed_for(self, seen: Violation) -> Templates:
+        """The noise that would make this the recorded crash, unless that has been ruled out."""
+        recorded = self._recorded
+        if not recorded or any(same_violation(each, seen) for each in self._steady):
+            return ()
+        supposed = tuple(templates_between(seen.witnesses[0], recorded.witnesses[0]))
         is_near = bool(supposed) and same_violation(recorded, _with_noise(seen, supposed))
-        return is_near and not any(same_violation(each, seen) for each in self._steady)
+        return supposed if is_near and self._holds_for_whole.get(supposed, True) else ()
+
+    def _never_twice(self, run: Callable[[], Attempt], *seen: Violation) -> Attempt | None:
+        """Runs until the assumed noise has been seen often enough, and gives the last run. Gives
+        None as soon as one of its words comes again, or if the crash stays away.
+        """
+        assert self._recorded
+        said = [starred_words(it.witnesses[0], self._assumed) for it in (self._recorded, *seen)]
+        misses = 0
+        while misses < _MOST_MISSES_IN_A_ROW:
+            attempt = run()
+            if attempt.outcome != "reproduced" or not attempt.violation:
+                misses += 1
+                continue
+            words = starred_words(attempt.violation.witnesses[0], self._assumed)
+            if seen and words == said[1]:
+                self._steady += seen
+            if not words or any(words & earlier for earlier in said):
+                return None
+            if len(said) == SIGHTINGS:
+                return attempt
+            said.append(words)
+            misses = 0
+        return None
 
 
-def _with_noise(violation: Violation, templates: list[str]) -> Violation:
+def _with_noise(violation: Violation, templates: Templates) -> Violation:
     witnesses = tuple(with_noise(each, templates) for each in violation.witnesses)
     return replace(violation, witnesses=witnesses)

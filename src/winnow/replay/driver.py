@@ -85,10 +85,12 @@ class Replayer:
         controller has started. That shows whether the bug also comes back on a loaded machine.
         """
 
-        def run(path: Path | None) -> Attempt:
-            return self._attempt(subsequence, path, real_time, has_rival)
+        def run(inputs: Subsequence | None, path: Path | None) -> Attempt:
+            return self._attempt(inputs, path, real_time, has_rival)
 
-        return self._noise.replay(run, log) if self._may_run_twice else run(log)
+        if not self._may_run_twice:
+            return run(subsequence, log)
+        return self._noise.replay(run, subsequence, log)
 
     def _attempt(
         self, subsequence: Subsequence | None, log: Path | None, real_time: bool, has_rival: bool

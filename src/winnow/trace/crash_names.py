@@ -3,15 +3,17 @@
 A target may declare a pattern for the line that names its crashes. That name then decides.
 
 Without one, a random word can make one crash look like many, and no rule can tell such a word from
-a complaint. An experiment can. Say that a recording and two replays of the same inputs end so:
+a complaint. An experiment can. Say that a recording and replays of the same inputs end so:
 
     recording        FATAL request qhzkwa has no route
     a replay         FATAL request mbxrte has no route
     its repetition   FATAL request vdlpyc has no route
 
-The third word changes although the inputs do not, so it is *noise*. The repetition's crash notes
-the template "FATAL request * has no route", and is the same as any crash whose line fits that.
-Had both replays said "mbxrte", theirs would have remained another crash.
+If the third word is new in every one of many runs, it is *noise* (see replay/crash_noise.py). The
+last run's crash notes the template "FATAL request * has no route", and is the same as any crash
+whose line fits that. Had two runs said "mbxrte", theirs would have remained another crash.
+
+An uncaught exception is treated like a crash whose only line is the exception's name.
 """
 
 import re
@@ -51,12 +53,28 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
     return is_same_crash(recorded, replace(seen, last_words=reworded))
 
 
+def differ_only_in_noise(one: Witness, other: Witness) -> bool:
+    """Whether two uncaught exceptions fit a template that either has noted."""
+    then, now = _words_of(one), _words_of(other)
+    templates = (*then.noise[:_MOST_TEMPLATES], *now.noise[:_MOST_TEMPLATES])
+    return any(_fitting(each, [then.names]) and _fitting(each, [now.names]) for each in templates)
+
+
+def starred_words(witness: Witness, templates: Iterable[str]) -> set[tuple[str, int, str]]:
+    """What a crash says in place of each star, with the template and the star's position."""
+    return {
+        (template, at, word)
+        for template in templates
+        for line in _fitting(template, _lines_of(_words_of(witness)))
+        for at, (part, word) in enumerate(zip(*map(_WORD.split, (template, line)), strict=True))
+        if part != word
+    }
+
+
 def templates_between(one: Witness, other: Witness) -> list[str]:
     """The lines that two crashes share but for some words, with a star for each of those."""
-    if not (one.last_words and other.last_words):
-        return []
-    others = _lines_only_in(other.last_words, one.last_words)
-    lines = _lines_only_in(one.last_words, other.last_words)
+    others = _lines_only_in(_words_of(other), _words_of(one))
+    lines = _lines_only_in(_words_of(one), _words_of(other))
     closest = (
         min(filter(None, (_template_of(line, it) for it in others)), key=_stars_in, default="")
         for line in lines
@@ -66,14 +84,19 @@ def templates_between(one: Witness, other: Witness) -> list[str]:
 
 def with_noise(witness: Witness, templates: Iterable[str]) -> Witness:
     """Notes in a crash the templates that fit its lines, and names it without its noise."""
-    if witness.last_words is None:
-        return witness
-    lines, place = _lines_of(witness.last_words), witness.place
+    words = _words_of(witness)
+    lines, place = _lines_of(words), witness.place
     noise = tuple(islice((each for each in templates if _fitting(each, lines)), _MOST_TEMPLATES))
+    if not noise:
+        return witness
     for template in noise:
         for line in _fitting(template, lines):
             place = place.replace(line, template)
-    return replace(witness, place=place, last_words=replace(witness.last_words, noise=noise))
+    return replace(witness, place=place, last_words=replace(words, noise=noise))
+
+
+def _words_of(witness: Witness) -> LastWords:
+    return witness.last_words or LastWords(witness.place if witness.kind == "uncaught" else "")
 
 
 def _lines_of(words: LastWords) -> list[str]:

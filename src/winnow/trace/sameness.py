@@ -23,7 +23,7 @@ from enum import IntEnum
 
 from msgspec.structs import replace
 
-from winnow.trace.crash_names import is_one_crash
+from winnow.trace.crash_names import differ_only_in_noise, is_one_crash
 from winnow.trace.violation import Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
@@ -117,7 +117,8 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
         return _Likeness.SAME_PLACE if is_one_crash(one, other) else _Likeness.NONE
     if one.kind == "uncaught":  # its message cannot always be read, and is then left out
         less, more = sorted((one.place, other.place), key=len)
-        return _Likeness.SAME_PLACE if f"{more}:".startswith(f"{less}:") else _Likeness.NONE
+        is_same = f"{more}:".startswith(f"{less}:") or differ_only_in_noise(one, other)
+        return _Likeness.SAME_PLACE if is_same else _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
         # If a replay leaves out some of a host's moves, its frames go to a different wrong port.
