@@ -98,6 +98,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Four of six, under a leader of our own](four-of-six.md)
 - [An identity for each store](an-identity-for-each-store.md)
 - [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
+- [An independent check of four of six](a-check-of-four-of-six.md)
 
 ## The farm
 
