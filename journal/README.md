@@ -146,6 +146,7 @@ Their code is in commit 4488833.
 - [The stores under load, and under faults](storage-under-load.md)
 - [The stores on separate machines](storage-on-separate-machines.md)
 - [What the check found on the first storage](checking-the-first-storage.md)
+- [Nights on an overloaded machine](nights-on-an-overloaded-machine.md)
 
 ## Bugs
 
