@@ -49,3 +49,7 @@ The four files of tests on laxer judges were first run unchanged, with their exp
 | A log line that is reworded only in part | 1 | A limit, as before. |
 
 A target whose invariants run code now takes two runs for each clean replay of the new build, where it took one (three and two if a variable has changed), unless it lists the judge's files and has not changed them or a variable. Targets with only built-in invariants take one.
+
+`python -m bench.false_fixes judge` ran once at `9eab1a08`, on results that `2683dbf` had made. It had four minutes on four overloaded cores, and was stopped unfinished.
+The bug was still there in 19 of 19 unchanged builds, and in the 6 false fixes of 20 that it reached. One true fix of 19 was checked to the end, and passed. So the earlier 18 of 19 is not confirmed.
+It may be lower on a loaded machine, since a build that shows the bug in a doubted replay no longer passes.
