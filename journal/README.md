@@ -55,6 +55,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Giving the night back to the fuzzer](the-fuzzers-night.md)
 - [A rare bug behind 1,000 duplicates](floods.md)
 - [One verdict for a night, and control runs](control-runs.md)
+- [Nights on an overloaded machine](nights-on-an-overloaded-machine.md)
 
 ## The testbed
 
@@ -127,6 +128,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 
 - [One word, one meaning](one-word-one-meaning.md)
 - [First tries, from the documents alone](first-tries.md)
+- [Sharing cores among tests](sharing-cores-among-tests.md)
 
 ## Designs that have been replaced
 
@@ -146,7 +148,6 @@ Their code is in commit 4488833.
 - [The stores under load, and under faults](storage-under-load.md)
 - [The stores on separate machines](storage-on-separate-machines.md)
 - [What the check found on the first storage](checking-the-first-storage.md)
-- [Nights on an overloaded machine](nights-on-an-overloaded-machine.md)
 
 ## Bugs
 

@@ -16,3 +16,7 @@ The parts were not measured apart. In simulation, with a first night whose tasks
 a later night had no worker in all six cases. Now each has a third of the workers, rounded down, within 10 s (`test_several_nights.py`).
 
 **What it costs.** A night that begins stops some of another's shifts, as a search already could.
+
+**On real controllers.** One run had eight sandboxed workers under three machines' keys, on a crowded machine, and did not trust one machine.
+A night of 2 minutes on Kestrel judged 31 of 31 runs, of which 20 failed. Two got results that `winnow verify` accepts, after the night had ended and the other searches were cancelled.
+A night of 19 minutes on Gannet, beside it, judged 55 of 55 runs, of which 18 failed. It certified none, at about 29 s a replay.
