@@ -1,9 +1,9 @@
 """A tiny controller for the tests of nights, whose flaw is chosen by MODE."""
 
 import asyncio
-import ctypes
 import json
 import os
+import socket
 import struct
 import sys
 import time
@@ -32,13 +32,20 @@ def count_this_start() -> int:
         return mark.tell() - 1
 
 
+def send_to_itself() -> tuple[socket.socket, socket.socket]:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        sender = socket.create_connection(server.getsockname())
+        receiver, _ = server.accept()
+    sender.send(b".")
+    receiver.recv(1)
+    return sender, receiver
+
+
 def is_ahead_of_the_kernel() -> bool:
-    """The time that `adjtimex` gives is never skipped."""
-    now_s, details = time.time(), ctypes.create_string_buffer(256)
-    ctypes.CDLL(None).adjtimex(details)
-    kernels_s, kernels_us = struct.unpack_from("2q", details, 72)
-    is_in_ns = struct.unpack_from("i", details, 40)[0] & 0x2000
-    return bool(now_s - kernels_s - kernels_us / (1e9 if is_in_ns else 1e6) > 0.05)
+    """TCP's own count of the time since it last sent data is never skipped."""
+    elapsed_s = time.monotonic() - sent_s
+    details = own_connection[0].getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 48)
+    return bool(elapsed_s - struct.unpack_from("I", details, 44)[0] / 1000 > 0.05)
 
 
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -80,6 +87,7 @@ if __name__ == "__main__":
     floods = MODE == "flood" and count_this_start() > 1
     is_cold = MODE == "cold" and count_this_start() == 0
     if MODE == "packets":
+        own_connection, sent_s = send_to_itself(), time.monotonic()
         time.sleep(0.5)
     if MODE == "small-only" and len(topology["switches"]) > 8:
         sys.exit("fatal: too many switches")

@@ -32,8 +32,14 @@ _OVERLOADING = (
     "tests/replay/test_starving.py",
     "tests/testbed/test_declared.py",
 )
-# These load a farm at a fixed rate, so fewer cores would not merely make them slower.
-_UNDER_LOAD = ("tests/chaos/test_promises.py", "tests/farm/operate/test_operating.py")
+# These make a fixed load, or take most of their time limit on two cores.
+_UNDER_LOAD = (
+    "tests/cli/test_a_bugs_life.py",
+    "tests/deploy/test_deploy.py::test_the_demo",
+    "tests/docs/test_guides.py::test_its_commands_run[docs/morning.md]",
+    "tests/chaos/test_promises.py",
+    "tests/farm/operate/test_operating.py",
+)
 
 
 class Cost(NamedTuple):
