@@ -39,17 +39,19 @@ def test_a_bug_that_comes_one_time_in_three_is_not_certified_as_five_of_five(
 def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path) -> None:
     """It always crashes when time is skipped, and three times in five in real time."""
     code = f"""
-        import ctypes
-        libc = ctypes.CDLL(None)
+        import socket
+        with socket.create_server(("127.0.0.1", 0)) as own:
+            sender = socket.create_connection(own.getsockname())
+            receiver, _ = own.accept()
 
         def react(switch):
             if switch == 1:
+                sender.send(b".")
+                receiver.recv(1)
                 time.sleep(0.4)
-                now_s, details = time.time(), ctypes.create_string_buffer(256)
-                libc.adjtimex(details)  # whose time is never skipped
-                kernels_s, part = struct.unpack_from("2q", details, 72)
-                is_in_ns = struct.unpack_from("i", details, 40)[0] & 0x2000
-                assert kernels_s + part / (1e9 if is_in_ns else 1e6) > now_s - 0.25 and is_lucky()
+                # TCP's own count of the milliseconds since it last sent data is never skipped.
+                details = sender.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 48)
+                assert struct.unpack_from("I", details, 44)[0] > 400 - 250 and is_lucky()
 
         def is_lucky():
             with open({str(tmp_path / "runs")!r}, "ab") as runs:
