@@ -5,6 +5,10 @@
     python -m bench.found minimize out/found
     python -m bench.found tables out/found
 
+The first table counts the *good* results. One is good if it is certified, is of the recorded bug,
+has a dozen events at most, comes back in 18 of 20 cold replays in real time, and never fails on the
+correct build. Results that repeat their events are counted apart.
+
 Every failure is kept, however hard. Each replay has one core, and as many run at once as there are
 cores. Tune on one range of seeds, and report on another. To compare builds, give each its own
 --winnow and --label. To use several machines, give each its --shard, and merge the folders.
@@ -31,7 +35,8 @@ from bench.found.tables import print_tables, rows_of
 def main() -> None:
     arguments = _parse()
     settings = arguments.audits_per_core, arguments.fixed_build, arguments.without
-    bench = Bench(arguments.winnow, arguments.folder.resolve(), arguments.label, *settings)
+    depth = arguments.quick, arguments.thorough
+    bench = Bench(arguments.winnow, arguments.folder.resolve(), arguments.label, *settings, *depth)
     bench.folder.mkdir(parents=True, exist_ok=True)
     first, _, last = arguments.seeds.partition("-")
     seeds = range(int(first), int(last or first) + 1)
@@ -83,7 +88,9 @@ def _parse() -> argparse.Namespace:
     add("--times", type=int, default=3, help="replays of each whole trace")
     add("--options", default="", help="for `winnow minimize`: --options='--max-seconds 600'")
     add("--audit", action=argparse.BooleanOptionalAction, default=True, help="of each result")
-    add("--audits-per-core", type=int, default=1, help="more, for audits with WINNOW_REAL_TIME=1")
+    add("--audits-per-core", type=int, default=1, help="replays in real time mostly sleep")
+    add("--quick", action="store_true", help="for tuning: audit by 10 replays that skip idle time")
+    add("--thorough", action="store_true", help="also audit the export, and with its bug alone off")
     add("--fixed-build", type=Path, help="an audit also replays with this folder first in PATH")
     add("--only", nargs="+", metavar="NAME", help="only these failures, such as heron-7")
     add("--count", type=int, help="only the first so many failures, at most a fifth of one bug")

@@ -10,11 +10,13 @@ FOLDER/LABEL/kestrel16-7.audit.json    Audited
 A step that has its file is not run again, and the folders of several machines can be merged.
 """
 
+from operator import add
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import astuple
 
 _Record = TypeVar("_Record", bound=Struct)
 
@@ -38,6 +40,10 @@ class Replayed(Struct, frozen=True):
     reproduced: int
     inconclusive: int
     core_s: float
+    otherwise_violated: int = 0  # those that ended in another violation
+
+    def __add__(self, other: "Replayed") -> "Replayed":
+        return Replayed(*map(add, astuple(self), astuple(other)))
 
 
 class Searched(Struct, frozen=True):
@@ -49,6 +55,13 @@ class Searched(Struct, frozen=True):
     seconds: float
     core_s: float
     form: str | None = None  # what results are grouped by
+    events: int | None = None  # the result's size, if the build states one
+    repeat: int = 1  # how often the result may play its events
+    is_in_doubt: bool = False  # the result says that it may be of another bug
+
+    @property
+    def size(self) -> int:
+        return self.events or (self.inputs or 0) + (self.orderings or 0)
 
 
 class Audited(Struct, frozen=True):
@@ -58,8 +71,8 @@ class Audited(Struct, frozen=True):
     exports: int
     exports_failing: int  # runs of the exported scenario that broke the same invariant
     without_bug: Replayed | None  # None if the bug is not known, and so cannot be switched off
-    # The notes may blame a bug that fired in vain. So if it still failed, all are switched off.
-    without_any: Replayed | None = None
+    without_any: Replayed | None = None  # on the correct build, if there is one
+    is_real_time: bool = False  # whether the further replays were
 
 
 def save(path: Path, record: Struct) -> None:

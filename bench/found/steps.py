@@ -14,12 +14,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from bench.found.records import Audited, Fuzzed, Replayed, Searched, load, save
 from bench.found.subjects import EVERY_BUG, SUBJECTS, UNKNOWN
 
 FURTHER_REPLAYS = 20
 EXPORT_RUNS = 5
 REPLAYS_WITHOUT_BUG = 3
+_NO_REPLAYS = Replayed(0, 0, 0, 0.0)
 # Done, a violation was seen, and not certified. Any other status is a fault of the command.
 _ANSWERS = (0, 1, 4)
 
@@ -42,6 +45,8 @@ class Bench:
     audits_per_core: int = 1  # replays at a time. One in real time sleeps for most of it
     fixed_build: Path | None = None  # a folder of programs that mend a bug which has no switch
     without: str = ""  # kinds of candidate that its searches leave out, with commas between
+    is_quick: bool = False  # an audit makes half as many replays, and skips idle time in them
+    is_thorough: bool = False  # it also runs the export, and switches off the result's bug alone
 
     def path(self, failure: Fuzzed, suffix: str) -> Path:
         return self.folder / self.label / f"{failure.name}.{suffix}"
@@ -99,6 +104,9 @@ class Bench:
             seconds=answer.seconds,
             core_s=answer.core_s,
             form=fields.get("pattern") or fields.get("form"),
+            events=fields.get("events"),
+            repeat=fields.get("repeat") or 1,
+            is_in_doubt=bool(fields.get("doubt")),
         )
         save(record, searched)
         return searched
@@ -110,32 +118,48 @@ class Bench:
         subject = SUBJECTS[failure.subject]
         with tempfile.TemporaryDirectory() as scratch_name:
             scratch = Path(scratch_name)
-            noting = subject.noting(scratch / "notes")
-            further = self._replay(result, FURTHER_REPLAYS, env=noting, is_audit=True)
+            further = self._replay_further(result, subject.noting(scratch / "notes"))
             bug = subject.culprit(failure.seed, failure.invariant or "", scratch / "notes")
-            without_bug = without_any = None
-            if bug != UNKNOWN:
-                mended = subject.write_target(scratch / "mended", failure.seed, without=bug)
-                without_bug = self._replay(result, REPLAYS_WITHOUT_BUG, "--target", mended)
-                if without_bug.reproduced:
-                    sound = subject.write_target(scratch / "sound", failure.seed, EVERY_BUG)
-                    without_any = self._replay(result, FURTHER_REPLAYS, "--target", sound)
-            elif self.fixed_build:
-                path = {"PATH": f"{self.fixed_build.resolve()}:{os.environ['PATH']}"}
-                without_bug = self._replay(result, REPLAYS_WITHOUT_BUG, env=path, is_audit=True)
-            failing = self._run_export(failure, result, scratch)
+            without_any = self._replay_without(EVERY_BUG, failure, scratch / "correct")
+            self._ask("export", result, "--format", "topology", "-o", scratch / "topology.json")
             switches = len(json.loads((scratch / "topology.json").read_text())["switches"])
-        audited = Audited(further, bug, switches, EXPORT_RUNS, failing, without_bug, without_any)
+            audited = Audited(further, bug, switches, 0, 0, None, without_any, not self.is_quick)
+            if self.is_thorough:
+                failing = self._run_export(failure, result, scratch)
+                audited = replace(audited, exports=EXPORT_RUNS, exports_failing=failing)
+            if self.is_thorough and bug != UNKNOWN:
+                without_bug = self._replay_without(bug, failure, scratch / "fixed")
+                audited = replace(audited, without_bug=without_bug)
         save(record, audited)
         return audited
+
+    def _replay_further(self, result: Path, env: dict[str, str]) -> Replayed:
+        """Stops after the first quarter if the result has missed too often to be good."""
+        wanted = FURTHER_REPLAYS // 2 if self.is_quick else FURTHER_REPLAYS
+        clock = () if self.is_quick else ("--real-time",)
+        made = _NO_REPLAYS
+        for times in (wanted // 4, wanted - wanted // 4):
+            if made.replays - made.reproduced <= wanted // 10:
+                made += self._replay(result, times, *clock, env=env, is_audit=True)
+        return made
+
+    def _replay_without(self, bug: str, failure: Fuzzed, folder: Path) -> Replayed | None:
+        """Replays a result on a build that lacks this bug. Gives None if there is no such build."""
+        subject, result = SUBJECTS[failure.subject], self.path(failure, "result")
+        if subject.bugs:
+            target = subject.write_target(folder, failure.seed, without=bug)
+            return self._replay(result, REPLAYS_WITHOUT_BUG, "--target", target)
+        if self.fixed_build:
+            path = {"PATH": f"{self.fixed_build.resolve()}:{os.environ['PATH']}"}
+            return self._replay(result, REPLAYS_WITHOUT_BUG, env=path, is_audit=True)
+        return None
 
     def _run_export(self, failure: Fuzzed, result: Path, scratch: Path) -> int:
         """On the topology that was fuzzed, as one would who has only the scenario."""
         subject = SUBJECTS[failure.subject]
         target = subject.write_target(scratch / "target", failure.seed)
-        scenario, topology = scratch / "scenario.jsonl", scratch / "topology.json"
+        scenario = scratch / "scenario.jsonl"
         self._ask("export", result, "--format", "scenario", "-o", scenario)
-        self._ask("export", result, "--format", "topology", "-o", topology)
         cores = sorted(os.sched_getaffinity(0)) * self.audits_per_core
 
         def count_failing(place: int) -> int:
@@ -167,7 +191,9 @@ class Bench:
                 answer = self._ask_on_all_cores(*words, env=env)
         counts = (answer.fields[key] for key in ("replays", "reproduced", "inconclusive"))
         replays, reproduced, inconclusive = counts
-        return Replayed(replays, reproduced, inconclusive, answer.core_s)
+        return Replayed(
+            replays, reproduced, inconclusive, answer.core_s, len(answer.fields["findings"])
+        )
 
     def _trace_of(self, failure: Fuzzed) -> Path:
         return self.folder / f"{failure.name}.trace"
