@@ -155,6 +155,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 
 - ["No input can go" was false for a bug with a window in time](bug-no-input-can-go-from-a-window-in-time.md)
 - ["No input can go" was said of an early result](bug-an-early-result-was-called-minimal.md)
+- [One machine could blame a correct build](bug-one-machine-blamed-a-build.md)
 - [A GitHub issue stayed closed although its bug was back](bug-an-issue-stayed-closed-though-its-bug-was-back.md)
 - [A `print` in an invariant spoilt the output of `--json`](bug-a-print-spoilt-the-json.md)
 - [A `winnow up` that was killed left nodes that `winnow down` could not see](bug-up-left-nodes-that-down-could-not-see.md)

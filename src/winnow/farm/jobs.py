@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import force_setattr, replace
 
 from winnow.diagnosis.record import Diagnosis
+from winnow.farm.blame import Accusers
 from winnow.minimize.entries import SearchProgress
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
@@ -214,6 +215,7 @@ class Job(Struct, frozen=True, kw_only=True):
     outcomes: OutcomeTally | None = None  # of a campaign's runs, as its workers reported them
     judged_s: float = 0.0  # the part of `worker_s` that went to runs which were judged
     verdict: JobVerdict | None = None  # of a campaign or a night, once it has ended
+    blame: Accusers | None = None  # who has reported the runs in `outcomes` that blame the build
 
     def __post_init__(self) -> None:
         # No coordinator gave a verdict to a campaign that was cancelled, or of an earlier release.

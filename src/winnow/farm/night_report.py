@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from winnow.farm.api.shapes import NightReport
+from winnow.farm.blame import joined, weighed
 from winnow.farm.jobs import Job
 from winnow.farm.messages import complaint_in
 from winnow.farm.night_verdict import judge_night
@@ -125,7 +126,7 @@ def _outcomes_of(
     outcomes.runs.pop(CLEAN.reason, None)
     outcomes.add(RunOutcome(Reason.VIOLATION), tally.failing)
     outcomes.add(CLEAN, tally.clean)
-    return outcomes
+    return weighed(outcomes, joined(shift.blame for shift in shifts))
 
 
 def _has_a_run_to_blame(shift: Job) -> bool:

@@ -103,12 +103,19 @@ def test_a_night_does_not_pass_if_most_of_its_time_went_to_runs_that_never_ended
 
 
 @pytest.mark.parametrize(
-    ("reason", "status"), [(Reason.HANG, 3), (Reason.VIOLATION, 3), (Reason.BUILD_AT_FAULT, 1)]
+    ("reason", "is_trusted", "status"),
+    [
+        (Reason.HANG, False, 3),
+        (Reason.VIOLATION, False, 3),
+        (Reason.BUILD_AT_FAULT, False, 3),
+        (Reason.BUILD_AT_FAULT, True, 1),
+    ],
 )
 def test_a_bad_run_outlasts_the_deaths_of_its_worker_and_its_coordinator(
-    world: World, monkeypatch: pytest.MonkeyPatch, reason: Reason, status: int
+    world: World, monkeypatch: pytest.MonkeyPatch, reason: Reason, is_trusted: bool, status: int
 ) -> None:
     """The violation's trace is lost with the worker."""
+    world.trusts_one_machine = is_trusted
     endings = iter([RunOutcome(reason, "its words")])
     made = _make_runs(monkeypatch, run_s=4, ending=lambda: next(endings, CLEAN))
 

@@ -76,11 +76,19 @@ def test_two_sick_machines_fail_no_campaign_while_the_sound_ones_are_busy(
     assert [job.state for job in world.run(story())] == [state]
 
 
-@pytest.mark.parametrize("machines", ["a", "abc"])
+@pytest.mark.parametrize(
+    ("machines", "is_trusted", "words", "status"),
+    [
+        ("a", True, "the build is at fault: ", 1),
+        ("a", False, "no verdict: the build failed only on a,", 4),
+        ("abc", False, "no verdict: the build failed only on ", 4),
+    ],
+)
 def test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign(
-    monkeypatch: pytest.MonkeyPatch, machines: str
+    monkeypatch: pytest.MonkeyPatch, machines: str, is_trusted: bool, words: str, status: int
 ) -> None:
     world, once = World(seed=1), iter([GREEDY])
+    world.trusts_one_machine = is_trusted
 
     async def story() -> list[Job]:
         world.workers += map(world.new_worker, machines)
@@ -90,8 +98,8 @@ def test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign(
 
     _spoil(monkeypatch, lambda _work: next(once, None))
     (job,) = world.run(story())
-    assert (job.state, job.reason) == ("failed", f"the build is at fault: {TOOK_TOO_MUCH.detail}")
-    assert job.verdict and job.verdict.exit_status == 1
+    assert job.state == "failed" and job.verdict and job.verdict.exit_status == status
+    assert job.reason.startswith(words) and job.reason.endswith(TOOK_TOO_MUCH.detail)
 
 
 def test_a_run_that_awaits_its_control_outlasts_its_coordinator(

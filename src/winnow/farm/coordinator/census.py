@@ -99,8 +99,12 @@ class Census:
             " some, or set `trust_one_machine` in coordinator.json."
         )
 
+    @property
+    def machines(self) -> set[str]:
+        return {place.machine for place in self._seen_s}
+
     def machines_but(self, machine: str) -> set[str]:
-        return {place.machine for place in self._seen_s} - {machine}
+        return self.machines - {machine}
 
     def all_but(self, wanted: Place) -> frozenset[str]:
         """The names that bar every known worker but one from a task."""

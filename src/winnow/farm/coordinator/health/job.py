@@ -49,7 +49,7 @@ class JobHealth:
         self._blocked_since_s = math.inf  # since when only barred workers have been there
         self._stalls: list[Place] = []  # in a row
         self._last_stall = (-math.inf, "")  # its time and its reason
-        self._struck_on: set[str] = set()  # the machines of the strikes
+        self.struck_on: set[str] = set()  # the machines of the strikes
         self._losses = 0  # of workers, in a row
         self._has_lost_all = False  # whether most of its workers were silent at the latest loss
         self._struck_s = -math.inf  # the time of the latest strike or loss
@@ -98,7 +98,7 @@ class JobHealth:
     def note_answer(self) -> None:
         """Notes that a worker has carried a task out, which ends a row of strikes or losses."""
         self.strikes = self._losses = 0
-        self._struck_on.clear()
+        self.struck_on.clear()
 
     def note_file(self, maker: Place, *, is_sound: bool) -> None:
         if is_sound:
@@ -115,9 +115,9 @@ class JobHealth:
         if not self._is_new_setback(began_s, now_s):
             return False
         self.strikes += 1
-        self._struck_on.add(place.machine)
-        has_others = self._census.has_others_than(self._struck_on | self._shunned())
-        may_be_the_machines = has_others and len(self._struck_on) <= MOST_SICK_MACHINES
+        self.struck_on.add(place.machine)
+        has_others = self._census.has_others_than(self.struck_on | self._shunned())
+        may_be_the_machines = has_others and len(self.struck_on) <= MOST_SICK_MACHINES
         return self.strikes >= STRIKES_TO_FAIL and not may_be_the_machines
 
     def note_hang(self, kind: Kind, place: Place, began_s: float, now_s: float) -> None:

@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm import messages
+from winnow.farm.blame import Accusers
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, Unchecked
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.health.job import JobHealth
@@ -142,6 +143,7 @@ class JobProgress(Struct, frozen=True):
     judged_s: float | None = None
     verdict: JobVerdict | None = None
     has_turned_away: bool | None = None
+    blame: Accusers | None = None
 
 
 class JobRun(ABC):

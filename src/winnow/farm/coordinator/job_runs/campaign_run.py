@@ -1,11 +1,12 @@
 """Sees one fuzzing job through, and guards against a worker that only pretends to fuzz.
 
 The job is either one fuzzing run, or one *shift*: a stretch of run after run on one worker, as part
-of a night of fuzzing. Only a lost run is made again. The worker has already put any other run that
-could not be judged to a control run (worker/control.py), so that is never doubted here.
+of a night of fuzzing. Only a lost run is replaced by another. The worker has already put any other
+run that could not be judged to a control run (worker/control.py), so the job can no longer pass. If
+such a run blames the build, the job goes on to other machines, which must confirm that (blame.py).
 
-A failure needs no check either, since its trace is replayed elsewhere. But "no violation" would be
-one worker's word, and a worker that does no work is always free, so it would get every fuzzing job.
+A failure needs no check, since its trace is replayed elsewhere. But "no violation" would be one
+worker's word, and a worker that does no work is always free, so it would get every fuzzing job.
 
 - A single run counts as clean once another machine has checked its trace. If two reject that, the
   run is made again on another worker.
@@ -20,12 +21,13 @@ Without those it ends unjudged. A night does not wait, since it judges its failu
 
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
+from winnow.farm.blame import Accusers, joined, weighed
 from winnow.farm.coordinator.audits import Unchecked
-from winnow.farm.coordinator.census import Census
+from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY, Census
 from winnow.farm.coordinator.health.job import STRIKES_TO_FAIL
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.coordinator.job_runs.run_account import RunAccount
@@ -82,6 +84,8 @@ class CampaignRun(JobRun):
         self._is_one_run = not (night and night.night and night.night.most_campaigns is None)
         self._account = RunAccount(job)
         self._maker: Place | None = None
+        self._blame = job.blame
+        self._accusation = Fuzzed(0)  # the latest answer that has blamed the build
         self._rejected_runs = 0
         self._took_s = 0.0  # by the latest task
         self._answer: Fuzzed | None = None  # the one that ends the job
@@ -104,8 +108,23 @@ class CampaignRun(JobRun):
     def _night(self) -> Job | None:
         return self._catalog.get(self.job.part_of) if self.job.part_of else None
 
+    @property
+    def _accusers(self) -> frozenset[str]:
+        """The machines that blame the build, for as long as another is to be asked about it."""
+        if self._blame is None or self._blame.stands or self._account.closed.count("clean"):
+            return frozenset()
+        accusers = frozenset(self._blame.machines)
+        has_others = self._census.has_others_than(accusers | self._audits.shunned)
+        return accusers if has_others else frozenset()
+
+    def _note_blame(self, machines: Collection[str]) -> None:
+        needed = MACHINES_TO_CERTIFY
+        if self._census.trusts_one_machine:
+            needed = min(needed, len(self._census.machines.union(machines)))
+        self._blame = joined([self._blame, Accusers(tuple(machines), needed)])
+
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
-        shunned = self._audits.shunned | self.health.benched
+        shunned = self._audits.shunned | self.health.benched | self._accusers
         return self._audits.barred_from_all(()) | shunned, shunned
 
     def _wants(self) -> tuple[int, int]:
@@ -116,7 +135,7 @@ class CampaignRun(JobRun):
         if self._audits.waiting:
             audit = self._audits.hand_out(place)
             return (audit, CHORE_LIMIT_S) if audit else None
-        if place.is_among(self._audits.shunned):
+        if place.is_among(self._audits.shunned | self._accusers):
             return None
         campaign, self._maker = self.job.campaign, place
         assert campaign is not None
@@ -135,6 +154,8 @@ class CampaignRun(JobRun):
         return work, CHORE_LIMIT_S + campaign.events
 
     def take_report(self, runs: OutcomeTally, now_s: float) -> bool:
+        if runs.runs.get(Reason.BUILD_AT_FAULT) and self._places:
+            self._note_blame([place.machine for place in self._places.values()])
         if self._is_one_run:  # which counts as clean only once its trace has been checked
             others = {reason: n for reason, n in runs.runs.items() if reason.ending != "clean"}
             runs = OutcomeTally(others, runs.examples)
@@ -160,13 +181,14 @@ class CampaignRun(JobRun):
     def _keep_reported_runs(self) -> None:
         """The job then asks for a worker again, unless its one run has spoken against the build."""
         self._account.end_task()
-        if self._is_one_run and complaint_in(self._account.closed):
-            self._answer = Fuzzed(0)
+        if self._is_one_run and complaint_in(self._account.closed) and not self._accusers:
+            self._answer = self._accusation
 
     def _give_up(self, why: str, last: Failed) -> None:
         if not last.is_failed_start:
             return super()._give_up(why, last)
         self._account.closed.add(RunOutcome(Reason.BUILD_AT_FAULT, why))
+        self._note_blame(self.health.struck_on)
         self.clean_traces += filter(None, [last.trace])
         self._answer = Fuzzed(0, log=last.trace)
         return None
@@ -179,12 +201,16 @@ class CampaignRun(JobRun):
             return True
         self._account.end_task()
         self.clean_traces += filter(None, [outcome.log])
+        assert self._maker is not None
         if outcome.is_undelivered:
             self._undelivered = outcome
+        elif self._maker.is_among(self._accusers) and not outcome.receipt:
+            self._accusation = outcome
         elif not outcome.is_clean:
             self._end_with(outcome)
+        elif outcome.log and self._blame:
+            self._end_with(self._accusation)
         elif outcome.log:
-            assert self._maker is not None
             campaign = work.campaign
             # A night's run may end early and has a seed of its own, so less can be checked.
             claim = (
@@ -280,12 +306,14 @@ class CampaignRun(JobRun):
             super().progress(),
             outcomes=runs if self.has_begun else None,
             judged_s=judged_s,
+            blame=self._blame,
             clean_runs=runs.count("clean"),
             unjudged_runs=runs.total - runs.count("clean") - runs.runs.get(Reason.VIOLATION, 0),
             lost_reports=runs.runs.get(Reason.WORKER_LOST, 0),
         )
         if progress.state in OPEN_STATES or progress.verdict:
             return progress
+        runs = weighed(runs, self._blame)
         if self._findings() or Reason.BUILD_AT_FAULT in runs.runs:
             verdict = verdict_of(Reason.VIOLATION)
         elif progress.state == "failed":
@@ -320,7 +348,7 @@ class CampaignRun(JobRun):
         return replace(ending, reason=reason, invariant=invariant, verdict=JobVerdict.of(verdict))
 
     def _ending_without_one(self, answer: Fuzzed) -> JobProgress:
-        runs = self._account.closed
+        runs = weighed(self._account.closed, self._blame)
         if complaint := complaint_in(runs):
             what = "the build is at fault" if Reason.BUILD_AT_FAULT in runs.runs else "no verdict"
             return JobProgress(
