@@ -12,7 +12,7 @@
 | **Repeat it until 8 runs have said 8 new words**, and the pattern too | All six forms are still reproduced. Two to seven bugs that take turns are never merged |
 
 **How it works.** If a replay's crash would be the recorded one but for some words, it is repeated with the same inputs until that has happened 8 times. A word that comes twice, or that the recording had, ends the experiment, so another bug usually costs one more run. Then the whole trace must pass the same test.
-The last repetition's crash notes a template with a star for each such word, in its own log, so `winnow verify` and a farm's audit need nothing more. A replayer remembers a proof only for the inputs that gave it. A result carries its templates. An uncaught exception goes through the same code, as a crash of one line.
+The last repetition's crash notes a template with a star for each such word, in its own log, so `winnow verify` and a farm's audit need nothing more. A replayer remembers a proof only for the inputs that gave it. An uncaught exception goes through the same code, as a crash of one line.
 
 **What failed: one repetition.** An independent check recorded "FATAL route table corrupt", which needed two inputs. One input alone brought "FATAL lease table full" or "FATAL flow table missing", by chance. That made the template "FATAL * table *", and a certificate for one input that never met the recorded bug.
 We had listed this case here as left over, and had wrongly thought it tolerable. That a word *changes* is no evidence, since two bugs do that. That it *never comes twice* in nine crashes takes nine bugs. The case now gets its two inputs.
@@ -23,5 +23,12 @@ Two more holes were of the same kind. Noise that one subsequence had shown was t
 **A wrong first idea** was to learn from any two replays of a search. Two subsequences may meet two bugs, whose differing word would then be taken for noise.
 And a repetition that is a plain hit must not count: the controller then has two crashes, and to keep the better of two runs would inflate the rate.
 
-**What is left.** Two cases are [known issues](../docs/known-issues.md). A line that is there in one run and missing in another is [a limit](../docs/limits.md#crashes-whose-logs-do-not-say-which-they-are).
+**What failed: trusting a proof for ever.** A result carried its templates, and any later crash that fitted one counted. So a result that had noted "cannot open *" was reproduced by a build that always said "cannot open config".
+That a word was random in one run says nothing of another run. Now only the templates of the *later* crash count, each replayer earns them anew, and a word that comes a second time after the proof is refused. A result's notes only spare the 8 runs of the whole trace.
+The first replay of such a result costs 8 runs in place of one.
+
+**What cannot be fixed.** If the recorded crash never comes back, and all replays say new words in its place, then a controller with one bug and a controller with two give the same bytes. To refuse both would deny every crash with a random word its result.
+So that is [a limit](../docs/limits.md#a-word-that-never-comes-back), and the verdict quotes the words that did not come back.
+
+**What is left.** A random word in a crash that seldom comes back is a [known issue](../docs/known-issues.md). A line that is there in one run and missing in another is [a limit](../docs/limits.md#crashes-whose-logs-do-not-say-which-they-are).
 A line of which more than half the words are random gets no template. Failures that have not been replayed yet are still grouped by their words as recorded.

@@ -1,9 +1,11 @@
 """Crashes whose logs alone cannot say whether they are one."""
 
 import json
+import os
 from collections.abc import Iterable, Iterator
-from itertools import cycle, permutations
+from itertools import chain, cycle, permutations
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -178,6 +180,7 @@ def test_a_crash_with_a_random_name_gets_a_certified_result_with_no_declaration(
     assert "no route for request" in str(
         certified(tmp_path, 'f"no route for request {name}"')["claim"]
     )
+    assert winnow("replay", tmp_path / "minimal.trace")[1]["reproduced"]
 
 
 def verified(folder: Path, target: Path) -> dict[str, object]:
@@ -197,20 +200,55 @@ def test_two_other_crashes_that_fewer_inputs_bring_by_chance_are_not_certified(
     assert verified(tmp_path, target)["inputs"] == 2
 
 
-def test_uncaught_exceptions_are_one_only_by_the_noise_that_one_has_noted() -> None:
+def test_uncaught_exceptions_are_one_only_by_the_noise_that_the_later_has_noted() -> None:
     recorded, seen, other = (
         Violation("exception", (Witness("uncaught", f"LookupError: no session {it}", ""),))
         for it in ("qhzkwa in greet", "mbxrte in greet", "mbxrte in part")
     )
     templates = templates_between(seen.witnesses[0], recorded.witnesses[0])
     noted = Violation("exception", (with_noise(seen.witnesses[0], templates),))
-    assert same_violation(recorded, noted) and same_violation(noted, recorded)
+    assert same_violation(recorded, noted) and not same_violation(noted, recorded)
     assert not same_violation(recorded, seen) and not same_violation(other, noted)
 
 
-@pytest.mark.xfail(reason="the recorded word never came back", raises=AssertionError, strict=True)
-def test_a_crash_that_never_comes_back_is_told_from_one_with_a_random_word_in_its_place() -> None:
-    assert "reproduced" not in outcomes("cannot open config", worded("cannot open WORD", *NAMES))
+def outcomes_of_a_result(logs: Iterator[str], times: int) -> list[str]:
+    """Replays a trace that has noted the last word of "cannot open qhzkwa" as random."""
+    witness = with_noise(crash("cannot open qhzkwa").witnesses[0], ["cannot open *"])
+    recorded = Violation("crash", (witness,))
+    noise = CrashNoise(recorded)
+
+    def run(_inputs: Subsequence | None, _log: Path | None) -> Attempt:
+        seen = noise.marked(crash(next(logs)))
+        is_hit = same_violation(recorded, seen)
+        return Attempt("reproduced" if is_hit else "missed", "", violation=seen)
+
+    return [noise.replay(run, None, None).outcome for _ in range(times)]
+
+
+def test_a_word_that_a_result_has_noted_as_random_stands_for_no_fixed_word() -> None:
+    assert outcomes_of_a_result(ever_new("cannot open WORD"), 2) == ["reproduced"] * 2
+    for words in (["config"], ["config", "socket"]):
+        assert outcomes_of_a_result(cycle(worded("cannot open WORD", *words)), 2) == ["missed"] * 2
+
+
+def test_a_word_that_comes_again_after_the_proof_is_no_longer_taken_for_random() -> None:
+    logs = chain(worded("cannot open WORD", *NAMES), cycle(["cannot open config"]))
+    assert outcomes_of_a_result(logs, 4)[2:] == ["missed"] * 2
+
+
+def test_a_verdict_says_that_the_recorded_word_never_came_back_if_it_was_taken_for_random(
+    tmp_path: Path,
+) -> None:
+    """One controller has two bugs: it cannot open "config" in its first run, and a random file in
+    all others. Another has one bug, and its first random name was "config". Their bytes are equal.
+    """
+    target = toy(tmp_path, '"cannot open " + __import__("os").environ.get("TOY_FILE", name)')
+    with patch.dict(os.environ, TOY_FILE="config"):
+        trace = failure(tmp_path, target, 2)
+    warning = 'The recorded words "cannot open config" did not come back.'
+    assert warning in winnow("replay", trace)[2]
+    claim = str(winnow("minimize", trace, "-o", tmp_path / "minimal.trace")[1]["claim"])
+    assert warning in claim and "this is another bug" in claim
 
 
 @pytest.mark.xfail(reason="the misses end the proof", raises=AssertionError, strict=True)

@@ -3,7 +3,8 @@
 trace/crash_names.py has an example. A word is random only if it *never comes twice*, in the
 recording and in `SIGHTINGS` runs of the same inputs. Fewer bugs than that cannot feign it. It must
 hold for the replay's inputs, or another bug's fixed word could stand in for a random one. And it
-must hold for the recording's, or another bug's random word could stand in for a fixed one.
+must hold for the recording's, or another bug's random word could stand in for a fixed one. A
+trace that has noted its own word as random, as a result has, is spared only the second test.
 """
 
 from collections.abc import Callable
@@ -20,6 +21,7 @@ SIGHTINGS = 8
 _MOST_MISSES_IN_A_ROW = 6
 
 Templates = tuple[str, ...]
+StarredWords = set[tuple[str, int, str]]
 RunOnce = Callable[[Subsequence | None, Path | None], Attempt]
 
 
@@ -29,35 +31,43 @@ class CrashNoise:
     def __init__(self, recorded: Violation | None) -> None:
         self._recorded = recorded
         words = recorded and recorded.witnesses[0].last_words
-        self._inherited = words.noise if words else ()
-        self._assumed: Templates = ()  # by the run that is under way
-        self._proven: dict[str | None, Templates] = {}  # by the identity of the inputs
-        self._holds_for_whole: dict[Templates, bool] = {}
+        noted = words.noise if words else ()
+        # By the run that is under way. Only a run that cannot be repeated goes by what is noted.
+        self._assumed: Templates = noted
+        self._said: StarredWords = set()  # by the earlier runs of its inputs
+        self._proven: dict[str | None, tuple[Templates, StarredWords]] = {}  # by the inputs
+        self._holds_for_whole: dict[Templates, bool] = {noted: True}
         self._steady: list[Violation] = []  # other crashes, whose words came again unchanged
 
     def marked(self, violation: Violation) -> Violation:
         """Notes in the violation of the run that is under way which of its words are noise."""
-        return _with_noise(violation, (*self._inherited, *self._assumed))
+        is_new = self._said.isdisjoint(starred_words(violation.witnesses[0], self._assumed))
+        return _with_noise(violation, self._assumed if is_new else ())
 
     def replay(self, run: RunOnce, inputs: Subsequence | None, log: Path | None) -> Attempt:
         """Makes a run, and repeats it if only some words keep its crash from being the recorded
         one. The last repetition counts in its place only if those words have proved to be noise.
         """
         identity = None if inputs is None else inputs.identity()
-        self._assumed = self._proven.get(identity, ())
+        self._assumed, self._said = self._proven.get(identity, ((), set()))
         first = run(inputs, log)
+        if first.violation:
+            self._said |= starred_words(first.violation.witnesses[0], self._assumed)
         seen = first.violation if first.outcome == "missed" else None
         if not (seen and (supposed := self._supposed_for(seen))):
             return first
         other_log, self._assumed = log and log.with_name(f"{log.name}.again"), supposed
+        self._said, said = set(), [starred_words(seen.witnesses[0], supposed)]
         try:
-            last = self._never_twice(lambda: run(inputs, other_log), seen)
+            last = self._never_twice(lambda: run(inputs, other_log), said)
+            if said[1:2] == said[:1]:
+                self._steady.append(seen)
             if last and supposed not in self._holds_for_whole:
-                whole = last if inputs is None else self._never_twice(lambda: run(None, None))
+                whole = last if inputs is None else self._never_twice(lambda: run(None, None), [])
                 self._holds_for_whole[supposed] = whole is not None
             if not (last and self._holds_for_whole[supposed]):
                 return first
-            self._proven[identity] = supposed
+            self._proven[identity] = supposed, set().union(*said)
             if log and other_log:
                 other_log.replace(log)
             return last
@@ -74,26 +84,26 @@ class CrashNoise:
         is_near = bool(supposed) and same_violation(recorded, _with_noise(seen, supposed))
         return supposed if is_near and self._holds_for_whole.get(supposed, True) else ()
 
-    def _never_twice(self, run: Callable[[], Attempt], *seen: Violation) -> Attempt | None:
+    def _never_twice(self, run: Callable[[], Attempt], said: list[StarredWords]) -> Attempt | None:
         """Runs until the assumed noise has been seen often enough, and gives the last run. Gives
         None as soon as one of its words comes again, or if the crash stays away.
+
+        It adds the words of each run to `said`.
         """
         assert self._recorded
-        said = [starred_words(it.witnesses[0], self._assumed) for it in (self._recorded, *seen)]
-        misses = 0
+        recorded, misses = starred_words(self._recorded.witnesses[0], self._assumed), 0
         while misses < _MOST_MISSES_IN_A_ROW:
             attempt = run()
             if attempt.outcome != "reproduced" or not attempt.violation:
                 misses += 1
                 continue
             words = starred_words(attempt.violation.witnesses[0], self._assumed)
-            if seen and words == said[1]:
-                self._steady += seen
-            if not words or any(words & earlier for earlier in said):
+            is_new = bool(words) and words.isdisjoint(recorded.union(*said))
+            said.append(words)
+            if not is_new:
                 return None
             if len(said) == SIGHTINGS:
                 return attempt
-            said.append(words)
             misses = 0
         return None
 

@@ -9,6 +9,7 @@ from winnow.minimize.certificate import CERTIFICATE
 from winnow.minimize.entries import Certificate
 from winnow.replay.plan import as_played, stored_plan
 from winnow.report.orderings import has_a_burst, orderings_in_words
+from winnow.trace.crash_names import noise_in_words
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.outcome import Reason
 from winnow.trace.violation import Witness
@@ -64,11 +65,13 @@ def claim_in_words(certificate: Certificate) -> list[str]:
     """Says what a certificate shows, and what no replay of a black box can."""
     recorded = certificate.original.violation.witnesses[0]
     hits = (each.attempt for each in certificate.attempts if each.attempt.outcome == "reproduced")
-    last_lines = {_last_lines(each.violation.witnesses[0]) for each in hits if each.violation}
+    seen = [each.violation.witnesses[0] for each in hits if each.violation]
+    last_lines = {*map(_last_lines, seen)}
     claim = [
         "That shows the same violation as far as can be seen from outside, where two bugs may look "
         "alike. So check a fix against the original trace too."
     ]
+    claim += sorted({noise_in_words(recorded, each) for each in seen} - {""})[:1]
     if last_lines and _last_lines(recorded) not in last_lines:
         claim.append(
             f"The recorded log ended with {_last_lines(recorded)}, and a replay's with "

@@ -10,8 +10,9 @@ a complaint. An experiment can. Say that a recording and replays of the same inp
     its repetition   FATAL request vdlpyc has no route
 
 If the third word is new in every one of many runs, it is *noise* (see replay/crash_noise.py). The
-last run's crash notes the template "FATAL request * has no route", and is the same as any crash
-whose line fits that. Had two runs said "mbxrte", theirs would have remained another crash.
+last run's crash notes the template "FATAL request * has no route", and so reproduces a recorded
+crash whose line fits that. Had two runs said "mbxrte", theirs would have remained another crash.
+What a recording has noted says nothing of a later run, whose word may be another bug's fixed one.
 
 An uncaught exception is treated like a crash whose only line is the exception's name.
 """
@@ -43,7 +44,7 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
         return True
     rewording = {
         line: recorded_line
-        for template in (*then.noise[:_MOST_TEMPLATES], *now.noise[:_MOST_TEMPLATES])
+        for template in now.noise[:_MOST_TEMPLATES]
         for line in _fitting(template, _lines_only_in(now, then))
         for recorded_line in _fitting(template, _lines_only_in(then, now))
     }
@@ -53,11 +54,25 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
     return is_same_crash(recorded, replace(seen, last_words=reworded))
 
 
-def differ_only_in_noise(one: Witness, other: Witness) -> bool:
-    """Whether two uncaught exceptions fit a template that either has noted."""
-    then, now = _words_of(one), _words_of(other)
-    templates = (*then.noise[:_MOST_TEMPLATES], *now.noise[:_MOST_TEMPLATES])
+def differ_only_in_noise(recorded: Witness, seen: Witness) -> bool:
+    """Whether two uncaught exceptions fit a template that the later one has noted."""
+    then, now = _words_of(recorded), _words_of(seen)
+    templates = now.noise[:_MOST_TEMPLATES]
     return any(_fitting(each, [then.names]) and _fitting(each, [now.names]) for each in templates)
+
+
+def noise_in_words(recorded: Witness, seen: Witness) -> str:
+    """Tells the user which recorded words a replay's crash lacks, if it was taken for the recorded
+    one only because those words seem to be random. Otherwise it gives "".
+    """
+    then, now = _words_of(recorded), _words_of(seen)
+    for template in now.noise[:_MOST_TEMPLATES]:
+        for line in _fitting(template, _lines_only_in(then, now)):
+            return (
+                f'The recorded words "{line}" did not come back. Replays said "{template}", with '
+                "new words each time. If the recorded words are not random, this is another bug."
+            )
+    return ""
 
 
 def starred_words(witness: Witness, templates: Iterable[str]) -> set[tuple[str, int, str]]:

@@ -23,6 +23,7 @@ from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, verdict_on_replays
+from winnow.trace.crash_names import noise_in_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
 from winnow.trace.sameness import same_violation
@@ -128,6 +129,12 @@ def replay(
                 and sought
                 and same_violation(sought, attempt.doubted_violation)
             )
+            if (
+                sought
+                and seen
+                and (doubt := noise_in_words(sought.witnesses[0], seen.witnesses[0]))
+            ):
+                note(f"  {doubt}")
             is_finding = seen is not None and not is_sought
             kept = None
             if logs is not None and log.exists():
