@@ -1,11 +1,15 @@
 """Options shared by all tests."""
 
+import fcntl
 import signal
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
+from pathlib import Path
 
 import pytest
 
 from tests.runner import plugin
+from winnow.farm.operate.ports import claims_folder
+from winnow.trace.removal import locked
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -31,6 +35,17 @@ def pytest_runtest_makereport(
         report.outcome = "failed"
         vars(report).pop("wasxfail", None)  # pytest counts no failure that has this attribute
     return report
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path) -> Iterator[Path]:
+    """pytest keeps each test's folder, in which a farm would keep its claim on a block of ports."""
+    claims = claims_folder()
+    yield tmp_path
+    with locked(claims, fcntl.LOCK_EX):
+        for claim in claims.iterdir():
+            if claim.readlink().is_relative_to(tmp_path):
+                claim.unlink()
 
 
 @pytest.fixture(scope="session")

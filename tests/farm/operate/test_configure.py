@@ -1,4 +1,5 @@
 import json
+import os
 import stat
 from copy import deepcopy
 from pathlib import Path
@@ -73,6 +74,17 @@ def test_a_farm_that_is_down_keeps_its_ports(
     # The machine's own claims are left out, since other farms may hold nearly every block.
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     claimed = [ports.claim_block(tmp_path) for _ in range(40)]
+    assert len(set(claimed)) == len(claimed)
+
+
+def test_a_farm_that_is_just_starting_keeps_its_ports_though_all_are_claimed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    for first_port in ports.BLOCKS:
+        (claim := ports.claims_folder() / str(first_port)).symlink_to(tmp_path)
+        os.utime(claim, (1, 1), follow_symlinks=False)
+    claimed = [ports.claim_block(tmp_path) for _ in range(80)]
     assert len(set(claimed)) == len(claimed)
 
 

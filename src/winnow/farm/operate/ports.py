@@ -1,6 +1,6 @@
 """Finds free TCP ports for a farm that shares its machine with other farms."""
 
-import contextlib
+import fcntl
 import os
 import random
 import socket
@@ -10,6 +10,7 @@ from pathlib import Path
 from winnow.farm.config import StoreAddress
 from winnow.testbed.channels.ports import ephemeral_ports
 from winnow.trace.errors import BadInputError
+from winnow.trace.removal import locked
 
 # These lie below the ports that the testbed gives to controllers, and usually below those that the
 # kernel gives to outgoing connections.
@@ -17,30 +18,35 @@ BLOCK_SIZE = 50
 BLOCKS = range(10_000, 20_000, BLOCK_SIZE)
 
 
+def claims_folder() -> Path:
+    folder = Path(tempfile.gettempdir()) / f"winnow-ports-{os.getuid()}"
+    folder.mkdir(mode=0o700, exist_ok=True)
+    return folder
+
+
 def claim_block(config_folder: Path) -> int:
     """Reserves BLOCK_SIZE free ports for as long as the folder exists, and gives the first.
 
     A farm that is down listens on nothing, yet must come back at the same URL. So each block is
-    marked as taken by a symbolic link to its farm's folder.
+    marked as taken by a symbolic link to its farm's folder. If all are taken, the oldest claim on
+    which nothing listens gives way, since a new one may be of a farm that is just starting.
     """
-    claims = Path(tempfile.gettempdir()) / f"winnow-ports-{os.getuid()}"
-    claims.mkdir(mode=0o700, exist_ok=True)
+    claims = claims_folder()
+    ephemeral = ephemeral_ports()
+
+    def risk_of(first_port: int) -> tuple[int, bool]:
+        claim = claims / str(first_port)
+        # An outgoing connection may take an ephemeral port before its store listens there.
+        is_ephemeral = first_port in ephemeral or first_port + BLOCK_SIZE - 1 in ephemeral
+        return claim.lstat().st_mtime_ns if claim.exists() else 0, is_ephemeral
+
     # Not `random.sample`: tests seed that, and would then all choose the same block.
     blocks = random.SystemRandom().sample(BLOCKS, len(BLOCKS))
-    # An outgoing connection may take an ephemeral port before its store has begun to listen there.
-    ephemeral = ephemeral_ports()
-    blocks.sort(key=lambda first: first in ephemeral or first + BLOCK_SIZE - 1 in ephemeral)
-    for first_port in blocks:
-        claim = claims / str(first_port)
-        if claim.is_symlink() and not claim.exists():
-            claim.unlink(missing_ok=True)
-        if _block_is_free(first_port):
-            with contextlib.suppress(FileExistsError):
-                claim.symlink_to(config_folder.absolute())
-                return first_port
-    # Every block belongs to some farm, so share with one of those that are down.
-    for first_port in filter(_block_is_free, blocks):
-        return first_port
+    with locked(claims, fcntl.LOCK_EX):
+        for first_port in filter(_block_is_free, sorted(blocks, key=risk_of)):
+            (claims / str(first_port)).unlink(missing_ok=True)
+            (claims / str(first_port)).symlink_to(config_folder.absolute())
+            return first_port
     raise BadInputError(f"there are no free ports from {BLOCKS.start} to {BLOCKS.stop}")
 
 
