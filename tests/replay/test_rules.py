@@ -24,7 +24,7 @@ from tests.replay.stage import (
     replayed,
     trace_of,
 )
-from winnow.replay.attempt import Subsequence
+from winnow.replay.attempt import Extra, Subsequence
 from winnow.trace.events import Fate, Input, Message, Settle
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
 from winnow.trace.topologies.topology import HostStart
@@ -208,6 +208,10 @@ def test_all_that_changes_a_replay_is_in_its_identity() -> None:
         "added": (edge,),
         "starts": (HostStart("h1", 2, 9),),
         "seeds": (),
+        "style": "written",
+        "extras": (Extra(0, link_down(3)),),
+        "variant": 1,
+        "repeat": 2,
     }
     changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),)}
     assert set(changes) == set(Subsequence.__struct_fields__)

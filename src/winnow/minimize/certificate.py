@@ -9,6 +9,7 @@ Teams keep results for years, as regression tests. So the check rests on nothing
 version of Winnow may lay out differently, such as the search's own notes on each attempt.
 """
 
+from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -19,13 +20,14 @@ from msgspec.structs import replace
 from winnow.diagnosis.diagnose import diagnose
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
-from winnow.replay.plan import ReplayPlan, stored_plan, whole_inputs
+from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.trace.crashes import without_last_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.rounds import rounds_in, undoing_of
 from winnow.trace.scenarios.selecting import renamed_line
 from winnow.trace.targets.target import Target, TargetFile
 from winnow.trace.violation import Violation
@@ -224,7 +226,7 @@ def audit_log(
 
 def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:
     """Checks another worker's log of a replay of a whole trace, on its own build or another."""
-    whole = Subsequence(whole_inputs(parse_trace(original)))
+    whole = whole_of(parse_trace(original))
     audit_log(parse_cover(original), whole, attempt, data, build)
 
 
@@ -308,8 +310,9 @@ def _check_figures(certificate: Certificate) -> None:
 def _check_same_scenario(logs: list[Trace]) -> None:
     """Checks that the five logs are of one scenario. An input's number does not say what it was."""
     plans = [_essence_of(plan) if (plan := stored_plan(log)) else None for log in logs]
-    inputs = [_inputs_of(log) for log in logs]
-    longest = max(inputs, key=len)
+    # A log with a plan has been checked against that, round by round.
+    inputs = [_inputs_of(log) for log, plan in zip(logs, plans, strict=True) if plan is None]
+    longest = max(inputs, key=len, default=[])
     _require(
         all(each == plans[0] for each in plans)
         and all(each == longest[: len(each)] for each in inputs),
@@ -345,19 +348,35 @@ def _check_plan(log: Trace, name: str, subsequence: Subsequence) -> None:
     if plan is None:
         return
     planned = [(cue.number, _act_of(cue.line)) for cue in plan.cues if cue.number is not None]
-    went_in = _inputs_of(log)
     _require(
-        went_in == planned[: len(went_in)]
+        _follows(planned, plan.repeat, log)
         and all(cue.line.do == "settle" for cue in plan.cues if cue.number is None)
         and set(plan.seeds) <= set(log.header.seeds),
         f"{name} has other inputs or seeds than its plan",
     )
     kept, rewrites = set(subsequence.inputs), dict(subsequence.rewrites)
+    extras = Counter(_act_of(each.line) for each in subsequence.extras)
     _require(
         len(dict(planned)) == len(planned)
-        and all(at in kept and act == _act_of(rewrites.get(at, act)) for at, act in planned),
+        and all(act == _act_of(rewrites.get(at, act)) for at, act in planned)
+        and Counter(act for at, act in planned if at not in kept) <= extras
+        and (plan.variant, plan.repeat) == (subsequence.variant, subsequence.repeat),
         f"{name} has the plan of another subsequence",
     )
+
+
+def _follows(planned: list[tuple[int, Line]], repeat: int, log: Trace) -> bool:
+    """Whether each round of a log has the planned inputs, and then only those that undo them."""
+    rounds = rounds_in(log.records)
+    for inputs in rounds:
+        body = inputs[: len(planned)]
+        groups = undoing_of((each.line for each in body), log.header.topology) * (repeat > 1)
+        due = [act for _, act in planned] + [_act_of(line) for group in groups for line in group]
+        went_in = [_act_of(each.line) for each in inputs]
+        if went_in != (due[: len(went_in)] if inputs is rounds[-1] else due):
+            return False
+    last = zip(rounds[-1] if rounds else (), planned, strict=False)
+    return len(rounds) <= repeat and all(each.number == number for each, (number, _) in last)
 
 
 def _as_stored(subsequence: Subsequence, certificate: bytes) -> dict[str, object]:
@@ -400,9 +419,11 @@ def _check_log(
     _require(set(subsequence.seeds or ()) <= set(log.header.seeds), f"{name} had other seeds")
     _require(attempt.outcome != "inconclusive", f"{name} is inconclusive, and does not count")
     applied = {record.number for record in log.records if isinstance(record, Input)}
+    # Inputs that the recording does not have are checked against the plan.
+    has_more = PLAN in log.attachments and bool(subsequence.extras or subsequence.repeat > 1)
     _require(
         attempt.subsequence in (subsequence.identity(), subsequence.identity(stored))
-        and applied <= set(subsequence.inputs),
+        and (has_more or applied <= set(subsequence.inputs)),
         f"{name} is of another subsequence",
     )
     _check_plan(log, name, subsequence)

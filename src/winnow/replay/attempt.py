@@ -13,6 +13,7 @@ from winnow.replay.graph import Edge
 from winnow.replay.history import History
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome, Verdict
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
+from winnow.trace.scenarios.scenario import format_line
 from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import HostStart
 from winnow.trace.violation import Violation
@@ -39,6 +40,22 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
         force_setattr(self, "seconds", float(self.seconds))
 
 
+class Extra(Struct, frozen=True, array_like=True):
+    """A line that the recording does not have, such as a `hold` that makes a race sure.
+
+    It is played as it stands, with its own waits. Those beside one input keep their order.
+    """
+
+    beside: int  # a kept input, in whose burst it goes; or START or END of all inputs
+    line: Line  # an input or a settle, with the recording's numbers for replicas
+    is_after: bool = False  # otherwise it goes just before that input
+
+
+# Where the orderings come from, unless they are listed: from the order of the recorded events, or
+# from what the inputs were written to wait for. derive/own_words.py has the last two.
+Style = Literal["recorded", "written", "tight"]
+
+
 class Subsequence(Struct, frozen=True, cache_hash=True):
     """A shortened trace: the inputs, switches and timing constraints that one replay keeps.
 
@@ -56,6 +73,12 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
     # The controller's seeds that it names. Each replay draws the others afresh. None names all,
     # as they were recorded.
     seeds: tuple[Seed, ...] | None = None
+    style: Style = "recorded"
+    extras: tuple[Extra, ...] = ()
+    # It is played for up to `repeat` rounds on one controller, the first in this variant and each
+    # further one in the next. trace/scenarios/rounds.py says what a variant changes.
+    variant: int = 0
+    repeat: int = 1
 
     @property
     def opening(self) -> Line:
@@ -72,17 +95,25 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
         Another version of Winnow may have encoded a field otherwise. To get the hash that it got,
         give that field in `stored`, with the bytes that it wrote (`msgspec.Raw`).
         """
-        fields = _as_plain_data(replace(self, rewrites=()))
+        fields = _as_plain_data(replace(self, rewrites=(), extras=()))
+        # A wait that was given as an int would be a float once it had been sent somewhere.
+        extras = msgspec.msgpack.decode(msgspec.msgpack.encode(self.extras), type=list[Extra])
         fields["rewrites"] = [(at, _encoded_for_hashing(line)) for at, line in self.rewrites]
         # A field that is gone keeps its place, so that the identities in stored logs still hold.
         fields |= {
             "longest_ending_s": None,
             **{key: fields.pop(key) for key in ("starts", "seeds")},
             **(stored or {}),
+            "extras": [(each.beside, format_line(each.line), each.is_after) for each in extras],
         }
-        if self.seeds is None:  # so that a result from before there were seeds keeps its identity
-            del fields["seeds"]
+        # A result from before these fields came keeps its identity.
+        for name in ("seeds", "style", "extras", "variant", "repeat"):
+            if getattr(self, name) == getattr(_PLAIN, name):
+                del fields[name]
         return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:32]
+
+
+_PLAIN = Subsequence(())
 
 
 def _as_plain_data(record: Struct) -> dict[str, object]:
@@ -143,7 +174,8 @@ class Attempt(Struct, frozen=True):
     violation: Violation | None = None  # unless reproduced, this is a finding of its own
     seconds: float = 0.0  # real ones, as those of its phases are
     cpu_s: float = 0.0  # Winnow's and the controller's
-    orderings: int = 0  # how many edges were in force, gaps included
+    # How many edges were in force in one round, with its gaps, its extra lines and their waits.
+    orderings: int = 0
     # Of a hit, those edges less the gaps; None if there are more than MAX_LISTED_EDGES.
     edges: tuple[Edge, ...] | None = None
     binding: tuple[int, ...] = ()  # indices into `edges`: those that made something wait
@@ -166,6 +198,9 @@ class Attempt(Struct, frozen=True):
     # Of a hit on a farm: other machines have tried, and only this one reproduces the bug.
     is_unconfirmed: bool = False
     is_played_out: bool = False  # it met another violation, and yet went on to its end
+    # How many rounds it began. Any violation came in the last, or as the one before was undone.
+    rounds: int = 1
+    undoing: int = 0  # how many inputs it takes to undo a round
     # Stored replays may have these two in place of `cause`. They are unset once decoded.
     _old_blame: bool | UnsetType = msgspec.field(default=UNSET, name="is_controllers_doing")
     _old_flood: bool | UnsetType = msgspec.field(default=UNSET, name="has_flooded")

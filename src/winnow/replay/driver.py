@@ -11,7 +11,7 @@ from winnow.diagnosis.diagnose import diagnose
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.crash_noise import CrashNoise
 from winnow.replay.derive.planner import Planner
-from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
+from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.proposals import history_of
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
@@ -22,11 +22,24 @@ from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
-from winnow.testbed.settling.strain import Usage
+from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import orders_timers
+from winnow.trace.scenarios.rounds import undoing_of
 from winnow.trace.targets.target import Target
+
+
+def _by_its_clean_rounds(attempt: Attempt, strain: Strain) -> Attempt:
+    """Makes a search's replay a miss of the rounds that passed, if a later one was not judged.
+
+    That will not do for a certificate or for the check of a build, which need every round.
+    """
+    if attempt.outcome != "inconclusive" or attempt.rounds == 1 or strain.trouble:
+        return attempt
+    reason = f"round {attempt.rounds} could not be judged: {attempt.reason}"
+    attempt = replace(attempt, cause=None, violation=None, doubted_violation=None)
+    return replace(attempt, outcome="missed", reason=reason, rounds=attempt.rounds - 1)
 
 
 class Replayer:
@@ -107,14 +120,14 @@ class Replayer:
         # The variations of a result that test a fix can wait for minutes, so they always skip.
         if real_time and not plan.is_neighbour:
             options = replace(options, real_time=True)
-        subsequence = subsequence or Subsequence(whole_inputs(self._trace))
+        subsequence = subsequence or whole_of(self._trace)
         topology = self.planner.topology_of(subsequence)
         header = new_header("replay", self._target, topology, seeds=plan.seeds)
         header = replace(header, probes_before_faults=self._trace.header.probes_before_faults)
         header = replace(header, follows_real_frames=self._trace.header.follows_real_frames)
-        attempt = Attempt(
-            "inconclusive", subsequence.identity(), header.run_id, orderings=len(plan.edges)
-        )
+        undoing = sum(map(len, undoing_of((cue.line for cue in plan.cues), topology)))
+        attempt = Attempt("inconclusive", subsequence.identity(), header.run_id)
+        attempt = replace(attempt, orderings=plan.orderings, undoing=undoing)
 
         def leader() -> int | None:
             return run.testbed.network.leading_replica() if plan.habits.has_leader else None
@@ -146,11 +159,13 @@ class Replayer:
                     player.has_drifted and strain.usage.is_crowded
                 )
                 attempt = replace(player.judge(attempt, strain), was_starved=was_starved)
+                if asked and not real_time:
+                    attempt = _by_its_clean_rounds(attempt, strain)
                 records = run.testbed.recording.since(0)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 if is_short and attempt.outcome != "inconclusive":
                     fingerprinter = self.planner.fingerprinter
-                    history = history_of(records, player.casts, fingerprinter, plan.habits)
+                    history = history_of(*player.first_round, fingerprinter, plan.habits)
                     attempt = replace(attempt, history=history)
                 if attempt.outcome == "reproduced":
                     diagnosis = diagnose(Trace(header, records, run.summary()))

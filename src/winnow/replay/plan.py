@@ -9,6 +9,7 @@ from typing import Literal
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
+from winnow.replay.attempt import Subsequence
 from winnow.replay.graph import END, Edge
 from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import ControllerProfile
@@ -47,6 +48,17 @@ class ReplayPlan(Struct, frozen=True):
     # violations of other bugs, since the one that is sought may yet come.
     is_neighbour: bool = False
     seeds: tuple[Seed, ...] = ()  # those that are not drawn afresh
+    variant: int = 0  # of the first round. The cues are those of variant 0
+    repeat: int = 1
+
+    @property
+    def orderings(self) -> int:
+        """How much it has beyond recorded inputs: its edges, its extra inputs and their waits."""
+        extras = [cue.line for cue in self.cues if cue.is_extra]
+        return len(self.edges) + sum(
+            (line.do != "settle") + bool(line.wait_s) + bool(line.after) + len(line.orderings)
+            for line in extras
+        )
 
 
 def stored_plan(trace: Trace) -> ReplayPlan | None:
@@ -64,14 +76,15 @@ def stored_plan(trace: Trace) -> ReplayPlan | None:
     return stretched(plan, trace.summary.speed) if is_old else plan
 
 
-def whole_inputs(trace: Trace) -> tuple[int, ...]:
-    """The numbers of the inputs that a replay of the whole trace puts in.
+def whole_of(trace: Trace) -> Subsequence:
+    """The inputs that a replay of the whole trace puts in, and for how many rounds.
 
     For a replay's log they are taken from its plan, since the run may have ended before the last.
     """
     plan = stored_plan(trace)
     steps = plan.cues if plan else (each for each in trace.records if isinstance(each, Input))
-    return tuple(each.number for each in steps if each.number is not None)
+    whole = Subsequence(tuple(each.number for each in steps if each.number is not None))
+    return replace(whole, variant=plan.variant, repeat=plan.repeat) if plan else whole
 
 
 def as_played(plan: ReplayPlan) -> ReplayPlan:

@@ -1,6 +1,8 @@
 """Plays the plan of one replay on a running controller, and judges whether the bug came back."""
 
+from collections.abc import Sequence
 from contextlib import AbstractContextManager
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -14,9 +16,11 @@ from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
 from winnow.testbed.settling.settle import is_violated
 from winnow.testbed.settling.strain import Strain
+from winnow.trace.events import Caught, Input, Record
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.rounds import can_repeat, number_in_earlier_round
 from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
@@ -29,6 +33,9 @@ _UNFIT_JUDGE = (
     "the new target file may be what hides it"
 )
 
+# For each input, the live replica that stood for each recorded one as it went in.
+Casts = dict[int, tuple[int, ...]]
+
 
 class ReplayPlayer(Player):
     def __init__(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> None:
@@ -36,7 +43,7 @@ class ReplayPlayer(Player):
         self._roles = roles
         self._plan = plan
         self.keeps_records = False  # in memory, for a history
-        self.casts: dict[int, tuple[int, ...]] = {}  # as each input went in
+        self.casts: Casts = {}
         self.started_real_s = self.last_input_real_s = 0.0
         self._began_to_wait_s = self._last_input_s = 0.0
         self._disturbed_s: float | None = None
@@ -45,6 +52,13 @@ class ReplayPlayer(Player):
         self._passed: list[Violation] = []  # other violations, past which the run carried on
         self._is_played_out = False
         self._most_delivered = 0
+        self._rounds_began_at = [0]  # among the records
+        self._first_round: tuple[list[Record], Casts] | None = None
+
+    @property
+    def first_round(self) -> tuple[list[Record], Casts]:
+        """The records up to the end of the first round, and who stood for whom in it."""
+        return self._first_round or (self._testbed.recording.since(0), dict(self.casts))
 
     @property
     def has_drifted(self) -> bool:
@@ -62,6 +76,7 @@ class ReplayPlayer(Player):
         """
         run = self._run
         run.sought = self._plan.violation
+        self._roles.begin_round(self._plan.variant)
         self._gate.start(self._plan.cues[0].line)
         run.start()
         self._note_delivery()
@@ -69,12 +84,44 @@ class ReplayPlayer(Player):
         self._last_master = self._testbed.network.leading_replica()
         if not run.is_over:
             with meanwhile:
-                self.play(self._plan.cues)
+                self.play_rounds(self._plan.cues, self._plan.repeat, self._plan.variant)
+        if self.rounds > 1 and self.keeps_records:
+            self._renumber_earlier_rounds()
         if self._passed and not run.is_over:
             # It was no clean run. A break of the sought invariant says the most about the bug.
             sought = run.sought and run.sought.invariant
             run.end_with(min(self._passed, key=lambda each: each.invariant != sought))
             self._is_played_out = all(each.invariant not in AT_ONCE for each in self._passed)
+
+    def _may_go_on(self) -> bool:
+        return super()._may_go_on() and not self._drift and can_repeat(self._went_in.values())
+
+    def _undo_round(self) -> None:
+        self._first_round = self.first_round
+        super()._undo_round()
+
+    @property
+    def _next_number(self) -> int:
+        last_recorded = self._plan.violation.after_input if self._plan.violation else None
+        return max(super()._next_number, (last_recorded or 0) + 1)
+
+    def _for_next_round(self, cues: Sequence[Cue]) -> Sequence[Cue]:
+        """Leaves the inputs their numbers, so that a violation names them as the recording does."""
+        self._rounds_began_at.append(self._testbed.recording.next_position)
+        return cues
+
+    def _renumber_earlier_rounds(self) -> None:
+        recording, starts = self._testbed.recording, self._rounds_began_at
+        if not any(type(each) is Input for each in recording.since(starts[-1])):
+            starts = starts[:-1]  # the violation names inputs of the round before
+        for past, (start, end) in enumerate(pairwise(starts), start=1):
+            for position, record in enumerate(recording.since(start)[: end - start], start):
+                if type(record) is Input:
+                    number = number_in_earlier_round(record.number, past)
+                    recording.rewrite(position, replace(record, number=number))
+                elif type(record) is Caught:
+                    number = number_in_earlier_round(record.input_number, past)
+                    recording.rewrite(position, replace(record, input_number=number))
 
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
@@ -168,6 +215,7 @@ class ReplayPlayer(Player):
             was_checked = self._run.was_checked_after(recorded.invariant, recorded.after_input)
             idle += () if was_checked else (recorded.invariant,)
         attempt = replace(attempt, violation=seen, tally=tally, idle_invariants=idle)
+        attempt = replace(attempt, rounds=max(self.rounds, 1))
         is_unprovoked = seen is not None and seen.after_input is None
         if doubt := self._run.doubt(was_odd=bool(self._drift) or is_unprovoked):
             attempt = replace(attempt, violation=None, doubted_violation=seen)
@@ -194,13 +242,15 @@ class ReplayPlayer(Player):
 
     def _tally(self) -> Tally:
         gate = self._gate
-        tally = Tally(len(gate.matched), len(gate.lapsed), len(gate.catches))
+        # What happened in several rounds counts once.
+        catches = list(dict.fromkeys(gate.catches))
+        tally = Tally(len(set(gate.matched)), len(set(gate.lapsed)), len(catches))
         if not self._testbed.options.watches_out_grace:  # it is one of a search's many replays
             return tally
-        met = sorted(gate.met, key=lambda key: (key.line, str(key.place)))[:MAX_LISTED_EDGES]
+        met = sorted({*gate.met}, key=lambda key: (key.line, str(key.place)))[:MAX_LISTED_EDGES]
         return replace(
             tally,
-            traps_sprung=tuple(gate.catches[:MAX_LISTED_EDGES]),
+            traps_sprung=tuple(catches[:MAX_LISTED_EDGES]),
             orderings_met=tuple(f"{line}.{place}" for line, place in met),
             delivered=self._most_delivered,
             failed_inputs=tuple(self._run.summary().failed_inputs[:MAX_LISTED_EDGES]),

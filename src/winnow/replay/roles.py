@@ -3,12 +3,14 @@
 The first election is left to chance. If replica 0 was master in the recording and replica 2 is now,
 a fault that was aimed at 0 hits 2. A replica that an input has touched keeps its part if it can, so
 that a recovery reaches the replica that failed. The others take theirs in the order of their
-numbers. If the controller has no single master, each replica stands for itself.
+numbers. If the controller has no single master, each replica stands for itself. A variant of the
+replay rotates those that no role decides.
 
 A store beside the controllers holds elections of its own. If a state pattern says who has won, the
 faults of that store follow its leader in the same way, whoever is master of the switches.
 """
 
+from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
@@ -50,8 +52,9 @@ def with_roles(cues: Iterable[Cue], target: Target) -> Iterator[Cue]:
 class _Cast:
     """One mapping from the replicas of the recording to those of the replay."""
 
-    def __init__(self, replicas: int) -> None:
-        self.live = list(range(replicas))  # by recorded number
+    def __init__(self, replicas: int, rotation: int) -> None:
+        self.live = _rotated(range(replicas), rotation)  # by recorded number
+        self._rotation = rotation
         self._touched: list[int] = []  # recorded numbers, the latest last
 
     def number_of(self, name: ReplicaName) -> int:
@@ -81,8 +84,14 @@ class _Cast:
             if each not in cast and self.live[each] not in cast.values():
                 cast[each] = self.live[each]
         numbers = range(len(self.live))
-        free = iter(sorted(set(numbers) - set(cast.values())))
+        free = iter(_rotated(set(numbers) - set(cast.values()), self._rotation))
         self.live = [cast[each] if each in cast else next(free) for each in numbers]
+
+
+def _rotated(numbers: Iterable[int], places: int) -> list[int]:
+    turned = deque(sorted(numbers))
+    turned.rotate(-places)
+    return list(turned)
 
 
 class Roles:
@@ -94,9 +103,16 @@ class Roles:
     ) -> None:
         self._live_master = live_master
         self._live_leaders = live_leaders
-        self._controllers, self._stores = _Cast(replicas), _Cast(replicas)
+        self._replicas = replicas
+        self.begin_round(0)
+
+    def begin_round(self, rotation: int) -> None:
+        self._controllers = _Cast(self._replicas, rotation)
+        self._stores = _Cast(self._replicas, rotation)
         self._failures: dict[Hashable, Line] = {}  # in force, by recorded subject, as they went in
-        self.number_of = self._controllers.number_of
+
+    def number_of(self, name: ReplicaName) -> int:
+        return self._controllers.number_of(name)
 
     @property
     def cast(self) -> tuple[int, ...]:

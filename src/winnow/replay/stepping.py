@@ -95,9 +95,11 @@ class _SteppingPlayer(ReplayPlayer):
 
     def _wait_for(self, cue: Cue) -> None:
         index = self._gate.next_line
+        if index not in self._stops or cue.number != self._stops[index][0].number:
+            super()._wait_for(cue)  # it goes in with the input before it, or it undoes a round
+            return
         begins_burst = not index or self._plan.cues[index - 1].number is None
-        is_wanted = self._stride == "input" or (self._stride == "burst" and begins_burst)
-        if is_wanted and index in self._stops:
+        if self._stride == "input" or (self._stride == "burst" and begins_burst):
             self._stop(Stop(self._run, self._stops[index]))
         super()._wait_for(cue)
 

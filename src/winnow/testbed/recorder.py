@@ -79,7 +79,12 @@ def _record(
         if run.testbed.clock.has_misled and may_begin_anew:
             raise SkippedTooSoonError
         if not run.is_over:
-            Player(run, gate, names).play(_cues(lines(run.testbed) if callable(lines) else lines))
+            player, opening = Player(run, gate, names), header.opening or SETTLE
+            cues = _cues(lines(run.testbed) if callable(lines) else lines)
+            if opening.repeat or opening.variant:
+                player.play_rounds(list(cues), opening.repeat or 1, opening.variant)
+            else:
+                player.play(cues)
         # A fuzzer that has begun has learned from the run, and cannot start again.
         if run.testbed.clock.has_misled and may_begin_anew and isinstance(lines, list):
             raise SkippedTooSoonError

@@ -22,9 +22,9 @@ from winnow.minimize.certificate import (
     audit_result,
     verified,
 )
-from winnow.replay.attempt import ATTEMPT, Subsequence
+from winnow.replay.attempt import ATTEMPT
 from winnow.replay.driver import Replayer
-from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
+from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, parse_cover, parse_trace
@@ -42,7 +42,7 @@ def check_log(
     assert audit.replayed is not None
     subsequence, attempt = audit.replayed
     if audit.is_whole:
-        subsequence, plan = Subsequence(whole_inputs(original)), replayer.whole_plan()
+        subsequence, plan = whole_of(original), replayer.whole_plan()
     else:
         plan = replayer.planner.plan(subsequence)
     cover = Cover(original.header, original.summary, original.attachments)
@@ -55,7 +55,7 @@ def check_log(
         "is of another topology": log.header.topology != replayer.planner.topology_of(subsequence),
         "has attachments of its own": not log.attachments.keys() <= {ATTEMPT, PLAN, OUTPUT},
         "miscounts its inputs": log.summary.inputs != inputs,
-        "miscounts its orderings": attempt.orderings != len(plan.edges),
+        "miscounts its orderings": attempt.orderings != plan.orderings,
         "ran on another clock": log.summary.speed != 1 or (audit.real_time and has_skipped),
     }
     for flaw, is_there in flaws.items():

@@ -12,11 +12,11 @@ from collections.abc import Callable, Container, Iterable, Iterator
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Subsequence
-from winnow.replay.derive import cuts, races, timers
+from winnow.replay.derive import cuts, own_words, races, timers
 from winnow.replay.derive.pruning import Window, windows_of
 from winnow.replay.derive.reading import BurstReader, switches_named_by
-from winnow.replay.derive.writing import cues_of, with_edges
-from winnow.replay.graph import END, Edge
+from winnow.replay.derive.writing import cues_of, with_edges, with_extras, without_settles_before
+from winnow.replay.graph import END, START, Edge
 from winnow.replay.history import Burst, Habits
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.plan import ReplayPlan
@@ -64,6 +64,7 @@ class Planner:
                     self._burst_of[mark.number] = index
                     self.lines[mark.number] = mark.record.line
         self.numbers = tuple(self.lines)
+        self._first_free_number = max(self.numbers, default=-1) + 1
 
     def topology_of(self, subsequence: Subsequence) -> Topology:
         return subsequence.opening.network_of(self._trace.header.topology)
@@ -83,16 +84,21 @@ class Planner:
             if number in self.lines and fits(rewrites.get(number, self.lines[number]))
         ]
         bursts = [self._burst(index) for index in sorted({self._burst_of[each] for each in kept})]
-        edges = list(
-            self._derive(bursts, kept) if subsequence.orderings is None else subsequence.orderings
-        )
-        edges += subsequence.added
+        edges = [*self._orderings(subsequence, bursts, kept), *subsequence.added]
         edges += _gap_edges(subsequence, kept)
         edges = [edge for edge in edges if _can_happen(edge, switches)]
-        cues = cues_of(bursts, set(kept), rewrites, switches)
+        cues = cues_of(bursts, set(kept), rewrites, switches, subsequence.style != "recorded")
+        if subsequence.style == "tight":
+            waits = own_words.in_place_of_settles(bursts, set(kept), study.habits)
+            cues = without_settles_before({edge.line for edge in waits}, cues)
+        if any(each.beside in (START, *kept[:1]) for each in subsequence.extras):
+            # Only a scenario's first line can say who wins the first election.
+            edges = [edge for edge in edges if edge.line != START]
+        cues, placed = with_edges(cues, edges, self._burst_of)
+        if subsequence.extras:
+            cues, placed = with_extras(cues, placed, subsequence.extras, self._first_free_number)
         if not study.has_local_stores:
             cues = list(with_roles(cues, self._trace.header.target))
-        cues, placed = with_edges(cues, edges, self._burst_of)
         return ReplayPlan(
             tuple(cues),
             tuple(placed),
@@ -101,7 +107,40 @@ class Planner:
             study.profile,
             study.has_steady_master,
             seeds=self._trace.header.seeds if subsequence.seeds is None else subsequence.seeds,
+            variant=subsequence.variant,
+            repeat=subsequence.repeat,
         )
+
+    def _orderings(
+        self, subsequence: Subsequence, bursts: list[Burst], kept: list[int]
+    ) -> Iterable[Edge]:
+        if subsequence.orderings is not None:
+            return subsequence.orderings
+        if subsequence.style == "recorded":
+            return self._derive(bursts, kept)
+        # An added aim takes the place of its line's aim and wait, and an added wait of its wait.
+        overruled = {
+            (rule, each.line, each.is_at_settle)
+            for each in subsequence.added
+            if each.rule in ("aim", "wait")
+            for rule in (each.rule, "wait")
+        }
+        edges = self._in_own_words(bursts, kept, is_tight=subsequence.style == "tight")
+        return (it for it in edges if (it.rule, it.line, it.is_at_settle) not in overruled)
+
+    def _in_own_words(self, bursts: list[Burst], kept: list[int], is_tight: bool) -> list[Edge]:
+        habits, is_kept = self._study.habits, set(kept)
+        edges = [
+            edge
+            for burst in bursts
+            for edge in own_words.in_a_burst(burst, is_kept, self.lines, habits, is_tight)
+            # The fuzzer's first wait counted from an input that is gone.
+            if habits.is_scripted or replace(edge, seconds=0.0) != Edge("wait", kept[0])
+        ]
+        if is_tight:
+            return [*edges, *own_words.in_place_of_settles(bursts, is_kept, habits)]
+        edges += own_words.between_bursts(bursts, is_kept, habits)
+        return [*edges, *timers.ending(self._study.onset, kept, habits)]
 
     def _derive(self, bursts: list[Burst], kept: list[int]) -> Iterator[Edge]:
         study, is_kept = self._study, set(kept)

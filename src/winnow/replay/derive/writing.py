@@ -14,9 +14,11 @@ If an edge counts events from an input that is gone, it counts from the kept one
 
 from bisect import bisect_right
 from collections.abc import Container, Iterable, Mapping
+from itertools import count, pairwise
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from winnow.replay.attempt import Extra
 from winnow.replay.graph import END, START, Edge
 from winnow.replay.history import Burst
 from winnow.replay.plan import PlacedEdge
@@ -29,14 +31,20 @@ def cues_of(
     kept: Container[int],
     rewrites: Mapping[int, Line],
     switches: Iterable[int],
+    is_as_written: bool,
 ) -> list[Cue]:
+    """Lists the kept inputs, with a settle after each burst.
+
+    A `drop` or a `hold` is made to catch just what it caught in the recording, unless it is to be
+    played as it was written.
+    """
     cues = []
     for burst in bursts:
         for step in burst:
             if step.number is None or step.number not in kept:
                 continue
             line = rewrites.get(step.number, step.line)
-            is_as_recorded = line.selector == step.line.selector
+            is_as_recorded = line.selector == step.line.selector and not is_as_written
             if step.victim and is_as_recorded and step.victim.switch in (None, *switches):
                 line = replace(line, selector=step.victim)
             is_armed = step.had_effect or step.number in rewrites or line.selector is None
@@ -45,13 +53,47 @@ def cues_of(
                     line,
                     step.number,
                     master=step.master,
-                    is_armed=is_armed,
+                    is_armed=is_armed or is_as_written,
                     leaders=dict(step.leaders),
                 )
             )
         settle = replace(SETTLE, id=burst[-1].line.id, quiet_s=burst[-1].line.quiet_s)
         cues.append(Cue(settle, master=burst[-1].master))
     return [*cues, Cue(SETTLE, is_last=True)]
+
+
+def without_settles_before(numbers: Container[int | None], cues: list[Cue]) -> list[Cue]:
+    staying = [cue for cue, following in pairwise(cues) if following.number not in numbers]
+    return [*staying, cues[-1]]
+
+
+def with_extras(
+    cues: list[Cue], placed: list[PlacedEdge], extras: Iterable[Extra], first_number: int
+) -> tuple[list[Cue], list[PlacedEdge]]:
+    """Adds the lines that the recording does not have, and numbers the inputs among them."""
+    last = len(cues) - 1
+    index_of = {cue.number: at for at, cue in enumerate(cues)} | {START: 0, END: last}
+    # Each cue is sorted by the index of its neighbour, and then by the side that it is on.
+    rows, numbers = [(at, 0, cue) for at, cue in enumerate(cues)], count(first_number)
+    for beside, line, is_after in map(astuple, extras):
+        if (at := index_of.get(beside)) is not None:
+            number = None if line.do == "settle" else next(numbers)
+            near = cues[max(at - 2, 0) if at == last else at]
+            cue = Cue(line, number, master=near.master, leaders=near.leaders, is_extra=True)
+            rows.append((at, 1 if is_after and beside >= 0 else -1, cue))
+    rows.sort(key=lambda row: row[:2])
+    moved = {-1: -1} | {at: index for index, (at, side, _) in enumerate(rows) if not side}
+
+    def counting_from_the_same_lines(at: int, cue: Cue) -> Cue:
+        orderings = (
+            replace(each, since=moved[at] - moved[at - each.since]) for each in cue.line.orderings
+        )
+        return replace(cue, line=replace(cue.line, orderings=tuple(orderings)))
+
+    return (
+        [cue if side else counting_from_the_same_lines(at, cue) for at, side, cue in rows],
+        [replace(each, cue=moved[each.cue]) for each in placed],
+    )
 
 
 def with_edges(

@@ -188,6 +188,16 @@ class Gate:
                 renamed = renamed_ordering(ordering, self._number_of)
                 self._elections.begin(OrderingKey(0, place), renamed, 0.0)
 
+    def begin_round(self) -> None:
+        """Counts the scenario's lines from 0 again, and ends the rules on timers. Call it only
+        after a settle.
+        """
+        self.next_line = self._loaded = 0
+        self._after_position = self._next_position
+        self._log.forget_before(self._next_position)
+        self._starts.clear()
+        self._elections.open.clear()
+
     def load(self, lines: Iterable[Line], now_s: float) -> None:
         """Takes all the steps of the scenario up to the next wait for a quiet network.
 

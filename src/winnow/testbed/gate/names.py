@@ -21,8 +21,12 @@ class ScenarioNames:
     testbed: Testbed  # set once the run is open
 
     def __init__(self) -> None:
-        self._aliases: dict[str, int] = {}
         self._last_master = 0
+        self.begin_round(0)
+
+    def begin_round(self, rotation: int) -> None:
+        self._rotation = rotation
+        self._aliases: dict[str, int] = {}
         self._peers: dict[Hashable, list[ReplicaName]] = {}  # of the faults in force on one pair
 
     def naming_for(self, cue: Cue) -> Renaming:
@@ -57,7 +61,8 @@ class ScenarioNames:
 
     def number_of(self, name: ReplicaName) -> int:
         if isinstance(name, int):
-            return name
+            replicas = len(self.testbed.replicas)
+            return (name + self._rotation) % replicas if name < replicas else name
         if name in self._aliases:
             return self._aliases[name]
         role, place = self._role_of(name) or (None, _HOLDER)

@@ -4,7 +4,8 @@ It applies each input as soon as the gate, which enforces the scenario's order o
 the input is due.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import count
 from typing import Protocol
 
 from msgspec import Struct
@@ -12,9 +13,14 @@ from msgspec.structs import replace
 
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.run import Run
-from winnow.trace.scenarios.lines import Line, ReplicaName
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import SETTLE, Line, ReplicaName
+from winnow.trace.scenarios.rounds import VARIANTS, undoing_of, with_waits_of
 from winnow.trace.scenarios.selecting import Renaming
 from winnow.trace.words import describe_selector
+
+# Replicas may still be finding each other again when the network has long been quiet.
+_REST_IN_GRACES = 0.05
 
 
 class Cue(Struct, frozen=True, omit_defaults=True):
@@ -31,6 +37,7 @@ class Cue(Struct, frozen=True, omit_defaults=True):
     is_armed: bool = True  # False for a drop or a hold that caught nothing then
     leaders: dict[str, int] = {}  # who then held each of the target's own roles
     role: str | None = None  # the one that this input follows, in place of the master
+    is_extra: bool = False  # the recording does not have this line
 
     @property
     def leader(self) -> int | None:
@@ -46,6 +53,9 @@ class Cast(Protocol):
     """Says which replica of the running controller each name or recorded number stands for."""
 
     def number_of(self, name: ReplicaName) -> int: ...
+
+    def begin_round(self, rotation: int) -> None:
+        """Forgets what earlier lines have named, and moves each replica's number on by so many."""
 
     def naming_for(self, cue: Cue) -> Renaming:
         """Returns a function that turns the replicas named in this step into the running replicas'
@@ -72,6 +82,52 @@ class Player:
         self._gate = gate
         self._cast = cast
         self._burst_began_at = 0
+        self._went_in: dict[int, Line] = {}  # the round's inputs, with replicas given by number
+        self.rounds = 0  # how many have begun. A round begins by undoing the one before it
+
+    def play_rounds(self, cues: Sequence[Cue], repeat: int, first_variant: int | None) -> None:
+        """Plays a scenario up to `repeat` times, until an invariant is violated or a round cannot
+        be judged. With no `first_variant`, all rounds are alike.
+        """
+        for at in range(repeat):
+            self.rounds += 1
+            if at:
+                self._undo_round()
+                if self._run.is_over or self._run.obstacle:
+                    return
+                self._gate.begin_round()
+                cues = self._for_next_round(cues)
+            variant = 0 if first_variant is None else (first_variant + at) % VARIANTS
+            self._cast.begin_round(variant)
+            self._went_in = {}
+            self.play(replace(cue, line=with_waits_of(variant, cue.line)) for cue in cues)
+            if not self._may_go_on():
+                return
+
+    def _may_go_on(self) -> bool:
+        return not (self._run.is_over or self._run.obstacle)
+
+    def _undo_round(self) -> None:
+        """Ends the round's faults, moves its hosts back, and lets the controller come to rest."""
+        lines, check = list(self._went_in.values()), self._testbed.target.check
+        numbers, cues = count(self._next_number), []
+        for group in undoing_of(lines, self._run.header.topology):
+            cues += [*(Cue(line, next(numbers)) for line in group), Cue(SETTLE)]
+        was_upset = any(KINDS[line.do].upsets for line in lines)
+        if rest_s := max(check.warmup_s / 2, _REST_IN_GRACES * check.grace_s * was_upset):
+            cues.append(Cue(replace(SETTLE, wait_s=rest_s)))
+        self._gate.begin_round()
+        self._cast.begin_round(0)
+        self.play(cues)
+
+    @property
+    def _next_number(self) -> int:
+        return max(self._went_in, default=-1) + 1
+
+    def _for_next_round(self, cues: Sequence[Cue]) -> Sequence[Cue]:
+        """No two inputs of a trace may have the same number."""
+        numbers = count(self._next_number)
+        return [cue if cue.number is None else replace(cue, number=next(numbers)) for cue in cues]
 
     def play(self, cues: Iterable[Cue]) -> None:
         """Plays a scenario's steps until they end or an invariant is violated.
@@ -112,6 +168,7 @@ class Player:
         if cue.number is None:
             self._settle(cue, line)
         else:
+            self._went_in[cue.number] = line
             self._run.apply(cue.number, line)
         self._gate.went(self._testbed.poller.tick())
 

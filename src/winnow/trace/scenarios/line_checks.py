@@ -9,6 +9,7 @@ from collections.abc import Collection
 from winnow.trace.flaws import FlawError, check_choice, listing, suggestion
 from winnow.trace.scenarios.lines import (
     ALL_PROCESSES,
+    OPENING_FIELDS,
     Line,
     Ordering,
     ReplicaName,
@@ -90,9 +91,9 @@ class LineChecker:
         self._lines_in_burst = 0 if line.do == "settle" else self._lines_in_burst + 1
 
     def _check_opening(self, line: Line) -> None:
-        bare = Line("settle", only=line.only, starts=line.starts, seeds=line.seeds)
-        if not self.is_at_the_start or line != bare:
-            key = "only" if line.only else "starts" if line.starts else "seeds"
+        fields = {name: getattr(line, name) for name in OPENING_FIELDS}
+        if not self.is_at_the_start or line != Line("settle", **fields):
+            key = next(name for name, value in fields.items() if value not in ((), None))
             raise flaw(f'"{key}" is out of place', "give it a settle of its own, as the first line")
         hosts = self._topology.with_hosts_at(line.starts).hosts
         for each in line.starts:

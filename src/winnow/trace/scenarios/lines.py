@@ -126,6 +126,10 @@ class Ordering(Struct, frozen=True, omit_defaults=True):
         return bool(self.first and self.then) and not self.is_of_timers
 
 
+# A settle that has any of these is the first line of its scenario, and has no others.
+OPENING_FIELDS = ("only", "starts", "seeds", "repeat", "variant")
+
+
 class Line(Struct, frozen=True, omit_defaults=True):
     do: Action
     a: int | None = None
@@ -160,10 +164,13 @@ class Line(Struct, frozen=True, omit_defaults=True):
     # Of a settle: how long the controller must be idle before it ends. If None, Winnow waits for as
     # long as it has seen the controller pause in the middle of its work. "quiet" in a file.
     quiet_s: float | None = None
+    # Of the opening settle: the lines after it are played up to so many times (see rounds.py).
+    repeat: int | None = None
+    variant: int | None = None  # if given, that of the first round, and each round takes the next
 
     @property
     def is_opening(self) -> bool:
-        return bool(self.only or self.starts or self.seeds)
+        return any(getattr(self, name) not in ((), None) for name in OPENING_FIELDS)
 
     def network_of(self, topology: Topology) -> Topology:
         """The part of the topology that a scenario runs on, if this is the first line of its file.

@@ -12,7 +12,8 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, check_choice, convert, limited, listing, read_text
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.line_checks import LineChecker, flaw
-from winnow.trace.scenarios.lines import Line, Ordering, Selector
+from winnow.trace.scenarios.lines import OPENING_FIELDS, Line, Ordering, Selector
+from winnow.trace.scenarios.rounds import MOST_ROUNDS, VARIANTS
 from winnow.trace.targets.target import Seconds, Target
 from winnow.trace.topologies.topology import Topology
 
@@ -28,7 +29,7 @@ _KEY_OF_FIELD = {
     **{f"{key}_s": key for key in ("wait", "within", "delay", "quiet")},
 }
 _COMMON_FIELDS = ("alias", "id", "wait_s", "after", "within_s", "orderings")
-_SETTLE_FIELDS = ("only", "starts", "seeds", "quiet_s")
+_SETTLE_FIELDS = (*OPENING_FIELDS, "quiet_s")
 # A drop or a hold has the keys of its selector among its own. These three make no sense there.
 _SELECTOR_FIELDS = [
     name for name in Selector.__struct_fields__ if name not in ("state", "nth", "timers")
@@ -58,6 +59,8 @@ _WrittenSelector: Any = _as_in_a_file(
 _WrittenOrdering: Any = _as_in_a_file(
     Ordering, first=_WrittenSelector | None, then=_WrittenSelector | None, wait_s=Seconds
 )
+_ROUNDS = limited(f"is no number of rounds (give 1 to {MOST_ROUNDS})", ge=1, le=MOST_ROUNDS)
+_VARIANT = limited(f"is no variant (give 0 to {VARIANTS - 1})", ge=0, lt=VARIANTS)
 _WrittenLine = _as_in_a_file(
     Line,
     after=_WrittenSelector | None,
@@ -65,6 +68,8 @@ _WrittenLine = _as_in_a_file(
     id=str | int | None,
     arguments=dict[str, str | int] | None,
     quiet_s=Annotated[float, limited("is not above 0 and within an hour", gt=0, le=3600)] | None,
+    repeat=Annotated[int, _ROUNDS] | None,
+    variant=Annotated[int, _VARIANT] | None,
 )
 
 
