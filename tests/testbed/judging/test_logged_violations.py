@@ -14,10 +14,11 @@ from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.judging.log_watch import LogWatch
 from winnow.testbed.processes.log_files import LineReader
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import StateChange
 from winnow.trace.file import read_trace
 from winnow.trace.sameness import same_violation
 from winnow.trace.targets.build import build_of
-from winnow.trace.targets.target import Check, Target
+from winnow.trace.targets.target import Check, StatePattern, Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.violation import Violation
 
@@ -128,10 +129,40 @@ def test_never_has_judged_nothing_if_a_log_was_never_made(tmp_path: Path, is_mad
     assert any("{state_dir}/log" in each for each in summary.warnings) != is_made
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_forbidden_line_that_is_never_flushed_is_a_violation(tmp_path: Path) -> None:
     target = bridge(never=("^ERROR",), BUG="complains", PYTHONUNBUFFERED="")
     assert run(tmp_path, target, CHANGE).violation
+
+
+def printing(target: Target, text: str) -> Target:
+    """Makes the controller print a Python expression as it starts, and flush nothing."""
+    python, script, *words = target.command
+    code = f"import runpy, sys; print({text}); runpy.run_path('{script}', run_name='__main__')"
+    return replace(target, command=(python, "-c", code, *words))
+
+
+def test_an_exception_that_is_never_flushed_is_a_violation(tmp_path: Path) -> None:
+    target = printing(bridge(PYTHONUNBUFFERED=""), repr(died("java-thread")))
+    violation = run(tmp_path, target, CHANGE).violation
+    assert violation and violation.invariant == "exception"
+
+
+@pytest.mark.parametrize(
+    ("never", "text"),
+    [
+        ((), "'INFO leader 1' if sys.stdout.isatty() else 'leader=1'"),
+        (("^ERROR",), "'INFO leader 1' if sys.stderr.isatty() else 'leader=1', file=sys.stderr"),
+        (("^ERROR",), r"'\33[1mleader\33[0m=\33[33m1\33[0m' if sys.stdout.isatty() else ''"),
+    ],
+    ids=["format", "stderr", "colours"],
+)
+def test_a_state_is_seen_though_its_program_would_print_it_otherwise_to_a_terminal(
+    tmp_path: Path, never: tuple[str, ...], text: str
+) -> None:
+    states = (StatePattern("leader", r"^leader=(?P<who>\S+)$"),)
+    run(tmp_path, replace(printing(bridge(never=never), text), states=states), CHANGE)
+    records = read_trace(tmp_path / "run.trace").records
+    assert [each.groups for each in records if isinstance(each, StateChange)] == [(("who", "1"),)]
 
 
 @pytest.mark.parametrize("redirect", ["", ">> {state_dir}/log"], ids=["output", "file"])

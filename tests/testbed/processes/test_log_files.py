@@ -83,6 +83,24 @@ def test_a_line_that_replaces_old_text_far_into_a_log_is_seen(tmp_path: Path) ->
     assert lines == "".join(pieces).splitlines()
 
 
+@pytest.mark.parametrize(("appended", "looks"), [("", 1), ("more\n", 30), ("more\n", 0)])
+def test_a_change_far_into_a_log_is_seen_though_its_writer_closes_the_file_at_once(
+    tmp_path: Path, appended: str, looks: int
+) -> None:
+    filler, lines = "loading\n" * 20_000, list[str]()
+    (path := tmp_path / "log").write_text(f"{filler}fine!\n{filler}")
+    os.utime(path, (1, 1))
+    with closing(LogFile(path, lines.append)) as log:
+        log.pass_over()
+        with path.open("r+") as stream:
+            stream.write(f"{filler}ERROR\n{filler}{appended}")
+        for _ in range(looks or 1):
+            log.read(is_last=not looks)
+        assert sorted(lines) == ["ERROR", *appended.split()]
+        log.read(is_last=True)
+        assert lines.count("ERROR") == 1
+
+
 def test_old_lines_do_not_count_again_if_a_log_is_touched_read_or_skipped(tmp_path: Path) -> None:
     (path := tmp_path / "log").write_text("ready\n")
     lines = list[str]()

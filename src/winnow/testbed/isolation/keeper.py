@@ -58,7 +58,7 @@ def _make_sockets(network: int, family: int, kind: int, protocol: int, count: in
     return [_socket.socket(family, kind, protocol).detach() for _ in range(count)]
 
 
-def _fork_reaper(command: list[str], env: dict[str, str], lifeline: int, output: int) -> int:
+def _fork_reaper(command: list[str], env: dict[str, str], *streams: int) -> int:
     """To fork costs a tenth of what a new Python does. The child is given to Winnow, which then
     waits for it and counts its CPU time as if it had started it.
     """
@@ -69,7 +69,7 @@ def _fork_reaper(command: list[str], env: dict[str, str], lifeline: int, output:
         return child
     try:
         os.setsid()
-        for number, descriptor in enumerate((lifeline, output, output)):
+        for number, descriptor in enumerate(streams):
             os.dup2(descriptor, number)
         for name in os.listdir("/proc/self/fd"):  # noqa: PTH208
             os.closerange(max(int(name), 3), int(name) + 1)
@@ -93,7 +93,7 @@ def _serve(winnow: _socket.socket) -> None:
     )
     by_name = {each.__name__[1:]: each for each in services}
     while True:
-        request, sent, _, _ = winnow.recvmsg(LONGEST_MESSAGE_BYTES, _socket.CMSG_SPACE(8))
+        request, sent, _, _ = winnow.recvmsg(LONGEST_MESSAGE_BYTES, _socket.CMSG_SPACE(12))
         if not request:
             return
         given = [each for _, _, rights in sent for each in memoryview(rights).cast("i")]

@@ -147,11 +147,11 @@ class Namespaces:
         return Entrance(words, self if network else None)
 
     def fork_reaper(
-        self, command: Sequence[str], env: Mapping[str, str], lifeline: int, output: int
+        self, command: Sequence[str], env: Mapping[str, str], *streams: int
     ) -> ForkedReaper | None:
         """Returns None if the keeper cannot, as when the command is too long for one message."""
         try:
-            pid, _ = self._ask("fork_reaper", list(command), dict(env), lent=(lifeline, output))
+            pid, _ = self._ask("fork_reaper", list(command), dict(env), lent=streams)
         except OSError:
             return None
         self._reapers = [each for each in self._reapers if not each.has_ended]

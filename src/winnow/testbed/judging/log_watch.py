@@ -1,17 +1,16 @@
 """Judges what the controller logs, for the invariants `exception` and `never`. No I/O."""
 
-import re
 from collections import defaultdict
 from dataclasses import dataclass
 
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.judging.uncaught import MOST_LINES, DeathReader, read_uncaught
 from winnow.testbed.processes.log_files import CutLine, LinePattern
+from winnow.testbed.processes.output import without_colours
 from winnow.trace.crashes import SHORTENED_LINE, masked
 from winnow.trace.targets.target import NEVER, Target
 from winnow.trace.violation import Violation, Witness
 
-_COLOUR = re.compile(r"\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)")  # or another order to a terminal
 _LONGEST_QUOTE = 300
 
 
@@ -36,7 +35,7 @@ class LogWatch:
         return self._sighting is not None
 
     def saw(self, process: ProcessId, line: str) -> None:
-        sighting, plain = self._sighting, _COLOUR.sub("", line)
+        sighting, plain = self._sighting, without_colours(line[:])
         if sighting and sighting.invariant == "exception":
             if sighting.process == process and len(sighting.lines) < MOST_LINES:
                 sighting.lines.append(plain)
@@ -54,7 +53,7 @@ class LogWatch:
 
     def _is_forbidden(self, line: str) -> bool:
         whole = line.whole if isinstance(line, CutLine) else line
-        return any(each.is_in(_COLOUR.sub("", whole or line)) for each in self._forbidden)
+        return any(each.is_in(without_colours(whole or line[:])) for each in self._forbidden)
 
     def may_have_missed(self, line: str) -> bool:
         """Whether this line was too long to be searched for a forbidden pattern."""

@@ -67,9 +67,8 @@ class Referee:
         """Call it as a run ends, for the lines that are still waiting for their newline."""
         watch = self._deployment.log_watch
         for member in self._deployment.supervisor.members:
-            for source in (member.process, *member.logs) if member.is_running else ():
-                if source and source.last_words:
-                    watch.saw(member.id, source.last_words.rstrip("\r"))
+            for line in member.last_words() if member.is_running else ():
+                watch.saw(member.id, line.rstrip("\r"))
         if watch.has_seen_any:
             self.judge_log()
 

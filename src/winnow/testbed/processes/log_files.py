@@ -12,6 +12,7 @@ from typing import Any, BinaryIO
 import re2  # type: ignore[import-untyped]
 import regex  # type: ignore[import-untyped]
 
+from winnow.testbed.processes.log_copy import LogCopy
 from winnow.testbed.processes.log_writers import RewriteWatch
 
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
@@ -19,7 +20,6 @@ _MAX_LINE_BYTES = 64 << 10
 _MAX_KEPT_BYTES = 1 << 20  # of a longer line, to tell whether a state may have been in its end
 _READ_BYTES = 1 << 20
 _BLOCK_BYTES = 4096  # a program's output buffer is a multiple of this
-_HEAD_BYTES = 64 << 10  # how much of a log file is watched for being overwritten
 _LONGEST_SHORT_LINE = 1000  # on which even a pattern that begins with ".*" takes a millisecond
 _LONGEST_SEARCH_S = 0.5
 _READ_OTHERWISE_BY_RE2 = re.compile(r"\{,|\[:")
@@ -149,15 +149,18 @@ class LogFile:
         self._lines = LineReader(on_line)
         self._stream: BinaryIO | None = None
         self._tripwire: _Tripwire | None = None
-        self._head = b""  # the start of what has been read
+        self._copy = LogCopy()
+        self._modified_ns = 0
         self._rewriting = RewriteWatch()
         self.has_existed = False
 
-    def read(self) -> None:
+    def read(self, is_last: bool = False) -> None:
+        """Hands on the new lines. With `is_last`, none is left for a later look to find."""
         # What was written just before a rotation is still in the old file.
-        self._drain()
+        self._drain(is_last)
         with suppress(OSError):
             if self._is_another_file(self._path.stat()) and self._path.is_file():
+                self._drain(is_last=True)
                 self.close()
                 self._stream = self._path.open("rb", buffering=0)
                 self.has_existed = True
@@ -182,8 +185,7 @@ class LogFile:
         on_line, self._on_line = self._on_line, lambda _line: None
         self._lines = LineReader(self._on_line)
         self.read()
-        if self._stream:
-            self._stream.seek(0, os.SEEK_END)
+        self._drain(is_last=True)
         self._on_line, self._lines = on_line, LineReader(on_line)
 
     def end_line(self) -> None:
@@ -196,41 +198,48 @@ class LogFile:
             return True
         return not os.path.samestat(named, os.fstat(self._stream.fileno()))
 
-    def _drain(self) -> None:
+    def _drain(self, is_last: bool = False) -> None:
         if self._stream is None:
             return
         if self._tripwire is None and os.fstat(self._stream.fileno()).st_size:
             with suppress(OSError, ValueError):  # if it cannot be mapped, its size must do
                 self._tripwire = _Tripwire(self._stream)
-        data = self._stream.read(_READ_BYTES)
-        head = os.pread(self._stream.fileno(), len(self._head), 0)
-        if len(head) < len(self._head) or (self._tripwire and self._tripwire.is_tripped()):
+        file, copy = self._stream.fileno(), self._copy
+        unread_bytes = os.fstat(file).st_size - copy.size_bytes if is_last else 0
+        data = self._stream.read(max(_READ_BYTES, unread_bytes))
+        has_changed, status = copy.differs_at_an_end(file), os.fstat(file)
+        has_not_grown = status.st_mtime_ns != self._modified_ns and not data
+        self._modified_ns = status.st_mtime_ns
+        span, changed = self._rewriting.look(status, copy.size_bytes, has_changed), {}
+        if not span and (has_changed or has_not_grown or is_last or copy.is_due):
+            changed = copy.changed_lines(file)
+        if changed:  # their writer may have come only just now, and its offset tells more
+            span = self._rewriting.look(os.fstat(file), copy.size_bytes, has_changed)
+        is_shorter = os.fstat(file).st_size < copy.size_bytes
+        if is_shorter or (self._tripwire and self._tripwire.is_tripped()):
             self.close()  # it is read from its start when it has been opened again
             return
-        status, old_bytes = os.fstat(self._stream.fileno()), self._stream.tell() - len(data)
-        if span := self._rewriting.look(status, old_bytes, has_changed=head != self._head):
+        if span:
             if span.start == 0:
                 self._lines.unfinished = b""
-            self._lines.feed(os.pread(self._stream.fileno(), len(span), span.start))
-            head = os.pread(self._stream.fileno(), len(head), 0)
-        elif head != self._head:
-            self._feed_changed_lines(head)
-        self._head = head + data[: _HEAD_BYTES - len(head)]
+            copy.write(span.start, again := os.pread(file, len(span), span.start))
+            self._lines.feed(again)
+        else:
+            self._feed_changed_lines(changed)
         if data:
+            copy.write(copy.size_bytes, data)
             self._lines.feed(data)
 
-    def _feed_changed_lines(self, head: bytes) -> None:
+    def _feed_changed_lines(self, changed: dict[int, bytes]) -> None:
         """Hands on the lines that a writer which is gone has written over old ones. The others may
         be left over from before, and must not count again.
         """
-        *lines, unfinished = head.split(b"\n")
-        changed, offset = LineReader(self._on_line), 0
-        for line in lines:
-            if not self._head.startswith(line + b"\n", offset):
-                changed.feed(line + b"\n")
-            offset += len(line) + 1
-        if len(head) < _HEAD_BYTES:
-            self._lines.unfinished = unfinished
+        reader = LineReader(self._on_line)
+        for offset, line in changed.items():
+            self._copy.write(offset, line)
+            reader.feed(line)
+            if offset + len(line) == self._copy.size_bytes:
+                self._lines.unfinished = reader.unfinished
 
     def close(self) -> None:
         if self._tripwire:
@@ -238,4 +247,5 @@ class LogFile:
         if self._stream:
             self._stream.close()
         self._stream, self._tripwire, self._lines.unfinished = None, None, b""
-        self._head, self._rewriting = b"", RewriteWatch()
+        self._copy.close()
+        self._copy, self._rewriting = LogCopy(), RewriteWatch()

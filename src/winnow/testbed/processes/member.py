@@ -15,6 +15,7 @@ from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
 from winnow.testbed.processes.log_files import LinePattern, LogFile
+from winnow.testbed.processes.output import PLAIN_TERMINAL, needs_a_terminal, without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.trace.targets.placeholders import expand
@@ -74,6 +75,7 @@ class Member:
             for state in target.states
             if state.process in ("", spec.name)
         ]
+        self._has_terminal = needs_a_terminal(target.check, bool(self._patterns or spec.ready.log))
         self.logs = [
             LogFile(self.where_written(here / expand(path, placeholders)), self._read_logged_line)
             for path in spec.logs
@@ -139,6 +141,8 @@ class Member:
         context, added = context or self._context, self.around.options.env
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **os.environ}
+        has_terminal = is_own and self._has_terminal
+        env |= PLAIN_TERMINAL if has_terminal else {}
         env |= {**self._seeds, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
@@ -150,7 +154,9 @@ class Member:
         entrance = self.around.wiring.entrance(
             self.id if is_own else self.id._replace(name=COMMANDS)
         )
-        return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance)
+        return Process(
+            words, env, context.folder, poller, clock, on_line, self.id, entrance, has_terminal
+        )
 
     def start(self) -> None:
         self.started_s = self.around.poller.tick()
@@ -161,7 +167,7 @@ class Member:
     def kill(self) -> None:
         if self.process:
             self.process.kill()
-            self.read_logs()
+            self.read_logs(is_last=True)
             # Only if it ended by itself, since a kill may have cut a line in two.
             for log in self.logs if self.has_exited else ():
                 log.end_line()
@@ -186,9 +192,15 @@ class Member:
     def is_idle(self, heard: int) -> bool:
         return not (self.process and self.is_running) or self.process.is_idle(heard)
 
-    def read_logs(self) -> None:
+    def read_logs(self, is_last: bool = False) -> None:
         for log in self.logs:
-            log.read()
+            log.read(is_last)
+
+    def last_words(self) -> list[str]:
+        """Reads the logs to their ends, and returns the last lines that have no newline."""
+        self.read_logs(is_last=True)
+        printed = self.process.last_words if self.process else []
+        return [each for each in (*printed, *(log.last_words for log in self.logs)) if each]
 
     def close(self) -> None:
         for log in self.logs:
@@ -201,10 +213,14 @@ class Member:
 
     def _read_line(self, line: str) -> None:
         self.around.on_output(self.id, line)
-        self.readiness.saw(line)
+        plain = without_colours(line) if self._has_terminal else line
+        # A program may colour its lines for a pipe too, and a pattern may have the colours in it.
+        forms = (line,) if plain is line else (plain, line)
+        for form in forms:
+            self.readiness.saw(form)
         states = []
         for name, pattern in self._patterns:
-            if found := pattern.search(line):
+            if found := next(filter(None, map(pattern.search, forms)), None):
                 states.append((name, tuple(found.groupdict("").items())))
             elif pattern.may_be_in_the_end_of(line):
                 self.around.on_lost_state(self.id, name)

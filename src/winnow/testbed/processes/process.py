@@ -10,7 +10,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from winnow.testbed.channels.poller import Poller
@@ -18,13 +18,12 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.isolation.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe, are_stopped, count_awake
-from winnow.testbed.processes.log_files import LineReader
+from winnow.testbed.processes.output import Output, without_colours
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
 
 _LONGEST_STOPPING_S = 0.1
 _LOG_LINES = 5000  # enough for the longest stack that a crash is likely to print
 _WHOLE_LINES = 100  # the latest of those, which are not shortened
-_READ_BYTES = 1 << 16
 _KEEP_UP_EVERY_S = 0.01
 _REAPER_PATIENCE_S = 30.0
 
@@ -45,11 +44,12 @@ class Process:
         on_line: Callable[[str], None] = lambda line: None,
         owner: Hashable = None,
         entrance: Entrance = WINNOWS_OWN,
+        has_terminal: bool = False,
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
         All processes that are started with the same `owner` share a monotonic clock, whose speed
-        Winnow can change.
+        Winnow can change. With `has_terminal`, the command's stdout is a terminal.
         """
         # The reaper is traced too, since no time may be skipped while it starts or ends a command.
         env = {**env, reaper.TRACING_VARIABLE: (tracing := clock.tracing)}
@@ -58,32 +58,35 @@ class Process:
         self._poller = poller
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()
-        self._output, writing_end = os.pipe()
-        with reapers_end, open(writing_end, "wb") as output:  # noqa: PTH123
-            ends = reapers_end.fileno(), writing_end
+        # The terminal is read first, so that what a crash prints to stderr stays last in the log.
+        self._outputs = [Output(self._take_terminals_line, True)] if has_terminal else []
+        self._outputs.append(Output(self._take_line))
+        with reapers_end, ExitStack() as lent:
+            for output in self._outputs:
+                lent.callback(os.close, output.writing_end)
+            ends = reapers_end.fileno(), self._outputs[0].writing_end, self._outputs[-1].writing_end
             forked = entrance.forker and entrance.forker.fork_reaper(command, env, *ends)
             self._reaper = forked or subprocess.Popen(
                 [sys.executable, "-I", "-S", reaper.__file__, *command],
-                stdin=reapers_end.fileno(),
-                stdout=output,
-                stderr=output,
+                stdin=ends[0],
+                stdout=ends[1],
+                stderr=ends[2],
                 env=env,
                 cwd=folder,
                 start_new_session=True,
             )
-        os.set_blocking(self._output, False)
         self._lifeline.settimeout(_REAPER_PATIENCE_S)
         if tracing:
             clock.adopt(self._reaper.pid, self._lifeline, owner)
         self._probe = IdleProbe(self._reaper.pid)
         self._report = b""
-        self._lines = LineReader(self._take_line)
         self._is_watched = True
         self.tail: deque[str] = deque(maxlen=TAIL_LINES)
         self.log: deque[str] = deque(maxlen=_LOG_LINES)
         self.fresh_lines = 0  # how many have come since the latest group of inputs began
         self.exit_status: int | None = None  # negative for a signal
-        poller.watch(self._output, self._serve_output)
+        for output in self._outputs:
+            poller.watch(output.descriptor, self._serve_output)
         poller.watch(self._lifeline.fileno(), self._serve_lifeline)
 
     @property
@@ -99,8 +102,8 @@ class Process:
         return f"{self.ending}: {self.tail[-1] if self.tail else 'no output'}"
 
     @property
-    def last_words(self) -> str:
-        return self._lines.last_words
+    def last_words(self) -> list[str]:
+        return [output.lines.last_words for output in self._outputs]
 
     def pids(self) -> list[int]:
         return reaper.descendants(self._reaper.pid) if self._is_watched else []
@@ -163,20 +166,12 @@ class Process:
         self._poller.forget(self._lifeline.fileno())
         self._lifeline.close()
         self._probe.close()
-        self._serve_output()
-        if self._lines.unfinished:
-            self._lines.feed(b"\n")
-        self._poller.forget(self._output)
-        os.close(self._output)
+        for output in self._outputs:
+            output.close(self._poller)
 
     def _serve_output(self) -> None:
-        try:
-            data = os.read(self._output, _READ_BYTES)
-        except BlockingIOError:
-            return
-        if not data:
-            self._poller.forget(self._output)
-        self._lines.feed(data)
+        for output in self._outputs:
+            output.serve(self._poller)
 
     def keep_line(self, line: str) -> None:
         self.tail.append(line[:SHORTENED_LINE])
@@ -187,4 +182,8 @@ class Process:
 
     def _take_line(self, line: str) -> None:
         self.keep_line(line)
+        self._on_line(line)
+
+    def _take_terminals_line(self, line: str) -> None:
+        self.keep_line(without_colours(line))
         self._on_line(line)
