@@ -17,3 +17,5 @@ inotify tells a write from a touch, but not where it went. To empty the log at a
 So Winnow asks the kernel for the offset of each descriptor that writes to the file without appending, and reads again what that has passed over, at any depth. A first version took a descriptor that had only *read* the log for a writer.
 
 **What no look can tell.** A writer that gets past all the old text between two looks, and leaves it as it was, may have skipped it. The run warns of that. One that writes the same text and closes the file between two looks has only touched it, as far as can be seen.
+
+**Past the first 64 KiB.** A writer that changed a later line and closed the file at once had no offset to ask for, and was missed. Winnow now keeps a copy of all that it has read, on disk beyond 16 MiB. To compare all of it at each look would make a long log quadratic. So that is done when either end of the file differs, when the file was modified and has not grown, when its process or the run ends, and otherwise at 16 KiB a look.

@@ -18,7 +18,7 @@ from msgspec import json
 from bench.found.records import failures_in
 from winnow.minimize.entries import Entry, Reported
 from winnow.minimize.outline import Outline, outline_of, with_priors
-from winnow.minimize.passes.opening import most_suspect
+from winnow.minimize.passes.guessing import most_suspect
 from winnow.minimize.workbench import Workbench
 from winnow.trace.file import read_trace
 

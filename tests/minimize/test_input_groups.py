@@ -5,7 +5,7 @@ from tests.report.examples import trace_of
 from winnow.minimize.clues.history import read_steps
 from winnow.minimize.cutting.input_groups import TIME, InputGroups
 from winnow.minimize.outline import Outline
-from winnow.minimize.passes.opening import latest_changes, tails
+from winnow.minimize.passes.guessing import latest_changes, tails
 from winnow.minimize.search import Search
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence

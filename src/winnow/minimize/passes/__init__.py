@@ -14,7 +14,15 @@ The chances are guesses. A wrong one costs time, and never the answer.
 
 from winnow.minimize.evidence.rates import DEPENDABLE
 from winnow.minimize.evidence.trials import Trial
-from winnow.minimize.passes import inputs, measuring, opening, orderings, simplifying, steadying
+from winnow.minimize.passes import (
+    inputs,
+    measuring,
+    network,
+    opening,
+    orderings,
+    simplifying,
+    steadying,
+)
 from winnow.minimize.scheduler import Pass
 from winnow.minimize.workbench import Workbench
 
@@ -26,7 +34,7 @@ CHECKING: Stage = "checking that it is the recorded bug", [measuring.experiment]
 COMPARING: Stage = "comparing rates", [measuring.best_rate, measuring.control]
 CUTTING: Stage = (
     "shrinking the inputs and the network",
-    [simplifying.far_fewer_switches, inputs.less_time, inputs.cuts, simplifying.fewer_switches],
+    [network.far_fewer_switches, inputs.less_time, inputs.cuts, network.fewer_switches],
 )
 SIMPLIFYING: Stage = ("checking each input", [simplifying.simpler_faults, inputs.each_less_one])
 STEADYING: Stage = (

@@ -3,24 +3,16 @@
 If the guesses at the cause are good, the whole trace never has to be replayed.
 """
 
-import math
 from collections.abc import Iterator
 
-from msgspec.structs import replace
-
-from winnow.minimize.clues.network import SwitchPicker
-from winnow.minimize.clues.pacing import with_time_at_the_end
-from winnow.minimize.cutting.input_groups import TIME, InputGroups
-from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
-from winnow.minimize.passes.inputs import cut_of, cuts
+from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.passes.guessing import detour, first_guesses
+from winnow.minimize.passes.inputs import cuts
 from winnow.minimize.passes.steadying import with_last_input_aimed, with_late_messages
 from winnow.minimize.scheduler import Proposal
 from winnow.minimize.workbench import Workbench
-from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
-from winnow.trace.scenarios.kinds import RECOVERY_OF
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY
 
-# So many of the most suspect faults are tried, and then so many of the trace's last inputs.
-_SUSPECTS, _TAILS = (3, 6, 10, 16, 26), (64, 192, 576)
 TRIES_OF_THE_WHOLE = 8
 
 
@@ -28,7 +20,7 @@ def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     """Proposes each guess at the inputs that cause the bug once, from the cheapest replay up, and
     then the whole trace.
     """
-    for candidate in (*_guesses(bench, whole), whole.subsequence):
+    for candidate in (*first_guesses(bench, whole), whole.subsequence):
         yield Proposal(candidate, tries=1)
     if not whole.tries:
         # While the whole trace runs, free slots cut it, which saves a long round if it hits.
@@ -41,102 +33,13 @@ def longer_shots(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     The bug then rests on luck, or on a race that no recording shows. A short replay is as likely to
     be lucky as a long one, so the short guesses go first.
     """
-    trials = [bench.evidence.trial(each) for each in _guesses(bench, whole)]
+    trials = [bench.evidence.trial(each) for each in first_guesses(bench, whole)]
     short = [each for each in (*trials, whole) if each.size.inputs <= MAX_INPUTS_WITH_HISTORY]
     for guess in short[:3] + short[-1:] * (whole in short):
         for race in (*with_last_input_aimed(bench, guess), *with_late_messages(guess)):
             yield Proposal(race, tries=1 + whole.misses // 5)
     yield from (Proposal(each.subsequence, tries=2) for each in short)
     if whole.misses:
-        yield Proposal(_detour(bench, whole), tries=2)
+        yield Proposal(detour(bench, whole), tries=2)
         yield from (Proposal(each.subsequence, tries=2 + whole.misses // 4) for each in short)
         yield Proposal(whole.subsequence, tries=min(2 * whole.misses, TRIES_OF_THE_WHOLE))
-
-
-def _guesses(bench: Workbench, whole: Trial) -> list[Subsequence]:
-    """Returns the short traces that a search tries first, as guesses at the bug's cause.
-
-    It omits those on too few switches: no more than in a network that has already broken an
-    invariant before any input went in.
-    """
-    if bench.guesses is None:
-        bench.guesses = list(_make_guesses(bench, whole))
-    too_small = range(1, bench.evidence.unsound_switches + 1)
-    return [it for it in bench.guesses if len(it.switches or ()) not in too_small]
-
-
-def _make_guesses(bench: Workbench, whole: Trial) -> Iterator[Subsequence]:
-    groups = bench.groups_of(whole)
-    for inputs in latest_changes(groups):
-        # What their orderings wait for is mostly the doing of the faults that are left out.
-        yield replace(cut_of(bench, whole, inputs), orderings=())
-    suspects = most_suspect(groups)
-    hurried = [cut_of(bench, whole, inputs) for inputs in suspects]
-    # In a hurry, a timer that an early input started has not run down when the replay ends.
-    paced = [cut_of(bench, whole, [*inputs, TIME], graces=3) for inputs in suspects]
-    patient = [with_time_at_the_end(each, 1.5 * bench.pacing.last_timer_s) for each in hurried]
-    likeliest = [*hurried[:4], *paced[1::2], *patient[1::2], *hurried[4:]]
-    # A replay starts much sooner on a small network, but a bug may need the large one.
-    small = [bench.candidates.on_switches(each, SwitchPicker.as_recorded) for each in likeliest]
-    small = [each for each in small if 0 < len(each.switches or ()) <= whole.size.switches / 4]
-    yield from (
-        [*small, *hurried[2::3], *paced[3:4]] if small and bench.shrinks_topology else likeliest
-    )
-    yield from (cut_of(bench, whole, inputs) for inputs in tails(groups))
-
-
-def most_suspect(groups: InputGroups) -> list[list[int]]:
-    """Returns guesses at the inputs that a bug needs: the few most suspect faults with their
-    recoveries, in lists of growing length, and the inputs on the most suspect link, switch or host.
-    """
-    ranked = sorted(groups.grouped_by(lambda each: each.number), key=groups.suspicion_of)[::-1]
-    sizes = (size for size in _SUSPECTS if 2 * size <= len(ranked))
-    found = [[number for pair in ranked[:size] for number in pair] for size in sizes]
-    if found and groups.suspicion_of(ranked[0]) > groups.suspicion_of(ranked[-1]):
-        objects = groups.grouped_by(lambda each: each.touched[:1])
-        its_own = max(objects, key=lambda it: math.hypot(*(groups.suspicion_of([n]) for n in it)))
-        found.insert(1, [*its_own[-2 * FEW_INPUTS :]])
-    return found
-
-
-def latest_changes(groups: InputGroups) -> list[list[int]]:
-    """Returns guesses that consist of the last controller-specific inputs (those that the target
-    file declares), with no faults among them.
-
-    Such inputs build on each other, so a few picked here and there do nothing. And a fault often
-    makes a controller start afresh, which hides what the changes had left behind.
-    """
-    changes = [each.number for each in groups.inputs.values() if each.line.name is not None]
-    sizes = sorted({min(size, len(changes)) for size in (12, 40, 120)})
-    return [changes[-size:] for size in sizes if 0 < size < len(groups.inputs)]
-
-
-def tails(groups: InputGroups) -> Iterator[list[int]]:
-    """Yields ever longer endings of the trace, as guesses at the inputs that the bug needs. Each
-    has the earlier faults that were still in force when it began.
-
-    Harm may be done long before it shows, by inputs that no guess can see.
-    """
-
-    def is_lasting(number: int) -> bool:
-        each = groups.inputs[number]
-        return each.had_effect and each.line.do in RECOVERY_OF and each.line.selector is None
-
-    numbers, pairs = [*groups.inputs], groups.grouped_by(lambda each: each.number)
-    for first in (numbers[-size] for size in _TAILS if 2 * size <= len(numbers)):
-        kept = (pair for pair in pairs if pair[-1] >= first or is_lasting(pair[-1]))
-        yield sorted(number for pair in kept for number in pair)
-
-
-def _detour(bench: Workbench, whole: Trial) -> Subsequence:
-    """The whole trace, without those groups of inputs at which earlier replays were cut short by
-    another violation. That may let a replay get as far as the recorded one.
-    """
-    inputs = bench.candidates.inputs
-    strayed = (inputs[number] for number in bench.evidence.strayed_after if number in inputs)
-    bursts = {each.burst for each in strayed if each.burst != bench.outline.inputs[-1].burst}
-    by_burst = bench.groups_of(whole).grouped_by(lambda each: each.burst)
-    clear = [
-        number for group in by_burst if inputs[group[0]].burst not in bursts for number in group
-    ]
-    return cut_of(bench, whole, clear) if bursts else whole.subsequence
