@@ -389,6 +389,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Junk that a workers' machine has written is never removed](bug-junk-is-never-removed.md)
 - [Later results pushed a bug's return out of the check](bug-later-results-pushed-a-return-out-of-the-check.md)
 - [Linked plugins were left out of a build](bug-linked-plugins-were-left-out.md)
+- [Lines that were never flushed were missed](bug-lines-that-were-never-flushed-were-missed.md)
 - [Log lines were cut at 4,096 bytes before anything read them](bug-long-log-lines-were-cut.md)
 - [Merging an open bug into a fixed one closed both of their issues](bug-a-merge-closed-both-issues.md)
 - [One bug with no result stopped `winnow tickets` for all](bug-a-bug-with-no-result-stopped-all-tickets.md)
