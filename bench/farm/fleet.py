@@ -1,6 +1,5 @@
 """Many stand-in workers in one process. Takes a worker's configuration, a folder and a count."""
 
-import asyncio
 import random
 import sys
 import time
@@ -15,7 +14,7 @@ from bench.farm.standin import Planted, StandinPerformer
 from winnow.farm.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.messages import Replay, new_session
 from winnow.farm.store.client import connect
-from winnow.farm.worker.node import Worker
+from winnow.farm.worker.agent import Agent
 
 
 class Sighting(Struct, frozen=True, array_like=True):
@@ -39,16 +38,13 @@ async def serve(config_path: Path, folder: Path, count: int) -> None:
 
         access = load_worker_config(config_path).access
         machine = machine_named_in(access.password)
-        async with connect(access, folder) as storage, asyncio.TaskGroup() as tasks:
-            for number in range(count):
-                chance = random.Random()
-                worker = Worker(
-                    new_session(f"{folder.name}-{number}", machine), storage.bus, chance
-                )
+        async with connect(access, folder) as storage:
+            chance, performers = random.Random(), {}
+            agent = Agent(new_session(folder.name, machine), storage.bus, chance)
+            for worker in map(agent.add_worker, range(count)):
                 watcher = partial(watch, worker.session)
-                tasks.create_task(
-                    worker.serve(StandinPerformer(storage.blobs, chance, known, watcher))
-                )
+                performers[worker] = StandinPerformer(storage.blobs, chance, known, watcher)
+            await agent.serve(performers)
 
 
 if __name__ == "__main__":

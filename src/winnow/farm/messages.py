@@ -2,7 +2,8 @@
 anything.
 
 A worker keeps saying which task it holds (a Call), and its coordinator answers with the task that
-it should hold (an Order). Two rules let a coordinator know that a replay will never start:
+it should hold (an Order). A machine's agent sends the calls of all its workers together, and gets
+their orders together. Two rules let a coordinator know that a replay will never start:
 
 - A worker takes a new task only from an answer to its latest call.
 - A replay starts only under a permit, which runs out PERMIT_S after the call that earned it, by the
@@ -12,8 +13,8 @@ it should hold (an Order). Two rules let a coordinator know that a replay will n
 import math
 import re
 import secrets
-from collections.abc import Collection
-from typing import Annotated, Literal
+from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 import zstandard
@@ -34,7 +35,7 @@ from winnow.trace.outcome import OutcomeTally, Reason
 
 # Raise this for any change after which an old worker would misread a task, or would answer or check
 # it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
-WORKER_PROTOCOL = 4
+WORKER_PROTOCOL = 5
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
@@ -57,10 +58,11 @@ WorkerSession = Annotated[
     str, Meta(pattern=r"^[A-Za-z0-9_-]{1,100}(\.[A-Za-z0-9_-]{1,100}){0,2}\Z")
 ]
 BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+Item = TypeVar("Item")
 
 
 def new_session(name: str, machine: str = "") -> str:
-    """A name for one run of a coordinator, or of a worker on `machine`, with a random ending.
+    """A name for one run of a coordinator, or of an agent on `machine`, with a random ending.
 
     It is new at each start, so that a message from before a restart cannot be taken for a new one.
     """
@@ -76,8 +78,37 @@ def coordinator_subject(session: str) -> str:
     return f"winnow.coordinator.{session}"
 
 
-def worker_subject(worker: str) -> str:
-    return f"winnow.worker.{worker}"
+def worker_name(agent: str, core: int | None) -> str:
+    """The name of an agent's worker on that core, or else of its only one."""
+    return agent if core is None else f"{agent}-{core}"
+
+
+def worker_session(agent: str, core: int | None) -> str:
+    name, dot, life = agent.rpartition(".")
+    return f"{worker_name(name, core)}{dot}{life}"
+
+
+def agent_subject(session: str) -> str:
+    """Where an agent listens. It has the same machine and random ending as each of its workers."""
+    return f"winnow.worker.{machine_of(session)}.{session.rpartition('.')[2]}"
+
+
+def in_batches(items: Iterable[Item], size_of: Callable[[Item], int]) -> Iterator[list[Item]]:
+    """Splits these into lists that each fit in one write to the ledger, and so in one message."""
+    batch: list[Item] = []
+    batch_bytes = 0
+    for item in items:
+        size_bytes = size_of(item)
+        if batch and batch_bytes + size_bytes > MAX_APPEND_BYTES:
+            yield batch
+            batch, batch_bytes = [], 0
+        batch.append(item)
+        batch_bytes += size_bytes
+    yield batch
+
+
+def in_messages(items: list[Item]) -> Iterable[list[Item]]:
+    return in_batches(items, lambda it: len(msgspec.msgpack.encode(it))) if items[1:] else [items]
 
 
 def shortened(complaint: str) -> str:
@@ -327,7 +358,7 @@ def checked(outcome: Outcome, limit_s: float) -> Outcome:
     return outcome if is_sound else Failed("a worker's answer was malformed", "task")
 
 
-class Call(_Tagged, frozen=True):
+class Call(Struct, frozen=True, omit_defaults=True):
     """What a worker tells its coordinator: which task it holds, and how far that has come.
 
     It sends one every second, and at once when something changes.
@@ -346,7 +377,6 @@ class Call(_Tagged, frozen=True):
     resting: bool = False  # it takes no task for now
     is_cut_off: bool = False  # it rests because the stores' blobs are out of its reach
     spent_s: dict[Activity, float] = {}  # since its last call
-    protocol: int = 0  # the first releases did not say
     runs: OutcomeTally | None = None  # those so far, if its task is to fuzz
     limits: JobLimits | None = None  # that it sets for a job
 
@@ -364,7 +394,14 @@ class Call(_Tagged, frozen=True):
         return Place(machine_of(self.worker), self.worker.rpartition(".")[0] or self.worker)
 
 
-class Order(_Tagged, frozen=True):
+class Heartbeat(_Tagged, frozen=True):
+    """An agent's message to a coordinator, with the calls of the workers that serve it."""
+
+    protocol: int
+    calls: list[Call]
+
+
+class Order(Struct, frozen=True, omit_defaults=True):
     """A coordinator's answer to a worker's regular call: the task that the worker should hold, if
     any.
     """
@@ -402,5 +439,5 @@ class Taken(_Tagged, frozen=True):
         force_setattr(self, "complaint", shortened(self.complaint))
 
 
-ToCoordinator = Call | Found
-ToWorker = Order | Taken
+ToCoordinator = Heartbeat | Found
+ToAgent = list[tuple[str, Order]] | Taken  # each order comes with its worker's session

@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -116,15 +117,21 @@ def test_each_core_gets_a_worker_and_those_that_are_gone_are_missed(
 
     with subprocess.Popen([*command, "--dir", tmp_path]) as machine:
 
-        def pids() -> list[int]:
-            children = Path(f"/proc/{machine.pid}/task/{machine.pid}/children")
-            return [int(pid) for pid in children.read_text().split()]
+        def children_of(pid: int) -> list[int]:
+            return [*map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+
+        def has_a_sandbox_on_each_core(agent: int) -> bool:
+            with suppress(ProcessLookupError):  # a control run's has just ended
+                pinned = {tuple(os.sched_getaffinity(pid)) for pid in children_of(agent)}
+                return pinned == {(core,) for core in cores}
+            return False
 
         try:
             wait_until(lambda: states() == [(name, "present") for name in names], 60)
-            assert sorted(map(tuple, map(os.sched_getaffinity, pids()))) == [(c,) for c in cores]
-            os.kill(victim := pids()[0], signal.SIGKILL)
-            wait_until(lambda: victim not in pids() and len(pids()) == len(cores), 60)
+            (victim,) = children_of(machine.pid)
+            wait_until(lambda: has_a_sandbox_on_each_core(victim), 60)
+            os.kill(victim, signal.SIGKILL)
+            wait_until(lambda: children_of(machine.pid) not in ([], [victim]), 60)
             # It is rightly missed until it has started, which may take long on a busy core.
             wait_until(partial(are_all_heard_since, time.monotonic()), 60)
             assert {each["version"] for each in _winnow(rig, "workers")["workers"]} == {

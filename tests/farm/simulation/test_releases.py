@@ -11,21 +11,22 @@ from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
 from tests.farm.store.memory import MemoryStorage
 from tests.minimize.planted import Bug
-from winnow.farm.messages import WORKER_PROTOCOL, Call, Found, Outcome, Task
+from winnow.farm.messages import WORKER_PROTOCOL, Found, Heartbeat, Outcome, Task
 from winnow.farm.records.roster import Presence, Roster
-from winnow.farm.worker.node import Permit, Worker
+from winnow.farm.worker.agent import Agent
+from winnow.farm.worker.node import Permit
 
 CAUSE = frozenset([4, 10])
 
 
 def test_a_worker_of_another_release_gets_no_task(monkeypatch: pytest.MonkeyPatch) -> None:
-    world, send, perform = World(seed=1), Worker._send, StandinPerformer.perform
-    old: list[Worker] = []
+    world, send, perform = World(seed=1), Agent._send, StandinPerformer.perform
+    old: list[Agent] = []
     performers: set[object] = set()
 
-    async def send_as_it_did(self: Worker, coordinator: str, message: Call | Found) -> None:
+    async def send_as_it_did(self: Agent, coordinator: str, message: Heartbeat | Found) -> None:
         old[:] = old or [self]
-        if self in old and isinstance(message, Call):
+        if self in old and isinstance(message, Heartbeat):
             message = replace(message, protocol=0)
         await send(self, coordinator, message)
 
@@ -40,13 +41,14 @@ def test_a_worker_of_another_release_gets_no_task(monkeypatch: pytest.MonkeyPatc
         await world.until(lambda: not world.job(job).is_open, within_s=1000)
         check_answer(world, job, CAUSE)
 
-    monkeypatch.setattr(Worker, "_send", send_as_it_did)
+    monkeypatch.setattr(Agent, "_send", send_as_it_did)
     monkeypatch.setattr(StandinPerformer, "perform", note_who)
     world.run(story())
-    assert len(performers) == 3 and old[0]._performer not in performers
+    (its_worker,) = old[0]._workers.values()
+    assert len(performers) == 3 and its_worker._performer not in performers
 
 
-def test_it_is_listed_as_missing_and_the_list_says_why() -> None:
+def test_a_worker_of_another_release_is_listed_as_missing_and_the_list_says_why() -> None:
     roster = Roster(MemoryStorage().ledger)
     roster.hear("m", msgspec.json.encode(Presence("new", "host", "1.0.0", "m", WORKER_PROTOCOL)))
     roster.hear("m", b'{"name": "old", "host": "host", "version": "1.0.0", "machine": "m"}')
@@ -54,7 +56,7 @@ def test_it_is_listed_as_missing_and_the_list_says_why() -> None:
     assert listed == [("present", "1.0.0"), ("missing", "1.0.0 (another release)")]
 
 
-def test_so_is_a_worker_that_still_makes_a_doubtful_run_again_until_it_passes() -> None:
+def test_a_worker_that_makes_a_doubtful_run_again_until_it_passes_is_listed_as_missing() -> None:
     """Such workers gave their number as 2."""
     roster = Roster(MemoryStorage().ledger)
     roster.hear("m", msgspec.json.encode(Presence("old", "host", "1.0.0", "m", 2)))

@@ -15,10 +15,10 @@ from tests.farm.simulation.clock import Machine, SimulatedLoop, current_machine
 from tests.farm.store.memory import Contents, Faults, MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Replay
+from winnow.farm.messages import Replay, worker_name
 from winnow.farm.store.interface import Bus, UnavailableError
 from winnow.farm.tasks import start_watched
-from winnow.farm.worker.node import Worker
+from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.reach import WatchedBlobs
 from winnow.minimize.search import Limits
 
@@ -107,23 +107,26 @@ class World:
         coordinator = Coordinator(machine.name, storage, 0.1, self._limits, self.trusts_one_machine)
         return Node(machine, storage.faults, machine.run(coordinator.serve()), coordinator)
 
-    def new_worker(self, host: str | None = None) -> Node:
-        """Workers with one `host` share a machine."""
+    def new_worker(self, host: str | None = None, cores: int = 0) -> Node:
+        """An agent with one worker, or one on each of `cores`. Those of a `host` share its key."""
         machine, storage = self._new_machine("worker")
 
-        def watch(event: str, job: str, replay: Replay) -> None:
+        def watch(worker: str, event: str, job: str, replay: Replay) -> None:
             length = len(self.contents.appends)
-            self.sightings.append(Sighting(event, self.now_s, length, machine.name, job, replay))
+            self.sightings.append(Sighting(event, self.now_s, length, worker, job, replay))
 
         blobs = WatchedBlobs(storage.blobs)
-        performer = StandinPerformer(blobs, self.chance, self._known, watch, self.campaign_s)
-        session = f"{host}.{machine.name}.1" if host else machine.name
-        worker = Worker(session, storage.bus, self.chance)
+        session = f"{host}.{machine.name}.{len(self._machines)}" if host else machine.name
+        agent, performers = Agent(session, storage.bus, self.chance), {}
+        for core in range(cores) or [None]:
+            watcher = partial(watch, worker_name(machine.name, core))
+            performer = StandinPerformer(blobs, self.chance, self._known, watcher, self.campaign_s)
+            performers[agent.add_worker(core)] = performer
 
         async def serve() -> None:
-            watching = start_watched(blobs.watch(worker.note_reach))
+            watching = start_watched(blobs.watch(agent.note_reach))
             try:
-                await worker.serve(performer)
+                await agent.serve(performers)
             finally:
                 watching.cancel()
 

@@ -12,10 +12,10 @@ from tests.farm.worker.test_performer import _performer, _permit
 from tests.night.toys import toy_target
 from winnow.farm.config import JobLimits
 from winnow.farm.messages import Failed, Fuzzed, Outcome, Replay, Replayed, Task
-from winnow.farm.worker.child_handle import ChildHandle
+from winnow.farm.worker.child_requests import Greet
+from winnow.farm.worker.children import Children
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
-from winnow.farm.worker.spare import Spare
 from winnow.replay.attempt import Subsequence
 from winnow.trace.file import parse_cover
 from winnow.trace.outcome import Reason
@@ -177,23 +177,23 @@ def test_the_responder_runs_in_every_sandbox(
 def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replaced(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("winnow.farm.worker.children._FRESH_FOR_S", 0)
     runtime, folder = tmp_path / "runtime", tmp_path / "worker"
     runtime.mkdir()
     folder.mkdir()
     sandbox = Sandbox("bubblewrap", (), folder, readable=(runtime,))
     monkeypatch.setattr("tests.farm.worker.test_performer.Sandbox", lambda *_: sandbox)
     target = Target("test", ("sh", "-c", f"cat {runtime}/library; exit 2"))
-    take = Spare.take
+    enter = Children.enter_afresh
 
-    async def take_after_an_upgrade(spare: Spare) -> ChildHandle:
-        taken = await take(spare)
+    async def enter_after_an_upgrade(children: Children, job: str) -> None:
         if not (runtime / "library").exists():
+            assert children.spare._opening
+            await (await children.spare._opening).ask(Greet(), 120)
             runtime.rmdir()
             runtime.mkdir()
             (runtime / "library").write_text("it is there\n")
-        return taken
+        await enter(children, job)
 
-    monkeypatch.setattr(Spare, "take", take_after_an_upgrade)
+    monkeypatch.setattr(Children, "enter_afresh", enter_after_an_upgrade)
     (outcome,) = fuzz_each([target], folder)
     assert isinstance(outcome, Failed) and "it is there" in outcome.reason

@@ -1,11 +1,8 @@
 import asyncio
 import os
 import subprocess
-from pathlib import Path
 
-import pytest
-
-from winnow.farm.worker.cores import CORES_FOLDER, Cores, share_of
+from winnow.farm.worker.cores import Cores, share_of
 
 
 def test_each_idle_core_is_lent_to_just_one_busy_worker() -> None:
@@ -13,16 +10,9 @@ def test_each_idle_core_is_lent_to_just_one_busy_worker() -> None:
     assert (share_of(2, is_busy), share_of(5, is_busy)) == ({2, 0, 3, 6}, {5, 1, 4})
 
 
-def test_a_replay_has_an_idle_core_only_until_that_cores_worker_gets_a_task(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_replay_has_an_idle_core_only_until_that_cores_worker_gets_a_task() -> None:
     affinity_of = os.sched_getaffinity
     mine, theirs, *_ = sorted(affinity_of(0))
-    (tmp_path / CORES_FOLDER).mkdir()
-
-    def worker_on(core: int) -> Cores:
-        monkeypatch.setattr(os, "sched_getaffinity", lambda _: {core})
-        return Cores(tmp_path / f"core-{core}")
 
     async def until_it_has(cores: set[int], pid: int) -> None:
         async with asyncio.timeout(60):
@@ -30,10 +20,10 @@ def test_a_replay_has_an_idle_core_only_until_that_cores_worker_gets_a_task(
                 await asyncio.sleep(0.01)
 
     async def lend(pid: int) -> None:
-        borrower, lender = worker_on(mine), worker_on(theirs)
-        with borrower.busy(), borrower.lent_to(pid):
+        cores = Cores([mine, theirs])
+        with cores.busy(mine), cores.lent_to(mine, pid):
             await until_it_has({mine, theirs}, pid)
-            with lender.busy():
+            with cores.busy(theirs):
                 await until_it_has({mine}, pid)
             await until_it_has({mine, theirs}, pid)
         assert affinity_of(pid) == {mine}

@@ -7,7 +7,7 @@ from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
-from winnow.farm.worker.disk import BlobCache, Outbox
+from winnow.farm.worker.disk import BlobCache, Outbox, gather_folders_of_cores
 
 
 def test_a_failing_trace_outlives_a_restart_until_it_is_acknowledged(tmp_path: Path) -> None:
@@ -92,3 +92,35 @@ def test_a_cached_trace_is_used_unless_it_is_damaged(tmp_path: Path) -> None:
         assert await cache.get(blob) == b"trace"
 
     asyncio.run(story())
+
+
+def test_workers_that_want_one_file_share_one_download_even_if_the_first_is_stopped(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        blobs, downloads, may_end = MemoryStorage().blobs, asyncio.Queue[str](), asyncio.Event()
+
+        async def download(blob: str) -> bytes:
+            downloads.put_nowait(blob)
+            await may_end.wait()
+            return b"trace"
+
+        blob, cache = await blobs.put(b"trace"), BlobCache(tmp_path, blobs)
+        monkeypatch.setattr(blobs, "get", download)
+        first, *others = (asyncio.create_task(cache.get(blob)) for _ in range(8))
+        await downloads.get()
+        first.cancel()
+        may_end.set()
+        assert await asyncio.gather(*others, cache.get(blob)) == 8 * [b"trace"]
+        assert downloads.empty()
+
+    asyncio.run(story())
+
+
+def test_failing_traces_in_the_outbox_of_a_cores_worker_outlast_the_upgrade(tmp_path: Path) -> None:
+    names = {"core-0": "campaign.1.trace", "core-7": "campaign.2.refused"}
+    for core, name in names.items():
+        (tmp_path / core / "outbox").mkdir(parents=True)
+        (tmp_path / core / "outbox" / name).write_text(core)
+    gather_folders_of_cores(tmp_path)
+    assert {path.read_text(): path.name for path in tmp_path.glob("outbox/*")} == names

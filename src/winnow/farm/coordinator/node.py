@@ -10,7 +10,8 @@ coordinators. A fourth keeps overnight fuzzing jobs going.
 import asyncio
 import logging
 import math
-from collections.abc import Collection, Coroutine, Iterator
+from collections import defaultdict
+from collections.abc import Collection, Coroutine, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import islice
 from typing import Any
@@ -34,7 +35,7 @@ from winnow.farm.coordinator.tenure import RETRY_S, Tenure
 from winnow.farm.coordinator.worker_time import WorkerTime
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Job, Lane, Receipt
-from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
+from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
 from winnow.farm.nights import Nights
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.roster import Roster
@@ -348,12 +349,14 @@ class Coordinator:
         except msgspec.DecodeError as error:
             logger.warning("a worker's message makes no sense (another version?): %s", error)
             return
-        if machine in self.roster.revoked or messages.machine_of(message.worker) != machine:
-            logger.warning("the machine %s is revoked, or poses as %s", machine, message.worker)
-        elif isinstance(message, Call):
-            # The list of workers shows one of another release as missing.
+        calls: Sequence[Call | Found] = [message] if isinstance(message, Found) else message.calls
+        is_posing = any(messages.machine_of(each.worker) != machine for each in calls)
+        if is_posing or machine in self.roster.revoked:
+            logger.warning("the machine %s is revoked, or poses as another", machine)
+        elif isinstance(message, Heartbeat):
+            # The list of workers shows those of another release as missing.
             if message.protocol == messages.WORKER_PROTOCOL:
-                self._calls.append(message)
+                self._calls += message.calls
                 self._has_calls.set()
         elif message not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
             self._findings.add(message)
@@ -378,17 +381,21 @@ class Coordinator:
         """Sends the dispatcher's orders to the workers, and has each job that changed save its
         log."""
         dispatcher = self.dispatcher
+        by_agent = defaultdict(list)
         for worker, order in dispatcher.orders:
-            with _costing_only(f"an order to {worker}"):
-                self._send(worker, order)
+            by_agent[messages.agent_subject(worker)].append((worker, order))
+        for subject, orders in by_agent.items():
+            with _costing_only(f"the orders on {subject}"):
+                for some in messages.in_messages(orders):
+                    self._publish(subject, msgspec.msgpack.encode(some))
         dispatcher.orders.clear()
         for job_id in sorted(dispatcher.changed):
             if job_id in self._tenures:
                 self._tenures[job_id][0].wake.set()
         dispatcher.changed.clear()
 
-    def _send(self, worker: str, message: ToWorker) -> None:
-        self._publish(messages.worker_subject(worker), msgspec.msgpack.encode(message))
+    def _send(self, worker: str, message: Taken) -> None:
+        self._publish(messages.agent_subject(worker), msgspec.msgpack.encode(message))
 
     def _publish(self, subject: str, data: bytes) -> None:
         self._outgoing.put_nowait((subject, data))

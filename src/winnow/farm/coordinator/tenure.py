@@ -16,7 +16,7 @@ Coordinator 2 then
 import asyncio
 import logging
 import sqlite3
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -32,7 +32,7 @@ from winnow.farm.coordinator.job_runs.guess_run import GuessRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.coordinator.job_runs.replay_run import ReplayRun
 from winnow.farm.jobs import OPEN_STATES, Job, Lane
-from winnow.farm.messages import PERMIT_S
+from winnow.farm.messages import PERMIT_S, in_batches
 from winnow.farm.records import history
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
@@ -245,7 +245,7 @@ class Tenure:
         if max(map(len, encoded)) > MAX_APPEND_BYTES:
             await self._show(JobProgress("failed", "it has too many inputs to record"), 0.0, True)
             raise ConflictError(f"job {run.job.job} has failed")
-        for batch in _batches(encoded):
+        for batch in in_batches(encoded, len):
             await self._lease.append(batch)
         self._dispatcher.saved(run, recorded)
         self._act()
@@ -299,16 +299,3 @@ def advance(job: Job, progress: JobProgress, worker_s: float, unix_s: float) -> 
     if job.state != "queued" and job.started_unix_s is None:
         job = replace(job, started_unix_s=unix_s)
     return job if job.is_open else replace(job, ended_unix_s=unix_s)
-
-
-def _batches(encoded: list[bytes]) -> Iterator[list[bytes]]:
-    """Splits encoded log entries into lists that are each small enough for one write to the log."""
-    batch: list[bytes] = []
-    size_bytes = 0
-    for data in encoded:
-        if size_bytes + len(data) > MAX_APPEND_BYTES:
-            yield batch
-            batch, size_bytes = [], 0
-        batch.append(data)
-        size_bytes += len(data)
-    yield batch

@@ -54,13 +54,7 @@ class NoSandbox(Sandbox):
 
     def __init__(self, folder: Path, cores: Sequence[int]) -> None:
         folder.mkdir()
-        self._on_cores = ["taskset", "--cpu-list", ",".join(map(str, cores))]
-        super().__init__("none", (), folder, limits=JobLimits(*[sys.maxsize] * 4))
-
-    def command(
-        self, scratch: Path, inner: Sequence[str], filling: Path | None = None
-    ) -> list[str]:
-        return [*self._on_cores, *inner]
+        super().__init__("none", (), folder, limits=JobLimits(*[sys.maxsize] * 4), cores=(*cores,))
 
     def environment(self, scratch: Path) -> dict[str, str]:
         return os.environ | {"TMPDIR": str(scratch)}

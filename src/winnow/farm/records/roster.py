@@ -1,17 +1,20 @@
 """The list of workers that operators see: each one's version, and whether it has gone missing.
 
-A worker takes tasks from one coordinator, but tells all of them every few seconds that it is there.
-The names are saved in the ledger, so that a worker which is gone is still missed after a
+Each machine's agent tells every coordinator, every few seconds, that it is there with its workers.
+The agents are saved in the ledger, so that one which is gone is still missed after a
 coordinator's restart. Scheduling uses only the set of revoked machines, which is kept here too.
 """
 
 import asyncio
 import contextlib
 import time
+from collections.abc import Iterable
+from itertools import accumulate
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.machines.keys import (
@@ -22,7 +25,7 @@ from winnow.farm.machines.keys import (
     host_entry,
     stem_of,
 )
-from winnow.farm.messages import WORKER_PROTOCOL
+from winnow.farm.messages import WORKER_PROTOCOL, worker_name
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
@@ -41,15 +44,18 @@ _Word = Annotated[str, Meta(max_length=64)]
 
 
 class Presence(Struct, frozen=True):
-    """The heartbeat that a worker sends to every coordinator: its name, host, version
-    and machine.
-    """
+    """What an agent tells every coordinator of itself."""
 
     name: Annotated[str, Meta(max_length=100)]
     host: _Word
     version: _Word
     machine: _Word = ""  # the identity in its machine's key
-    protocol: int = 0  # as in its calls
+    protocol: int = 0  # as in its heartbeats
+    cores: tuple[Annotated[int, Meta(ge=0, le=2**16)], ...] = ()  # none if it has just one worker
+
+    @property
+    def workers(self) -> list[str]:
+        return [worker_name(self.name, core) for core in self.cores or [None]]
 
 
 class WorkerState(Struct, frozen=True):
@@ -67,12 +73,16 @@ class _Change(Struct, frozen=True):
     forgotten: tuple[str, ...] = ()
 
 
-def _key_of(worker: Presence | WorkerState) -> str:
-    return f"{worker.name} {worker.machine}"
+def _key_of(agent: Presence) -> str:
+    return f"{agent.name} {agent.machine}"
+
+
+def _count_workers(agents: Iterable[Presence]) -> int:
+    return sum(len(agent.cores) or 1 for agent in agents)
 
 
 async def keep_present(bus: Bus, presence: Presence) -> None:
-    """Runs in a worker, and tells every coordinator that it is there."""
+    """Runs in an agent, and tells every coordinator that it is there."""
     while True:
         await bus.publish(f"{SUBJECT}.{presence.machine}", msgspec.json.encode(presence))
         await asyncio.sleep(SAY_EVERY_S)
@@ -90,33 +100,44 @@ class Roster:
         self._reads = SharedRead(self._read)
 
     def workers(self) -> list[WorkerState]:
-        now_s, states = time.monotonic(), []
-        for name in sorted({*self._saved, *self._heard}):
-            presence, heard_s = self._heard.get(name) or (self._saved[name], None)
-            state: State
-            version = presence.version
-            if presence.machine in self.revoked:
-                state = "revoked"
-            elif heard_s is not None and presence.protocol != WORKER_PROTOCOL:
-                state, version = "missing", f"{version} (another release)"
-            elif now_s - (heard_s or self._began_s) > MISSING_S:
-                state = "missing"
-            else:
-                state = "unknown" if heard_s is None else "present"
-            silent_s = None if heard_s is None else round(now_s - heard_s, 1)
-            states.append(
-                WorkerState(
-                    presence.name, presence.host, version, state, silent_s, presence.machine
-                )
-            )
-        return states
+        """An agent that is heard stands in for any saved one that had a worker of the same name."""
+        states: dict[tuple[str, str], WorkerState] = {}
+        for agent in self._agents():
+            state = self._state_of(agent)
+            states |= {(name, agent.machine): replace(state, name=name) for name in agent.workers}
+        return [states[key] for key in sorted(states)]
+
+    def _agents(self) -> list[Presence]:
+        """Those that were heard most lately come last."""
+        unheard = (agent for key, agent in self._saved.items() if key not in self._heard)
+        heard = sorted(self._heard.values(), key=lambda each: each[1])
+        return [*unheard, *(agent for agent, _ in heard)]
+
+    def _state_of(self, agent: Presence) -> WorkerState:
+        now_s, version = time.monotonic(), agent.version
+        _, heard_s = self._heard.get(_key_of(agent), (agent, None))
+        state: State
+        if agent.machine in self.revoked:
+            state = "revoked"
+        elif heard_s is not None and agent.protocol != WORKER_PROTOCOL:
+            state, version = "missing", f"{version} (another release)"
+        elif now_s - (heard_s or self._began_s) > MISSING_S:
+            state = "missing"
+        else:
+            state = "unknown" if heard_s is None else "present"
+        silent_s = None if heard_s is None else round(now_s - heard_s, 1)
+        return WorkerState(agent.name, agent.host, version, state, silent_s, agent.machine)
 
     def hear(self, machine: str, message: bytes) -> None:
         with contextlib.suppress(msgspec.DecodeError, UnicodeError):
-            presence = msgspec.json.decode(message, type=Presence)
-            has_room = _key_of(presence) in self._heard or len(self._heard) < MOST_WORKERS
-            if has_room and presence.machine == machine:
-                self._heard[_key_of(presence)] = (presence, time.monotonic())
+            agent = msgspec.json.decode(message, type=Presence)
+            if agent.machine == machine and self._has_room_for(agent):
+                self._heard[_key_of(agent)] = (agent, time.monotonic())
+
+    def _has_room_for(self, agent: Presence) -> bool:
+        known, _ = self._heard.get(_key_of(agent), (None, 0.0))
+        others = (each for each, _ in self._heard.values() if each is not known)
+        return known == agent or _count_workers([agent, *others]) <= MOST_WORKERS
 
     async def keep(self, bus: Bus) -> None:
         """Runs in a coordinator: listens to the workers, and saves the names that are new."""
@@ -128,15 +149,18 @@ class Roster:
 
     async def save(self) -> None:
         await self._reads.join()
-        # A worker is saved once. So the ledger has the version that it ran when it was first heard.
+        # An agent is saved once. So the ledger has the version that it ran when it was first heard.
         new = [presence for name, (presence, _) in self._heard.items() if name not in self._saved]
-        if new := new[: min(MOST_WORKERS - len(self._saved), _MOST_IN_ONE_CHANGE)]:
+        room = MOST_WORKERS - _count_workers(self._saved.values())
+        fitting = sum(total <= room for total in accumulate(_count_workers([it]) for it in new))
+        if new := new[: min(fitting, _MOST_IN_ONE_CHANGE)]:
             await self._write(_Change(seen=tuple(new)))
 
     async def forget_the_gone(self) -> None:
         """Takes missing and revoked workers off the list. One that speaks again is listed again."""
         await self._reads.join()
-        gone = [_key_of(each) for each in self.workers() if each.state in ("missing", "revoked")]
+        states = {_key_of(each): self._state_of(each).state for each in self._agents()}
+        gone = [key for key, state in states.items() if state in ("missing", "revoked")]
         for start in range(0, len(gone), _MOST_IN_ONE_CHANGE):
             await self._write(_Change(forgotten=tuple(gone[start : start + _MOST_IN_ONE_CHANGE])))
 

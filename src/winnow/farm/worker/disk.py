@@ -1,4 +1,4 @@
-"""What a worker keeps on its disk: cached files, traces waiting for upload, and a replay log."""
+"""What an agent keeps on its disk: cached files, traces waiting for upload, and a replay log."""
 
 import asyncio
 import itertools
@@ -17,6 +17,7 @@ from winnow.farm.service import write_private
 from winnow.farm.store.interface import Blobs, StoreError
 from winnow.farm.store.slim_traces import whole_trace
 from winnow.trace import hashing
+from winnow.trace.removal import remove_folder
 
 logger = logging.getLogger(__name__)
 
@@ -55,10 +56,19 @@ async def watch_disk(folder: Path, report: Callable[[bool], None]) -> None:
         await asyncio.sleep(1)
 
 
-class BlobCache:
-    """Keeps the files that a worker has lately fetched from the stores, such as traces, on its
-    disk.
+def gather_folders_of_cores(folder: Path) -> None:
+    """Takes over what was stored when each core's worker had an outbox and a cache of its own."""
+    for trace in [*folder.glob("core-*/outbox/*")]:
+        (folder / "outbox").mkdir(exist_ok=True)
+        trace.rename(folder / "outbox" / trace.name)
+    for unused in [*folder.glob("core-*/cache"), *folder.glob("core-*/scratch")]:
+        remove_folder(unused)
 
+
+class BlobCache:
+    """Keeps the files that an agent's workers have lately fetched, such as traces, on its disk.
+
+    Workers that want one file at the same time share one download.
     Nothing depends on it. A file that is damaged, or could not be written, is fetched again.
     """
 
@@ -66,16 +76,26 @@ class BlobCache:
         folder.mkdir(exist_ok=True)
         self._folder = folder
         self._blobs = blobs
+        self._under_way: dict[str, asyncio.Task[bytes]] = {}
 
     async def get(self, blob_id: str) -> bytes:
         return await whole_trace(await self._as_stored(blob_id), self._blobs, self._as_stored)
 
     async def _as_stored(self, blob_id: str) -> bytes:
-        data = await asyncio.to_thread(self._read, blob_id)
-        if data is None:
-            data = await self._blobs.get(blob_id)
-            await asyncio.to_thread(self._write, blob_id, data)
-        return data
+        """A download goes on if this is cancelled, since other workers may be waiting for it."""
+        if blob_id not in self._under_way:
+            self._under_way[blob_id] = asyncio.create_task(self._read_or_fetch(blob_id))
+        return await asyncio.shield(self._under_way[blob_id])
+
+    async def _read_or_fetch(self, blob_id: str) -> bytes:
+        try:
+            data = await asyncio.to_thread(self._read, blob_id)
+            if data is None:
+                data = await self._blobs.get(blob_id)
+                await asyncio.to_thread(self._write, blob_id, data)
+            return data
+        finally:
+            del self._under_way[blob_id]
 
     def _read(self, blob_id: str) -> bytes | None:
         path = self._folder / blob_id

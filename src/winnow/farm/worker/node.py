@@ -6,23 +6,19 @@ import math
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm import messages
 from winnow.farm.config import JobLimits
 from winnow.farm.messages import (
-    CALL_EVERY_S,
     Activity,
     Assemble,
     Audit,
     Call,
     Failed,
-    Found,
     Fuzz,
     Fuzzed,
     Order,
@@ -30,11 +26,9 @@ from winnow.farm.messages import (
     Replay,
     Replayed,
     Survey,
-    Taken,
     Task,
-    ToWorker,
 )
-from winnow.farm.store.interface import Bus, DamagedError, NoSuchBlobError, StoreError
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError
 from winnow.farm.tasks import start_watched, stop
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.reach import Reach
@@ -47,8 +41,6 @@ logger = logging.getLogger(__name__)
 # and if it has none.
 ABANDON_S = 8.0
 MOVE_ON_S = 2.5
-ROLL_LASTS_S = 1.5
-FINDING_PATIENCE_S = 10.0
 REST_S = 0.5
 LONGEST_REST_S = 8.0
 # After a replay that was starved of CPU, a worker rests for a random time up to some limit. Each
@@ -63,8 +55,6 @@ _FIRST_ACTIVITY: dict[type, Activity] = {
     Audit: "audit",
     Fuzz: "fuzz",
 }
-
-_decoder: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 
 # Waits until the replay may start, and gives the time by which it must have, on the loop's clock.
 Permit = Callable[[], Awaitable[float]]
@@ -104,18 +94,21 @@ class _HeldTask:
 
 
 class Worker:
-    """Calls a coordinator once a second, and starts and stops tasks as the answers say."""
+    """Holds one task at a time, and starts and stops tasks as its coordinator's orders say.
 
-    def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
+    Its machine's agent sends its calls, and brings it those orders.
+    """
+
+    def __init__(self, session: str, chance: random.Random, wake_agent: asyncio.Event) -> None:
         self.session = session
         self.meter = Meter()
         self.limits: JobLimits | None = None  # that its sandbox sets for a job
-        self._is_fit = True
+        self.coordinator: str | None = None
+        self.has_news = False  # its next call should not wait for the agent's heartbeat
+        self.is_fit = True  # otherwise it drops its task and falls silent, so that others take over
         self._reach: Reach = "sound"
-        self._bus = bus
         self._chance = chance
-        self._roll: dict[str, float] = {}
-        self._coordinator: str | None = None
+        self._wake_agent = wake_agent
         self._answered_s = 0.0
         self._serial = 0
         self._referrals = 0
@@ -124,30 +117,20 @@ class Worker:
         self._failures = 0
         self._giving_way_s = 0.0
         self._rest_until_s = 0.0
-        self._has_news = asyncio.Event()
         self._permit_came = asyncio.Event()
-        self._findings: dict[str, asyncio.Future[Taken]] = {}
 
     async def serve(self, performer: Performer) -> None:
-        """Takes tasks and has the performer carry them out, until it is cancelled."""
+        """Has the performer carry out its tasks. If this is cancelled, it stops its task first."""
         self._performer = performer
-        await self._bus.subscribe(messages.ROLL, self._on_roll)
-        await self._bus.subscribe(messages.worker_subject(self.session), self._on_message)
         recovering = start_watched(self._keep_healthy())
         try:
-            while True:
-                self._has_news.clear()
-                if self._is_fit:
-                    self._choose_coordinator()
-                    await self._call()
-                else:
-                    self._let_go()
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(CALL_EVERY_S if self._coordinator else 0.2):
-                        await self._has_news.wait()
+            await asyncio.wait([recovering])
         finally:
+            self._rest_until_s = math.inf
             await stop(recovering)
-            await self._leave()
+            if self._held is not None and self._held.runner is not None:
+                self._held.runner.cancel()
+                await asyncio.wait([self._held.runner])
 
     async def _keep_healthy(self) -> None:
         """A worker rests until a control run is fine, when it joins and whenever one has failed.
@@ -156,48 +139,33 @@ class Worker:
         while True:
             if not self._performer.is_healthy and (self._held is None or self._held.outcome):
                 await self._performer.check_health()
-                self._has_news.set()
+                self._report_soon()
             await asyncio.sleep(LONGEST_REST_S)
-
-    def note_fitness(self, is_fit: bool) -> None:
-        """A worker that is not fit drops its task and falls silent, so that others take over."""
-        self._is_fit = is_fit
 
     def note_reach(self, reach: Reach) -> None:
         """A worker takes no task while the blobs may be out of reach, and drops its own once they
         clearly are.
         """
         if reach != self._reach:
-            self._has_news.set()
+            self._report_soon()
         self._reach = reach
         if reach == "lost" and self._held is not None and self._held.outcome is None:
             self._let_go()
 
-    async def offer(self, campaign: str, trace: str) -> Taken | None:
-        """Asks a coordinator to make a job of a failing trace that is already saved on the stores.
-
-        Gives None if no coordinator answers.
-        """
-        if not (present := self._present()):
+    def next_call(self, choose_coordinator: Callable[[], str | None]) -> Call | None:
+        """The call to send to `coordinator` now. A worker that gets no answers turns to another."""
+        self.has_news = False
+        patience_s = ABANDON_S if self._held else MOVE_ON_S
+        is_unanswered = self.coordinator is None or _now_s() - self._answered_s >= patience_s
+        if is_unanswered or not self.is_fit:
+            self._let_go()
+        if is_unanswered and self._held is None:
+            self.coordinator, self._answered_s = choose_coordinator(), _now_s()
+        if self.coordinator is None or not self.is_fit:
             return None
-        answer = self._findings[trace] = asyncio.get_running_loop().create_future()
-        await self._send(self._chance.choice(present), Found(self.session, campaign, trace))
-        await asyncio.wait([answer], timeout=FINDING_PATIENCE_S)
-        del self._findings[trace]
-        return answer.result() if answer.done() else None
-
-    async def tell_of(self, campaign: str, trace: str) -> None:
-        """Tells a coordinator of a failing trace that could not be uploaded so far."""
-        if present := self._present():
-            found = Found(self.session, campaign, trace, is_uploaded=False)
-            await self._send(self._chance.choice(present), found)
-
-    async def _call(self) -> None:
-        if self._coordinator is None:
-            return
         self._serial += 1
         held, now_s, is_healthy = self._held, _now_s(), self._performer.is_healthy
-        call = Call(
+        return Call(
             worker=self.session,
             serial=self._serial,
             clock_s=now_s,
@@ -211,69 +179,27 @@ class Worker:
             resting=now_s < self._rest_until_s or self._reach != "sound" or not is_healthy,
             is_cut_off=self._reach != "sound",
             spent_s=self.meter.tell(),
-            protocol=messages.WORKER_PROTOCOL,
             runs=self._performer.runs_so_far,
             limits=self.limits,
         )
-        await self._send(self._coordinator, call)
 
-    async def _send(self, coordinator: str, message: Call | Found) -> None:
-        subject = f"{messages.coordinator_subject(coordinator)}.{messages.machine_of(self.session)}"
-        await self._bus.publish(subject, msgspec.msgpack.encode(message))
-
-    async def _leave(self) -> None:
-        """Stops the task and tells the coordinator, which can then hand it out again at once."""
-        self._rest_until_s = float("inf")
-        if self._held is not None and self._held.runner is not None:
-            self._held.runner.cancel()
-            await asyncio.wait([self._held.runner])
-        await self._call()
-
-    def _choose_coordinator(self) -> None:
-        now_s = _now_s()
-        if self._coordinator is not None:
-            if now_s - self._answered_s < (ABANDON_S if self._held else MOVE_ON_S):
-                return
-            self._let_go()
-            if self._held is not None:
-                return
-        present = self._present()
-        self._coordinator = self._chance.choice(present) if present else None
-        self._answered_s = now_s
-
-    def _present(self) -> list[str]:
-        now_s = _now_s()
-        self._roll = {
-            name: at_s for name, at_s in self._roll.items() if now_s - at_s < ROLL_LASTS_S
-        }
-        return sorted(self._roll)
-
-    def _on_roll(self, session: bytes) -> None:
-        self._roll[session.decode()] = _now_s()
-
-    def _on_message(self, data: bytes) -> None:
-        message = _decoder.decode(data)
-        if isinstance(message, Order):
-            if message.session == self._coordinator:
-                self._answered_s = _now_s()
-                self._obey(message)
-        elif (answer := self._findings.get(message.receipt.trace)) and not answer.done():
-            answer.set_result(message)
-
-    def _obey(self, order: Order) -> None:
+    def obey(self, order: Order) -> None:
+        if order.session != self.coordinator:
+            return
+        self._answered_s = _now_s()
         held = self._held
         if order.is_needed and self._rest_until_s < math.inf:
             self._rest_until_s = 0.0
-            self._has_news.set()
+            self._report_soon()
         if held is not None and order.task_id != held.task.id and order.answers >= held.taken_at:
             self._let_go()
-        if self._held is None and order.answers == self._serial:
+        if self._held is None and order.answers == self._serial and self._rest_until_s < math.inf:
             if order.task is not None:
                 self._take(order.task)
             elif order.refer_to is not None:
-                self._coordinator = order.refer_to
+                self.coordinator = order.refer_to
                 self._referrals += 1
-                self._has_news.set()
+                self._report_soon()
             else:
                 self._referrals = 0
         held = self._held
@@ -281,12 +207,16 @@ class Worker:
             held.permit_until_s = max(held.permit_until_s, order.permit_until_s)
             self._permit_came.set()
 
+    def _report_soon(self) -> None:
+        self.has_news = True
+        self._wake_agent.set()
+
     def _take(self, task: Task) -> None:
         self._referrals = 0
         held = self._held = _HeldTask(task, self._serial)
         if task.id in self._begun:
             held.outcome = Failed("its worker had already given it up", "worker")
-            self._has_news.set()
+            self._report_soon()
             return
         self._begun.append(task.id)
         held.runner = asyncio.create_task(self._run(held))
@@ -351,7 +281,7 @@ class Worker:
         if self._held is held:
             if held.outcome is None:
                 self._held = None
-            self._has_news.set()
+            self._report_soon()
 
     async def _permit(self, held: _HeldTask) -> float:
         """Waits for the coordinator's permission to start the replay, and returns when that
@@ -364,7 +294,7 @@ class Worker:
             held.wants_permit = True
             # the first permit comes without being asked for
             if held.permit_until_s > float("-inf"):
-                self._has_news.set()
+                self._report_soon()
             self._permit_came.clear()
             await self._permit_came.wait()
         held.wants_permit, held.has_started = False, True

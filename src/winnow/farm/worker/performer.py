@@ -7,7 +7,7 @@ comes of it.
 import asyncio
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -51,6 +51,7 @@ from winnow.farm.worker.fuzzing import Equipment, Fuzzing
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
+from winnow.farm.worker.parking import Parking
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt
@@ -69,6 +70,15 @@ MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
 
 
+class Commons:
+    """What all the workers of one agent share."""
+
+    def __init__(self, folder: Path, blobs: Blobs, cores: Sequence[int] = ()) -> None:
+        self.cache = BlobCache(folder / "cache", blobs)
+        self.cores = Cores(cores)
+        self.parking = Parking(workers=max(len(cores), 1))
+
+
 class SandboxedPerformer:
     """Carries out tasks in a sandboxed child process."""
 
@@ -81,15 +91,18 @@ class SandboxedPerformer:
         folder: Path,
         worker: str,
         meter: Meter,
+        commons: Commons | None = None,
     ) -> None:
+        commons = commons or Commons(folder, blobs)
         self._sandbox = sandbox
         self._installer = installer
         self._blobs = blobs
         self._meter = meter
-        self._cache = BlobCache(folder / "cache", blobs)
+        self._cache = commons.cache
         self._log = ReplayTimesLog(folder / "replays.jsonl", worker)
-        self._cores = Cores(folder)
-        self._children = Children(sandbox)
+        self._cores = commons.cores
+        self._core = commons.cores.own_among(sandbox.cores)
+        self._children = Children(sandbox, commons.parking)
         self._controls = Controls(self._children, installer)
         self._equipment = Equipment(
             self._children, self._controls, installer, blobs, self._cache, outbox, self._save
@@ -110,17 +123,18 @@ class SandboxedPerformer:
 
     async def check_health(self) -> None:
         try:
-            with self._cores.busy():
+            with self._cores.busy(self._core):
                 await self._controls.require_health()
         except OSError as error:
             logger.error("this worker takes no task, since %s", error)
         self._children.spare.prepare()
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
-        with self._cores.busy():
-            outcome = await self._perform(task, permit)
-        self._children.spare.prepare()
-        return outcome
+        try:
+            with self._cores.busy(self._core):
+                return await self._perform(task, permit)
+        finally:
+            self._children.spare.prepare()
 
     async def _perform(self, task: Task, permit: Permit) -> Outcome:
         self._sandbox.require_room()
@@ -195,7 +209,7 @@ class SandboxedPerformer:
             request = child_requests.RunAttempt(
                 subsequence, replay.keep_log, start_by_s, replay.real_time, replay.has_rival
             )
-            with self._cores.lent_to(self._children.pid):
+            with self._cores.lent_to(self._core, self._children.pid):
                 answer = await self._ask(task, request)
             attempt = answer.attempt
             if attempt is None:
@@ -284,10 +298,10 @@ class SandboxedPerformer:
     async def _load(
         self, task: Task, trace: str, study: str | None, build: str | None = None
     ) -> None:
-        await self._children.enter(task.job, (trace, build))
-        if self._children.loaded:
+        child = await self._children.enter(task.job, (trace, build))
+        if child.loaded:
             # Only a run holds its bundle, and a sandbox cannot mark one as lately used.
-            await self._installer.provide(self._children.loaded)
+            await self._installer.provide(child.loaded)
             return
         with self._meter.during("fetch"):
             data, packed = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
@@ -296,7 +310,7 @@ class SandboxedPerformer:
             target = await self._build_for(data, build) if build else None
             await self._installer.provide(target or recorded)
             await self._ask(task, child_requests.Load(data, packed, target))
-            self._children.loaded = target or recorded
+            child.loaded = target or recorded
 
     async def _fetch_study(self, study: str | None) -> bytes | None:
         """Fetches the saved analysis of the job's trace, or gives None if that cannot be had.

@@ -68,6 +68,7 @@ class Sandbox:
     writable: tuple[Path, ...] = ()  # each under an overlay, which ends with the job
     limits: JobLimits = field(default_factory=JobLimits)
     shared: tuple[Path, ...] = ()
+    cores: tuple[int, ...] = ()  # that it is pinned to, if any
 
     @property
     def warning(self) -> str:
@@ -75,6 +76,11 @@ class Sandbox:
             return ""
         files = "every file of the worker's" if self.kind == "none" else "all that anyone may read"
         return f"NO SANDBOX ({self.kind}): a controller can use the network, and read {files}"
+
+    @property
+    def keeps_children_apart(self) -> bool:
+        """Whether a worker may have several at once. Those of one other user could meddle."""
+        return not self.kind.startswith("user:")
 
     def protects(self, folder: Path) -> bool:
         """Whether no controller can change this folder of the machine's."""
@@ -141,6 +147,10 @@ class Sandbox:
         `filling` is given for a target's `install` command, which may also write in that folder and
         use the network.
         """
+        pinning = ["taskset", "--cpu-list", ",".join(map(str, self.cores))] if self.cores else []
+        return pinning + self._confined(scratch, inner, filling)
+
+    def _confined(self, scratch: Path, inner: Sequence[str], filling: Path | None) -> list[str]:
         if self.kind in TIGHT:
             maker, own_network = _NAMESPACE_MAKERS[self.kind]
             words = [*maker.split(), *([] if filling else [own_network]), "--"]

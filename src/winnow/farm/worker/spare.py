@@ -26,7 +26,7 @@ class Spare:
         It does nothing if one is ready already, or if the sandbox could not keep two children
         apart.
         """
-        if self._opening is None and not self._sandbox.kind.startswith("user:"):
+        if self._opening is None and self._sandbox.keeps_children_apart:
             self._opening = asyncio.create_task(ChildHandle.open(self._sandbox))
 
     async def take(self) -> ChildHandle:

@@ -1,0 +1,138 @@
+"""The *agent*: the one process on a machine that speaks to the coordinators for all its workers.
+
+It has one connection and one heartbeat, however many workers it runs. Once a second it sends each
+coordinator one message, with the calls of all the workers that serve that coordinator. A worker
+with news, such as a task's outcome, does not wait for the next beat.
+
+Each worker still holds its own task under its own permit (node.py), so the rules of
+farm/messages.py are the same for a machine of one worker and for a machine of sixty-four.
+"""
+
+import asyncio
+import math
+import random
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from functools import cache
+
+import msgspec
+
+from winnow.farm import messages
+from winnow.farm.messages import CALL_EVERY_S, Call, Found, Heartbeat, Taken, ToAgent
+from winnow.farm.store.interface import Bus
+from winnow.farm.tasks import start_watched, stop
+from winnow.farm.worker.node import Performer, Worker
+from winnow.farm.worker.reach import Reach
+
+ROLL_LASTS_S = 1.5
+LOOK_FOR_A_COORDINATOR_S = 0.2
+FINDING_PATIENCE_S = 10.0
+
+_decoder: msgspec.msgpack.Decoder[ToAgent] = msgspec.msgpack.Decoder(ToAgent)
+
+
+class Agent:
+    def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
+        self.session = session
+        self._bus = bus
+        self._chance = chance
+        self._workers: dict[str, Worker] = {}
+        self._roll: dict[str, float] = {}  # when each coordinator was last heard
+        self._has_news = asyncio.Event()
+        self._findings: dict[str, asyncio.Future[Taken]] = {}
+
+    def add_worker(self, core: int | None = None) -> Worker:
+        """Adds the worker of that core, or else the agent's only one."""
+        worker = Worker(messages.worker_session(self.session, core), self._chance, self._has_news)
+        self._workers[worker.session] = worker
+        return worker
+
+    async def serve(self, performers: Mapping[Worker, Performer]) -> None:
+        """Has each worker's performer carry out its tasks, until it is cancelled."""
+        await self._bus.subscribe(messages.ROLL, self._on_roll)
+        await self._bus.subscribe(messages.agent_subject(self.session), self._on_message)
+        serving = (worker.serve(performer) for worker, performer in performers.items())
+        working = asyncio.gather(*map(start_watched, serving), return_exceptions=True)
+        calling = start_watched(self._keep_calling())
+        try:
+            await working
+        finally:
+            await stop(calling)
+            # The tasks have stopped by now, and the coordinators can hand them out again at once.
+            await self._call(self._workers.values())
+
+    def note_fitness(self, is_fit: bool) -> None:
+        for worker in self._workers.values():
+            worker.is_fit = is_fit
+
+    def note_reach(self, reach: Reach) -> None:
+        for worker in self._workers.values():
+            worker.note_reach(reach)
+
+    async def offer(self, campaign: str, trace: str) -> Taken | None:
+        """Asks a coordinator to make a job of a failing trace that is already saved on the stores.
+
+        Gives None if no coordinator answers.
+        """
+        if (coordinator := self._any_coordinator()) is None:
+            return None
+        answer = self._findings[trace] = asyncio.get_running_loop().create_future()
+        await self._send(coordinator, Found(self.session, campaign, trace))
+        await asyncio.wait([answer], timeout=FINDING_PATIENCE_S)
+        del self._findings[trace]
+        return answer.result() if answer.done() else None
+
+    async def tell_of(self, campaign: str, trace: str) -> None:
+        """Tells a coordinator of a failing trace that could not be uploaded so far."""
+        if coordinator := self._any_coordinator():
+            await self._send(coordinator, Found(self.session, campaign, trace, is_uploaded=False))
+
+    async def _keep_calling(self) -> None:
+        everyone, beat_s = self._workers.values(), -math.inf
+        while True:
+            is_beat = not self._has_news.is_set() or _now_s() >= beat_s
+            self._has_news.clear()
+            callers = [worker for worker in everyone if is_beat or worker.has_news]
+            await self._call(callers)
+            if len(callers) == len(everyone):
+                is_settled = all(worker.coordinator for worker in everyone)
+                beat_s = _now_s() + (CALL_EVERY_S if is_settled else LOOK_FOR_A_COORDINATOR_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout_at(beat_s):
+                    await self._has_news.wait()
+
+    async def _call(self, workers: Iterable[Worker]) -> None:
+        # Those that need a coordinator turn to the same one, which can then lease out all of them.
+        choose, calls = cache(self._any_coordinator), defaultdict[str, list[Call]](list)
+        for worker in workers:
+            if (call := worker.next_call(choose)) and worker.coordinator:
+                calls[worker.coordinator].append(call)
+        for coordinator, own in calls.items():
+            for some in messages.in_messages(own):
+                await self._send(coordinator, Heartbeat(messages.WORKER_PROTOCOL, some))
+
+    async def _send(self, coordinator: str, message: Heartbeat | Found) -> None:
+        subject = f"{messages.coordinator_subject(coordinator)}.{messages.machine_of(self.session)}"
+        await self._bus.publish(subject, msgspec.msgpack.encode(message))
+
+    def _any_coordinator(self) -> str | None:
+        since_s = _now_s() - ROLL_LASTS_S
+        self._roll = {name: at_s for name, at_s in self._roll.items() if at_s > since_s}
+        return self._chance.choice(sorted(self._roll)) if self._roll else None
+
+    def _on_roll(self, session: bytes) -> None:
+        self._roll[session.decode()] = _now_s()
+
+    def _on_message(self, data: bytes) -> None:
+        message = _decoder.decode(data)
+        if not isinstance(message, Taken):
+            for session, order in message:
+                if worker := self._workers.get(session):
+                    worker.obey(order)
+        elif (answer := self._findings.get(message.receipt.trace)) and not answer.done():
+            answer.set_result(message)
+
+
+def _now_s() -> float:
+    return asyncio.get_running_loop().time()
