@@ -2,7 +2,7 @@ import networkx as nx
 import pytest
 
 from winnow.minimize.clues.network import SwitchPicker
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Witness
@@ -76,3 +76,10 @@ def test_a_dead_link_inside_a_pod_gets_a_longer_way_round(a: int, b: int, reboot
         for other in small.hosts
         if one.tenant == other.tenant
     )
+
+
+def test_a_small_network_keeps_the_host_whose_address_a_drop_looks_for() -> None:
+    host, network = FAT_TREE.hosts[-1], SwitchPicker(FAT_TREE, Witness("loop", "switch 1", ""))
+    assert host.switch not in network.fewest([Line("drop", selector=Selector(contains="update"))])
+    for selector in (Selector(hex=host.mac.replace(":", "")), Selector(contains=f'/{host.name}"')):
+        assert host.switch in network.fewest([Line("drop", selector=selector)])

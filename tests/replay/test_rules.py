@@ -1,8 +1,10 @@
 """One claim for each rule that makes edges. Each fails if its rule is taken out."""
 
 import random
+import struct
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
 from tests.replay.stage import (
@@ -11,6 +13,7 @@ from tests.replay.stage import (
     MASTER,
     TICK_S,
     TO_SWITCH,
+    TOPOLOGY,
     UPDATE,
     Controller,
     Send,
@@ -27,7 +30,7 @@ from tests.replay.stage import (
 from winnow.replay.attempt import Extra, Subsequence
 from winnow.trace.events import Fate, Input, Message, Settle
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
-from winnow.trace.topologies.topology import HostStart
+from winnow.trace.topologies.topology import Host, HostStart
 
 UPDATES = Selector(contains="update")
 
@@ -157,6 +160,28 @@ def test_a_drop_finds_its_message_in_a_shuffled_batch_with_other_cookies() -> No
         stage = replayed(plan_of(trace), shuffling, seed)
         matches = {stage.message(position).data[-1] for position in stage.delivered}
         assert set(range(8)) - matches == {lost.data[-1]}
+
+
+@pytest.mark.parametrize("gone", ["sender", "addressee", "link"])
+def test_a_drop_still_catches_a_flow_mod_once_what_its_victim_named_is_gone(gone: str) -> None:
+    far, *near = sorted(TOPOLOGY.hosts, key=lambda host: host.switch in (1, 6))
+    first, second, *_ = (host for host in near if host.switch != far.switch)
+    (port,) = (link.a_port for link in TOPOLOGY.links if (link.a, link.b) == (1, far.switch))
+
+    def entry(*hosts: Host, in_port: int = 99) -> bytes:
+        fields = f"80000004{in_port:08x}" + "".join(f"80000606{host.mac}" for host in hosts)
+        match = bytes.fromhex(fields.replace(":", ""))
+        return flow_mod(0)[:48] + struct.pack("!HH", 1, 4 + len(match)) + match
+
+    def writing(*entries: bytes) -> Controller:
+        return answers(*(Send(0.005, MASTER, 1, each) for each in entries))
+
+    victims = {"sender": entry(far, second), "addressee": entry(far)}
+    victim = victims.get(gone) or entry(second, in_port=port)
+    trace = recording([Line("drop", selector=TO_SWITCH), link_down(1)], writing(victim))
+    plan = plan_of(trace, switches=tuple(it for it in TOPOLOGY.switches if it != far.switch))
+    heard = replayed(plan, writing(entry(first), entry(second))).heard
+    assert heard == [0, 1, entry(second if gone == "addressee" else first)]
 
 
 def test_a_hold_lasts_until_the_crash_that_ended_the_recording() -> None:

@@ -11,18 +11,21 @@ among equal paths at random then has no choice, and the link is in use in every 
 smaller network often reproduces the bug more reliably, and needs no input that only steered a path.
 """
 
-from collections import deque
+import re
 from collections.abc import Collection, Iterable, Sequence
 from copy import copy
-from itertools import product
+from functools import lru_cache
+from itertools import pairwise, product
 
 from winnow.minimize.clues.guesses import switches_of_place
+from winnow.replay.derive.absent import addresses_of
 from winnow.trace.scenarios.kinds import subject_of
-from winnow.trace.scenarios.lines import Line
-from winnow.trace.topologies.topology import HostStart, Topology
+from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.topologies.topology import Host, HostStart, Topology
 from winnow.trace.violation import Witness
 
-Graph = dict[int, list[int]]
+Graph = dict[int, frozenset[int]]
+Tenants = tuple[frozenset[int], ...]  # the switches of each tenant's hosts
 
 # In a fat tree of 400 switches, 16 equal paths must be closed one by one.
 _MOST_WAYS_ROUND = 40
@@ -37,13 +40,14 @@ class SwitchPicker:
         self._topology = topology
         self._witness = witness
         self._home_of = {host.name: host.switch for host in topology.hosts}
-        self._graph: Graph = {switch: [] for switch in topology.switches}
+        linked: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         for link in topology.links:
-            self._graph[link.a].append(link.b)
-            self._graph[link.b].append(link.a)
-        for neighbours in self._graph.values():
-            neighbours.sort()
+            linked[link.a].add(link.b)
+            linked[link.b].add(link.a)
+        self._graph: Graph = {switch: frozenset(others) for switch, others in linked.items()}
         self._place = [each for each in switches_of_place(witness.place) if each in self._graph]
+        self._routes = lru_cache(maxsize=256)(self._find_routes)
+        self._best_route = lru_cache(maxsize=256)(self._find_best_route)
 
     def with_hosts_at(self, starts: Collection[HostStart]) -> "SwitchPicker":
         picker = copy(self)  # the graph is dear to make, and is shared
@@ -52,7 +56,7 @@ class SwitchPicker:
         return picker
 
     def neighbours(self, switch: int) -> list[int]:
-        return self._graph.get(switch, [])
+        return sorted(self._graph.get(switch, ()))
 
     def fewest(self, lines: Sequence[Line]) -> set[int]:
         """Picks the smallest network for replaying these inputs: the switches that they name or
@@ -90,6 +94,9 @@ class SwitchPicker:
         named = [line.a, line.b, None if line.do == "host-move" else line.switch]
         named += [line.selector.switch if line.selector else None]
         named += [self._home_of.get(host) for host in (line.host, line.to) if host]
+        for selector in (line.selector, line.after):
+            if selector and (selector.hex or selector.contains):
+                named += [it.switch for it in self._topology.hosts if _mentions(selector, it)]
         return self._known(named)
 
     def _known(self, switches: Iterable[int | None]) -> set[int]:
@@ -107,19 +114,27 @@ class SwitchPicker:
         tenants: dict[str, set[int]] = {}
         for host in self._topology.hosts:
             tenants.setdefault(host.tenant, set()).add(moved_to.get(host.name) or host.switch)
+        faults = (each for each in _in_force(lines) if each.do in ("link-down", "switch-down"))
+        return self._best_route(tuple(map(frozenset, tenants.values())), tuple(faults))
+
+    def _find_best_route(self, tenants: Tenants, faults: tuple[Line, ...]) -> list[int]:
+        routes, at_the_end = self._routes(tenants), self._without_faults(faults)
+        is_forced = (each for each in routes if len(self._way_round(at_the_end, each)) > len(each))
+        return next(is_forced, routes[0] if routes else [])
+
+    def _find_routes(self, tenants: Tenants) -> list[list[int]]:
         routes = []
         ends = self._place[0], self._place[-1]
-        for tenant, (first, last) in product(tenants.values(), (ends, ends[::-1])):
-            homes = tenant - {first} if first == last else {*tenant}
+        for tenant, (first, last) in product(tenants, (ends, ends[::-1])):
+            homes = tenant - {first} if first == last else tenant
             before = _shortest(self._graph, first, homes, closed={last} - {first})
             for _ in range(_SOME_HOSTS if before else 0):
                 after = _shortest(self._graph, last, homes - {*before}, closed={*before} - {last})
-                routes += [list(dict.fromkeys([*reversed(before), *after]))] if after else []
+                if not after:
+                    break
+                routes.append(list(dict.fromkeys([*reversed(before), *after])))
                 homes -= {*after}
-        routes = sorted(routes, key=len)[:_MOST_ROUTES]
-        at_the_end = self._without_faults(_in_force(lines))
-        is_forced = (each for each in routes if len(self._way_round(at_the_end, each)) > len(each))
-        return next(is_forced, routes[0] if routes else [])
+        return sorted(routes, key=len)[:_MOST_ROUTES]
 
     def _joined(self, named: set[int], lines: Sequence[Line]) -> set[int]:
         """Returns the `named` switches, with enough others added to keep them connected in spite of
@@ -141,17 +156,13 @@ class SwitchPicker:
         return kept
 
     def _without_faults(self, lines: Sequence[Line]) -> Graph:
-        down = {line.switch for line in lines if line.do == "switch-down"}
-        cut = {frozenset((line.a, line.b)) for line in lines if line.do == "link-down"}
         graph = dict(self._graph)
-        ends = {end for link in cut for end in link}.union(down)
-        for switch in self._known(ends):
-            for each in (switch, *self._graph[switch]):
-                graph[each] = [
-                    other
-                    for other in graph[each]
-                    if down.isdisjoint((each, other)) and frozenset((each, other)) not in cut
-                ]
+        cut = [(line.a, line.b) for line in lines if line.do == "link-down"]
+        for switch in self._known(line.switch for line in lines if line.do == "switch-down"):
+            cut += [(switch, other) for other in graph[switch]]
+        for one, other in cut:
+            if one in graph and other in graph:
+                graph[one], graph[other] = graph[one] - {other}, graph[other] - {one}
         return graph
 
     def _way_round(self, sound: Graph, route: list[int]) -> set[int]:
@@ -170,6 +181,15 @@ class SwitchPicker:
         return set(shortest)
 
 
+@lru_cache(maxsize=1 << 14)
+def _mentions(selector: Selector, host: Host) -> bool:
+    """Whether the selector matches only messages that have this host's name or address in them."""
+    words = re.findall(r"[\w:.-]*\w", selector.contains or "")
+    data = bytes.fromhex(selector.hex or "")
+    is_in_the_data = any(address in data for address in addresses_of(host))
+    return is_in_the_data or not {host.name, host.mac, host.ip}.isdisjoint(words)
+
+
 def _in_force(lines: Sequence[Line]) -> list[Line]:
     """Keeps only the last input on each link and switch, so that mended failures are left out."""
     return list({subject_of(line): line for line in lines}.values())
@@ -183,26 +203,31 @@ def _shortest(
     free: Collection[int] = (),
 ) -> list[int]:
     """The shortest path from `start` or any `free` switch to one of `ends`. Empty if none is."""
-    came_from: dict[int, int | None] = dict.fromkeys([start, *sorted(free)])
-    waiting = deque(came_from)
-    while waiting:
-        switch = waiting.popleft()
-        if switch in ends:
-            way = [switch]
-            while (earlier := came_from[way[-1]]) is not None:
-                way.append(earlier)
-            return way[::-1]
-        for other in graph[switch]:
-            if other not in came_from and other not in closed:
-                came_from[other] = switch
-                waiting.append(other)
-    return []
+    starts = [start, *sorted(free)]
+    # Whole levels are taken at once, which is several times as fast as one switch after another.
+    levels, seen = [{*starts}], {*starts, *closed}
+    while levels[-1] and levels[-1].isdisjoint(ends):
+        levels.append(_beside(graph, levels[-1]) - seen)
+        seen |= levels[-1]
+    if not levels[-1]:
+        return []
+    levels[-1].intersection_update(ends)
+    for nearer, further in reversed([*pairwise(levels)]):
+        nearer.intersection_update(_beside(graph, further))
+    way = [next(each for each in starts if each in levels[0])]
+    for level in levels[1:]:
+        way.append(min(level.intersection(graph[way[-1]])))
+    return way
+
+
+def _beside(graph: Graph, switches: Iterable[int]) -> set[int]:
+    return set().union(*map(graph.__getitem__, switches))
 
 
 def _island(graph: Graph, start: int, among: Collection[int]) -> set[int]:
     island, waiting = {start}, [start]
     while waiting:
-        reached = {other for other in graph[waiting.pop()] if other in among} - island
+        reached = graph[waiting.pop()].intersection(among) - island
         island |= reached
         waiting += reached
     return island

@@ -25,6 +25,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.replay.derive import limits
+from winnow.replay.derive.absent import IN_PORT
 from winnow.replay.derive.reading import FLOW_MOD_MATCH_AT, Mark
 from winnow.replay.graph import Edge
 from winnow.replay.history import Burst, Habits, History, Wave
@@ -35,7 +36,6 @@ from winnow.trace.violation import Witness
 
 # A replica may be taking several switches over at once, and any of them may be the one.
 _MOST_UNANSWERED = 3
-_IN_PORT = bytes.fromhex("80000004")  # the head of that field in a match
 _FLOW_MOD = struct.Struct("!24xB5xH18xH")  # the table, the priority and the length of the match
 
 
@@ -129,8 +129,8 @@ def _may_fit(write: _Write, witness: Witness) -> bool:
     switch, table, _, match = write.entry
     if witness.entry and not witness.entry.startswith(f"table={table} "):
         return False
-    fields = (_IN_PORT + hop.in_port.to_bytes(4) for hop in witness.path if hop.switch == switch)
-    return any(field in match or _IN_PORT not in match for field in fields)
+    fields = (IN_PORT + hop.in_port.to_bytes(4) for hop in witness.path if hop.switch == switch)
+    return any(field in match or IN_PORT not in match for field in fields)
 
 
 def _writes_in(trace: Trace, start: int, end: int) -> Iterator[_Write]:

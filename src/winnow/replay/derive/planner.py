@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive import cuts, own_words, races, timers
+from winnow.replay.derive.absent import with_victims_fitted
 from winnow.replay.derive.pruning import Window, windows_of
 from winnow.replay.derive.reading import BurstReader, switches_named_by
 from winnow.replay.derive.writing import cues_of, with_edges, with_extras, without_settles_before
@@ -84,6 +85,9 @@ class Planner:
             if number in self.lines and fits(rewrites.get(number, self.lines[number]))
         ]
         bursts = [self._burst(index) for index in sorted({self._burst_of[each] for each in kept})]
+        if subsequence.switches:
+            recorded = self._trace.header.topology
+            bursts = [with_victims_fitted(each, recorded, topology) for each in bursts]
         edges = [*self._orderings(subsequence, bursts, kept), *subsequence.added]
         edges += _gap_edges(subsequence, kept)
         edges = [edge for edge in edges if _can_happen(edge, switches)]
