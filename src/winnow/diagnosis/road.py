@@ -12,6 +12,7 @@ from winnow.diagnosis.chronicle import Chronicle, Step
 from winnow.trace.events import Trace
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Selector
+from winnow.trace.scenarios.rounds import is_of_an_earlier_round
 
 MAX_ROAD_LENGTH = 1000
 _LONGEST_FOLDED = 4  # the most phrases in a run that is written once, with a count
@@ -25,7 +26,7 @@ def road_of(trace: Trace) -> str:
     """
     names: dict[str, dict[object, str]] = defaultdict(dict)
     steps = (step for step in Chronicle(trace).steps if KINDS[step.line.do].brief)
-    phrases = [_phrase(step, names) for step in steps]
+    phrases = [_phrase(step, names) for step in steps if not is_of_an_earlier_round(step.number)]
     return ", ".join(_folded(phrases))[:MAX_ROAD_LENGTH] or "start-up alone"
 
 

@@ -170,6 +170,7 @@ class Job(Struct, frozen=True, kw_only=True):
     original_inputs: int | None = None
     inputs: int | None = None  # of the best result yet
     orderings: int | None = None
+    repeat: int = 1  # for how many rounds that result is played at most
     result: str | None = None
     shape: str | None = None  # the inputs of that result in words: "master killed, link A down"
     diagnosis: Diagnosis | None = None  # of that result

@@ -19,6 +19,7 @@ from winnow.minimize.certificate import CERTIFICATE, read_certificate
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
+from winnow.replay.plan import most_rounds_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
@@ -154,6 +155,7 @@ class LocalReplays:
         for order in orders:
             replayer = self._replayer_for(order)
             run_limit_s = _LEAST_PATIENCE_S + 10 * order.trace.cover.summary.seconds
+            run_limit_s *= most_rounds_of(order.trace.cover)
             # In real time, since a verdict on a fix must not depend on skipping idle time.
             replay = partial(replayer.attempt, real_time=True)
             replays.append((replay, run_limit_s))

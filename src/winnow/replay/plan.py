@@ -3,6 +3,7 @@
 Replicas have their recorded numbers here. roles.py says which live replica each stands for.
 """
 
+from collections.abc import Iterator
 from functools import partial
 from typing import Literal
 
@@ -10,14 +11,16 @@ from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Subsequence
-from winnow.replay.graph import END, Edge
+from winnow.replay.graph import END, Edge, Rule
 from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.testbed.gate.player import Cue
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
+from winnow.trace.file import Cover
 from winnow.trace.old_speed import stretched
 from winnow.trace.scenarios.lines import ReplicaName
+from winnow.trace.scenarios.rounds import factor_for_waits, with_waits_of
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.seeds import Seed
 from winnow.trace.violation import Violation
@@ -54,14 +57,27 @@ class ReplayPlan(Struct, frozen=True):
     @property
     def orderings(self) -> int:
         """How much it has beyond recorded inputs: its edges, its extra inputs and their waits."""
-        extras = [cue.line for cue in self.cues if cue.is_extra]
-        return len(self.edges) + sum(
-            (line.do != "settle") + bool(line.wait_s) + bool(line.after) + len(line.orderings)
-            for line in extras
-        )
+        extra_inputs = sum(cue.is_extra and cue.number is not None for cue in self.cues)
+        return len(self.edges) + extra_inputs + len(list(self.edges_of_extras()))
+
+    def edges_of_extras(self) -> Iterator[PlacedEdge]:
+        """Yields what the lines wait for that the recording does not have."""
+        for at, cue in enumerate(self.cues):
+            line, number = cue.line, cue.number or 0
+            if not cue.is_extra:
+                continue
+            if line.wait_s:
+                yield PlacedEdge(Edge("wait", number, seconds=line.wait_s), at, "wait")
+            if line.after:
+                yield PlacedEdge(Edge("aim", number, first=line.after), at, "after")
+            for place, each in enumerate(line.orderings):
+                rule: Rule = "election" if each.is_of_timers else "race"
+                since = self.cues[at - each.since].number
+                edge = Edge(rule, number, since, each.first, each.then, each.wait_s)
+                yield PlacedEdge(edge, at, place)
 
 
-def stored_plan(trace: Trace) -> ReplayPlan | None:
+def stored_plan(trace: Trace | Cover) -> ReplayPlan | None:
     """Returns the replay plan (the inputs, and what each waits for) that is stored in a replay's
     log or in a minimized trace. Returns None for other traces.
     """
@@ -74,6 +90,11 @@ def stored_plan(trace: Trace) -> ReplayPlan | None:
     # The target of an old log is converted as it is read, and the plan has yet to follow.
     is_old = trace.summary.speed != 1 and plan.habits.grace_s != trace.header.target.check.grace_s
     return stretched(plan, trace.summary.speed) if is_old else plan
+
+
+def most_rounds_of(trace: Trace | Cover) -> int:
+    """How many rounds a replay of this trace plays if it meets no violation."""
+    return plan.repeat if (plan := stored_plan(trace)) else 1
 
 
 def whole_of(trace: Trace) -> Subsequence:
@@ -90,7 +111,10 @@ def whole_of(trace: Trace) -> Subsequence:
 def as_played(plan: ReplayPlan) -> ReplayPlan:
     """Returns the plan from a replay's log, with each recorded replica number replaced by that of
     the replica which really took its role in that replay.
+
+    If it has only one round, its waits are scaled as they were played.
     """
+    variant = plan.variant if plan.repeat == 1 else 0
     renamings: list[Renaming] = []
     cast = next(iter(plan.casts.values()), ())
     for cue in plan.cues:
@@ -100,13 +124,14 @@ def as_played(plan: ReplayPlan) -> ReplayPlan:
     for cue, rename in zip(plan.cues, renamings, strict=True):
         master = None if cue.master is None else int(rename(cue.master))
         leaders = {role: int(rename(holder)) for role, holder in cue.leaders.items()}
-        line = renamed_line(cue.line, rename)
+        line = renamed_line(with_waits_of(variant, cue.line), rename)
         cues.append(replace(cue, line=line, master=master, leaders=leaders))
     edges = []
     for placed in plan.edges:
         edge, rename = placed.edge, renamings[placed.cue]
         first, then = (each and renamed_selector(each, rename) for each in (edge.first, edge.then))
-        edges.append(replace(placed, edge=replace(edge, first=first, then=then)))
+        seconds = edge.seconds * (1 if first or then else factor_for_waits(variant))
+        edges.append(replace(placed, edge=replace(edge, first=first, then=then, seconds=seconds)))
     return replace(plan, cues=tuple(cues), edges=tuple(edges), casts={})
 
 

@@ -12,6 +12,7 @@ from winnow.replay.words import describe_duration, describe_edge
 from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Record, Settle, Trace
 from winnow.trace.scenarios.lines import WAVE_S, Line, Selector
 from winnow.trace.scenarios.openflow_types import type_of
+from winnow.trace.scenarios.rounds import start_of_last_round
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.words import describe_line, describe_node, describe_selector
 
@@ -49,7 +50,7 @@ def has_a_burst(trace: Trace) -> bool:
     the input after it does not count.
     """
     is_busy = False
-    for record in trace.records:
+    for record in trace.records[start_of_last_round(trace.records) :]:
         if isinstance(record, Input) and record.line.selector is None:
             if is_busy:
                 return True
@@ -87,7 +88,8 @@ def _planned(trace: Trace) -> list[OrderingMark]:
     plan, records = as_played(stored), trace.records
     inputs = {each.number: at for at, each in enumerate(records) if isinstance(each, Input)}
     positions = [None if cue.number is None else inputs.get(cue.number) for cue in plan.cues]
-    return [_mark(plan, placed, positions, records) for placed in plan.edges]
+    edges = sorted((*plan.edges, *plan.edges_of_extras()), key=lambda each: each.cue)
+    return [_mark(plan, placed, positions, records) for placed in edges]
 
 
 def _mark(
@@ -146,8 +148,8 @@ def _in_flight(trace: Trace) -> Iterator[OrderingMark]:
     """
     records = trace.records
     held: dict[int, Message] = {}
-    ended = set()
-    for position, record in enumerate(records):
+    ended, start = set(), start_of_last_round(records)
+    for position, record in enumerate(records[start:], start):
         if isinstance(record, Outcome):
             ended.add(record.message)
             held.pop(record.message, None)

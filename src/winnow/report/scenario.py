@@ -33,7 +33,9 @@ _SHORTEST_TIMER_S = 0.02
 
 def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     if plan := stored_plan(trace):
-        cues, has_leader = _as_they_went_in(as_played(plan).cues, trace), plan.habits.has_leader
+        # If it repeats, the log's replicas and waits are only those of its last round.
+        cues = plan.cues if plan.repeat > 1 else _as_they_went_in(as_played(plan).cues, trace)
+        has_leader = plan.habits.has_leader
     else:
         study = study_of(trace, trace.header.target.fingerprints)
         has_leader = study.habits.has_leader
@@ -59,6 +61,8 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         opening = replace(opening, seeds=plan.seeds if plan else trace.header.seeds)
     elif written := trace.header.opening:
         opening = replace(opening, only=written.only, starts=written.starts, seeds=written.seeds)
+    if plan and plan.repeat > 1:
+        opening = replace(opening, repeat=plan.repeat, variant=plan.variant)
     return [opening, *lines] if opening.is_opening else lines
 
 

@@ -11,7 +11,9 @@ from winnow.replay.plan import as_played, stored_plan
 from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.trace.crash_names import noise_in_words
 from winnow.trace.events import Input, Settle, Trace
+from winnow.trace.flaws import listing
 from winnow.trace.outcome import Reason
+from winnow.trace.scenarios.rounds import start_of_last_round, undoing_of
 from winnow.trace.violation import Witness
 from winnow.trace.words import (
     counted,
@@ -41,6 +43,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         *(_input_lines(result) if certificate.inputs else ["  none: it happens at start-up"]),
         *(f"  {each}" for each in early_hits_in_words(certificate)),
         *(f"  {each}" for each in starts_in_words(certificate, result)),
+        *(f"  {each}" for each in rounds_in_words(certificate, result)),
         "",
         "Order and timing:" if orderings else _without_orderings(result),
         *(f"  - {ordering}" for ordering in orderings),
@@ -89,9 +92,10 @@ def steps_of(trace: Trace) -> list[Input | Settle]:
     """Lists the trace's inputs, and its waits for the network to go quiet.
 
     If the run of a minimized trace failed early, the planned steps that it never reached are added
-    at the end.
+    at the end. Of a replay with several rounds, only the last is listed.
     """
-    steps = [each for each in trace.records if isinstance(each, Input | Settle)]
+    records = trace.records[start_of_last_round(trace.records) :]
+    steps = [each for each in records if isinstance(each, Input | Settle)]
     plan, reached = stored_plan(trace), {each.number for each in steps if isinstance(each, Input)}
     cues = as_played(plan).cues if plan and CERTIFICATE in trace.attachments else ()
     for cue in dropwhile(lambda cue: cue.number is None or cue.number in reached, cues):
@@ -105,7 +109,8 @@ def steps_of(trace: Trace) -> list[Input | Settle]:
 def early_hits_in_words(certificate: Certificate) -> list[str]:
     hits = [each.attempt for each in certificate.attempts if each.attempt.outcome == "reproduced"]
     last = max(certificate.subsequence.inputs, default=None)
-    early = sum(each.violation is not None and each.violation.after_input != last for each in hits)
+    earlier = {None, *certificate.subsequence.inputs} - {last}
+    early = sum(it.violation is not None and it.violation.after_input in earlier for it in hits)
     told = (
         f"In {early} of the {len(hits)} replays that failed, that was before input {last} went in."
     )
@@ -122,6 +127,23 @@ def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
     lines = [f"Hosts start elsewhere than in the original: {places}."] if starts else []
     named = plan.seeds if (plan := stored_plan(result)) else ()
     return [*lines, *(f"The controller starts with {seed}." for seed in named)]
+
+
+def rounds_in_words(certificate: Certificate, result: Trace) -> list[str]:
+    """Says which inputs the original does not have, and whether they all are played repeatedly."""
+    plan = stored_plan(result)
+    cues = as_played(plan).cues if plan else ()
+    added = [cue.number for cue in cues if cue.is_extra and cue.number is not None]
+    told = [f"Winnow added input {listing(added)}, to make the failure likelier."] if added else []
+    if (repeat := certificate.subsequence.repeat) == 1:
+        return told
+    told.append(f"These inputs are played up to {repeat} times, with other replicas and waits.")
+    groups = undoing_of((cue.line for cue in cues), result.header.topology)
+    if undoing := "; ".join(describe_line(line) for group in groups for line in group):
+        told.append(f"Between two rounds: {undoing}.")
+    rounds = sum(each.attempt.rounds for each in certificate.attempts)
+    failed = certificate.reproduced
+    return [*told, f"Of the {rounds} rounds that the five replays played, {failed} failed."]
 
 
 def rate_in_words(certificate: Certificate) -> list[str]:

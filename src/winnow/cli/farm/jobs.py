@@ -182,6 +182,7 @@ def describe(job: Job) -> str:
         what = f"{counted(job.replaying.times, 'replay')} on {job.build or job.target}"
     else:
         best = "no result" if job.inputs is None else f"{job.inputs:,}"
+        best += f" (played up to {job.repeat} times)" * (job.repeat > 1)
         what = f"{job.invariant} in {job.target}, {counted(job.original_inputs or 0, 'input')}"
         what += f" -> {best} after {counted(job.replays, 'replay')}"
     found = "".join(f"; {remark}" for remark in remarks if remark)

@@ -225,10 +225,11 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
     from winnow.report.story import claim_in_words
 
     if certificate is None:
-        return {"inputs": None, "orderings": None, "certificate": None}
+        return {"inputs": None, "orderings": None, "repeat": None, "certificate": None}
     return {
         "inputs": certificate.inputs,
         "orderings": certificate.orderings,
+        "repeat": certificate.subsequence.repeat,
         "rate": certificate.rate,
         "skipping_rate": certificate.skipping_rate,
         "is_random": certificate.is_random,

@@ -84,6 +84,7 @@ def replay(
     from winnow.fixes.judging import judged_by, replay_in_turn, under_each_judge
     from winnow.fixes.replaying import side_by_side
     from winnow.replay.driver import Replayer
+    from winnow.replay.plan import most_rounds_of
     from winnow.replay.stepping import SteppingReplayer
 
     began_s = time.monotonic()
@@ -116,6 +117,7 @@ def replay(
         paths = [Path(scratch, name) for name in names]
         at_once = 1 if step else min(times, jobs or _default_jobs())
         limit_s = (_LEAST_LIMIT_S + 10 * trace.summary.seconds) * len(replayers)
+        limit_s *= most_rounds_of(trace)
         replays = [(partial(replay_in_turn, replayers, sought, path), limit_s) for path in paths]
         in_this_process = enumerate(replay() for replay, _ in replays)
         ended = side_by_side(replays, at_once) if at_once > 1 else in_this_process
@@ -176,8 +178,9 @@ def _default_jobs() -> int:
 
 def _describe(attempt: Attempt) -> str:
     tally = attempt.tally
+    took = f"{attempt.seconds:.1f} s" + f" and {attempt.rounds} rounds" * (attempt.rounds > 1)
     text = (
-        f"{attempt.outcome} in {attempt.seconds:.1f} s ({counted(attempt.orderings, 'ordering')}; "
+        f"{attempt.outcome} in {took} ({counted(attempt.orderings, 'ordering')}; "
         f"{tally.matched} awaited events came, {tally.given_up} did not)"
     )
     text += f"\n  {attempt.reason}" if attempt.reason else ""
@@ -195,6 +198,7 @@ def _fields(attempt: Attempt) -> dict[str, object]:
         "doubted_violation",
         "seconds",
         "skipped_s",
+        "rounds",
         "tally",
     )
     return {name: getattr(attempt, name) for name in names}

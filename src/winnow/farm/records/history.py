@@ -195,6 +195,7 @@ class ReportRow(Struct):
     position: int
     unix_s: float
     result: str | None = None  # its file, unless a smaller result came before that was made
+    repeat: int = 1
 
 
 class TenureRow(Struct):
@@ -268,6 +269,7 @@ def _report_row(reported: search.Reported, position: int, unix_s: float) -> Repo
         subsequence=certificate.subsequence.identity(),
         inputs=certificate.inputs,
         orderings=certificate.orderings,
+        repeat=certificate.subsequence.repeat,
         attempts=[each.number for each in certificate.attempts],
         reproduced=certificate.reproduced,
         position=position,

@@ -44,6 +44,7 @@ class Failure(Struct, frozen=True, gc=False):
     ended_unix_s: float = 0.0  # while its job is open, the time of its submission
     is_by_skipping: bool = False  # it came back while idle time was skipped, and never in real time
     freeze: Freeze = ""
+    repeat: int = 1
 
 
 class Road(Struct, frozen=True):
@@ -118,6 +119,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     # It is unsorted, and its failures came back only while idle time was skipped.
     is_by_skipping: bool = False
     freeze: Freeze = ""  # only if it is unsorted, and that holds of all its failures
+    repeat: int = 1  # for how many rounds its best result is played at most
 
     @property
     def name(self) -> str:

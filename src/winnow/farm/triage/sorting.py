@@ -334,6 +334,7 @@ class Sorter:
             job=best.failure.job,
             inputs=best.failure.inputs,
             orderings=best.failure.orderings,
+            repeat=best.failure.repeat,
             merged=tuple(merged),
             merged_jobs=tuple(self._best_of_piles(members)[1:]) if merged else (),
             doubt=best.doubt,
@@ -387,6 +388,7 @@ def _member_of(job: Job) -> _Member:
         ended_unix_s=job.ended_unix_s or job.submitted_unix_s,
         is_by_skipping=job.is_by_skipping,
         freeze=job.freeze,
+        repeat=job.repeat,
     )
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""
@@ -422,6 +424,7 @@ def _order_of(failure: Failure) -> tuple[float, str]:
     return failure.submitted_unix_s, failure.job
 
 
-def _size_of(failure: Failure) -> tuple[bool, bool, float, int]:
+def _size_of(failure: Failure) -> tuple[bool, bool, bool, float, int]:
     inputs = math.inf if failure.inputs is None else failure.inputs
-    return failure.shape is None, failure.is_in_doubt, inputs, failure.orderings or 0
+    flaws = failure.shape is None, failure.is_in_doubt, failure.repeat > 1
+    return *flaws, inputs, failure.orderings or 0

@@ -7,6 +7,7 @@ numbers, never markup, and so a page need not trust it.
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import islice
 from operator import attrgetter
 
 from msgspec import DecodeError, Struct, msgpack
@@ -27,6 +28,7 @@ from winnow.report.story import (
     claim_in_words,
     early_hits_in_words,
     rate_in_words,
+    rounds_in_words,
     starts_in_words,
     steps_of,
 )
@@ -38,6 +40,7 @@ from winnow.report.why.sources import SourceFile
 from winnow.report.why.wording import describe_input
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Settle, StateChange, Trace
+from winnow.trace.scenarios.rounds import start_of_last_round
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_doubt
 
@@ -73,10 +76,11 @@ class Proof(Struct, frozen=True):
     orderings: int
     logs: list[ShownReplay]
     rate: list[str]  # sentences
-    starts: list[str]  # sentences, if it failed early or hosts start elsewhere than in the original
+    starts: list[str]  # sentences, if it failed early, if hosts start elsewhere, or if it repeats
     is_early: bool  # the search had not ended, so some of the result may be needless
     doubt: str = ""  # why it may be another bug than the original's
     claim: str = ""  # what the replays show, and what they cannot
+    repeat: int = 1  # for how many rounds it is played at most
 
     @property
     def reproduced(self) -> int:
@@ -128,10 +132,15 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
         certificate.orderings,
         logs,
         rate_in_words(certificate),
-        early_hits_in_words(certificate) + starts_in_words(certificate, checked.result),
+        [
+            *early_hits_in_words(certificate),
+            *starts_in_words(certificate, checked.result),
+            *rounds_in_words(certificate, checked.result),
+        ],
         certificate.is_early,
         certificate.doubt,
         " ".join(claim_in_words(certificate)),
+        certificate.subsequence.repeat,
     )
     failing, passing = [], [*_passing_runs(checked.result)]
     for claim in claims:
@@ -160,7 +169,8 @@ def _explanation_of(
     trace: Trace, proof: Proof | None, also_failing: list[Trace], passing: list[Trace]
 ) -> Explanation:
     header, summary = trace.header, trace.summary
-    inputs = {at: each for at, each in enumerate(trace.records) if isinstance(each, Input)}
+    of_last_round = islice(enumerate(trace.records), start_of_last_round(trace.records), None)
+    inputs = {at: each for at, each in of_last_round if isinstance(each, Input)}
     shown = list(inputs)[-(_MOST_STEPS if len(inputs) <= _MOST_STEPS or proof else _LAST_STEPS) :]
     start = shown[0] if shown else 0
     steps = {inputs[at].number: step for step, at in enumerate(shown, 1)}

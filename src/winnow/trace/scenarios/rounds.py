@@ -12,7 +12,7 @@ A race may go better at another replica, or with other waits. So a round can be 
 every third also takes the next factor for the waits.
 """
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Sequence
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -43,9 +43,13 @@ def can_repeat(lines: Iterable[Line]) -> bool:
     return all(line.do != "run" for line in lines)
 
 
+def factor_for_waits(variant: int) -> float:
+    return _FACTORS_FOR_WAITS[variant % VARIANTS // _VARIANTS_WITH_ONE_FACTOR]
+
+
 def with_waits_of(variant: int, line: Line) -> Line:
     """Scales the plain waits of a line. How long it waits for an event stays as it is."""
-    factor = _FACTORS_FOR_WAITS[variant % VARIANTS // _VARIANTS_WITH_ONE_FACTOR]
+    factor = factor_for_waits(variant)
     if factor == 1:
         return line
     orderings = tuple(
@@ -109,6 +113,12 @@ def rounds_in(records: Iterable[Record]) -> list[list[Input]]:
         [replace(each, number=each.number % _NUMBERS_FOR_A_ROUND) for each in some]
         for _, some in groupby(inputs, key=lambda each: each.number // _NUMBERS_FOR_A_ROUND)
     ]
+
+
+def start_of_last_round(records: Sequence[Record]) -> int:
+    """The position in a replay's log after the last input of an earlier round, or 0."""
+    inputs = ((at, each) for at, each in enumerate(records) if type(each) is Input)
+    return max((at + 1 for at, each in inputs if is_of_an_earlier_round(each.number)), default=0)
 
 
 def is_of_an_earlier_round(number: int) -> bool:

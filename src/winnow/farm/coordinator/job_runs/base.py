@@ -115,6 +115,7 @@ class JobProgress(Struct, frozen=True):
     reason: str = ""
     inputs: int | None = None
     orderings: int | None = None
+    repeat: int | None = None
     result: str | None = None
     shape: str | None = None
     pattern: str | None = None

@@ -427,6 +427,7 @@ class MinimizeRun(LoggedRun):
             reason,
             inputs=best.inputs if best else None,
             orderings=best.orderings if best else None,
+            repeat=best.subsequence.repeat if best else None,
             result=result.blob if result else None,
             shape=result.shape if result else None,
             pattern=pattern,
