@@ -34,6 +34,10 @@ The kernel accepts any call to Winnow's listener, but a standby's closed port mu
 | Hear of closed ports from sock_diag's broadcast | It comes from a work queue, so time can be skipped before it arrives |
 | **Hold the SYN back only while the port is known to be closed** | Opening is exact. Closing is exact while time is skipped, since the timekeeper reports a closed listener before any skip. In real time it is seen within 25 ms, and a call in between is reset |
 
+That last gap proved to be a wrong answer: a test failed once under load, and a pair of processes that never sleep shows it every time. So every SYN is now held back until Winnow has looked.
+A `connect` that takes a moment is what any call between machines does, whereas no TCP resets a call to a closed port. The filter lets Winnow's copy of the SYN pass by its mark, so it never has to be taken off,
+and declared ports are no longer polled. So that no call times out during a long check, the bells are answered along with the heartbeats.
+
 ## Rights
 
 The keeper sets `max_user_namespaces` to 0 in the run's user namespace, and a command gives up all capabilities but the one for low ports. Under root it also keeps those over files and users,

@@ -481,7 +481,7 @@ BOTH_LISTEN = """
 """
 
 
-def test_so_is_one_to_a_port_that_was_open_at_the_start(tmp_path: Path) -> None:
+def test_a_call_to_a_port_that_has_closed_since_the_start_is_refused(tmp_path: Path) -> None:
     code = """
     def answer():
         with listen():
@@ -493,6 +493,36 @@ def test_so_is_one_to_a_port_that_was_open_at_the_start(tmp_path: Path) -> None:
         dial().recv(9)
     """
     assert seen(tmp_path, BOTH_LISTEN + code) == ["ConnectionRefusedError"]
+
+
+def test_a_call_in_the_very_moment_after_its_port_has_closed_is_refused(tmp_path: Path) -> None:
+    """Neither end ever sleeps, so nothing but the call itself can make Winnow look at the port."""
+    code = """
+    def spin_until(name):
+        while not os.path.exists(name):
+            os.sched_yield()
+
+    def answer():
+        for turn in range(5):
+            with listen() as listener:
+                open(f"open{turn}", "w")
+                connection = listener.accept()[0]
+                connection.recv(9)
+            open(f"closed{turn}", "w")
+            spin_until(f"called{turn}")
+
+    def call():
+        for turn in range(5):
+            spin_until(f"open{turn}")
+            dial().close()
+            spin_until(f"closed{turn}")
+            try:
+                dial().recv(9)
+            except ConnectionError as error:
+                saw(type(error).__name__)
+            open(f"called{turn}", "w")
+    """
+    assert seen(tmp_path, BOTH_LISTEN + code) == ["ConnectionRefusedError"] * 5
 
 
 # Replica 0 calls while replica 1 is starting again, and that is ready once it has been called.

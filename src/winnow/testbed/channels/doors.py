@@ -1,11 +1,11 @@
 """A *door* is a socket on which Winnow listens in one process's network, for a port of another.
 
-A call to a closed port must be refused, but the kernel accepts every call to a listening door. So
-while the real port is closed, a filter keeps the first packet of each call from the door. A raw
-socket, the *bell*, shows that packet to Winnow, which looks at the real port and answers:
+A call to a closed port must be refused, but the kernel accepts every call to a listening door, and
+the real port may close at any moment. So a filter keeps the first packet of each call from the
+door. A raw socket, the *bell*, shows that packet to Winnow, which looks at the real port:
 
-    the port is still closed      Winnow sends the reset that the kernel would have sent
-    it has just been opened       Winnow takes the filter off, and sends the packet again
+    the port is closed      Winnow sends the reset that the kernel would have sent
+    it is open              Winnow sends the packet again, with a mark that the filter lets pass
 """
 
 import ctypes
@@ -23,6 +23,7 @@ from winnow.testbed.isolation.netlink import Address
 from winnow.testbed.isolation.stacks import OWN_MARK, PrivateStack, Stack
 from winnow.trace.outcome import Reason
 
+# A door is shut while the port's process is down. It has no filter while calls may wait for it.
 DoorState = Literal["shut", "guarded", "open"]
 RECEIVE_BUFFER_BYTES = 4 << 20
 
@@ -35,10 +36,12 @@ _LOAD_WORD, _LOAD_BYTE, _LOAD_BYTE_AFTER, _FIND_HEADERS_END = 0x20, 0x30, 0x50, 
 _AND, _IF_EQUAL, _KEEP_BYTES = 0x54, 0x15, 0x06
 _PACKETS_MARK, _ALL = 0xFFFFF014, 0xFFFFFFFF
 # A TCP socket's filter sees a packet from its TCP header on, and a raw one's from its IP header.
-_ALL_BUT_CALLS = (
+_ALL_BUT_UNMARKED_CALLS = (
     (_LOAD_BYTE, 0, 0, _FLAGS_AT),
     (_AND, 0, 0, _SYN | _ACK),
-    (_IF_EQUAL, 1, 0, _SYN),
+    (_IF_EQUAL, 0, 2, _SYN),
+    (_LOAD_WORD, 0, 0, _PACKETS_MARK),
+    (_IF_EQUAL, 0, 1, OWN_MARK),
     (_KEEP_BYTES, 0, 0, _ALL),
     (_KEEP_BYTES, 0, 0, 0),
 )
@@ -86,7 +89,7 @@ class Door:
         if state == self.state:
             return
         if state == "guarded":
-            _attach(self._socket, _ALL_BUT_CALLS)
+            _attach(self._socket, _ALL_BUT_UNMARKED_CALLS)
         if self.state == "shut":
             self._listen()
             self.poller.watch(self._socket.fileno(), self.accept)

@@ -64,6 +64,7 @@ class Poller:
         self.unflushed: dict[Buffered, None] = {}
         self.unacknowledged: set[Wire] = set()
         self.urgent: dict[Buffered, None] = {}
+        self.urgent_jobs: list[Callable[[], None]] = []  # done whenever those are served
         self.stalls = Stalls()
         self._has_carried_heartbeats = False
         self._core_waits = CoreWaits()
@@ -116,6 +117,8 @@ class Poller:
         if self.real_s < self._kept_up_at_s + _URGENT_EVERY_S:
             return
         self._note_keeping_up()
+        for job in self.urgent_jobs:
+            job()
         wires = list(self.urgent)
         for wire in wires:
             wire.read()

@@ -39,8 +39,7 @@ from winnow.testbed.isolation.stacks import ANY_HOST, MACHINES_STACK, Stack
 from winnow.trace.targets.processes import ChannelSpec
 
 _TCP, _UDP = socket.IPPROTO_TCP, socket.IPPROTO_UDP
-# In real time, Winnow sees this late that a process has closed a port. A call in between is reset,
-# as if the port had been closed just after the call.
+# Winnow sees this late that a process has given up an undeclared port, which another may then take.
 _LOOK_EVERY_S = 0.025
 _MOST_MISSED_CALLS, _MOST_BOUNCES = 20, 256
 _NAME_SERVERS_PORT = 53  # libraries ask it unbidden, and do without an answer
@@ -53,7 +52,6 @@ class _Port:
     endpoint: Endpoint
     protocols: tuple[int, ...]
     host: str  # at which it was last called, and so is expected to listen
-    state: DoorState = "shut"  # of the doors at which no call may wait
     doors: list[Door] = field(default_factory=list)
     ways: list[PathToPort] = field(default_factory=list)
 
@@ -75,6 +73,7 @@ class PrivateWiring(ProcessWiring):
         self._found: dict[ProcessId, dict[tuple[int, int], _Port]] = defaultdict(dict)
         self._alive: set[ProcessId] = set()
         self._next_look_s, self._closings = 0.0, 0
+        self._strays: set[tuple[Stack, Address]] = set()  # new calls for which there was no door
         self._unrecorded: set[tuple[ProcessId, ProcessId]] = set()
         # Both by a machine and a number: the undeclared ports that it has had, and has called.
         self._once_found: set[tuple[int, int]] = set()
@@ -94,7 +93,8 @@ class PrivateWiring(ProcessWiring):
         for stack in network.stacks:
             bell = Bell(stack)
             self._bells[stack] = process, bell
-            self.poller.watch(bell.fileno(), partial(self._answer_bell, stack))
+            self.poller.watch(bell.fileno(), partial(self._hear_bell, stack))
+            self.poller.urgent_jobs.append(partial(self._answer_bell, stack))
             self._bounces.append(bounces := Bounces(stack))
             self.poller.watch(
                 bounces.socket.fileno(), partial(self._note_bounces, process, bounces)
@@ -159,67 +159,58 @@ class PrivateWiring(ProcessWiring):
         (self._alive.add if is_alive else self._alive.discard)(process)
         for port in self._found.pop(process, {}).values():
             self._remove(port)
-        for port in [each for each in self._ports.values() if each.endpoint.owner == process]:
-            self._look_at(port)
+        for port in self._ports.values():
+            for door in port.doors if port.endpoint.owner == process else ():
+                self._update(door)
 
     def set_awaited(self, endpoint: Endpoint, is_awaited: bool) -> None:
         if is_awaited != (endpoint in self.awaited):
-            port = self._ports[endpoint]
-            self._look_at(port)
             super().set_awaited(endpoint, is_awaited)
-            for door in port.doors:
+            for door in self._ports[endpoint].doors:
                 self._update(door)
 
     def is_closed(self, endpoint: Endpoint) -> bool:
-        return self._ports[endpoint].state != "open"
+        address = (self._ports[endpoint].host, endpoint.real_port)
+        inside = self._networks[endpoint.owner].inside
+        return not (endpoint.owner in self._alive and inside.has_listener(address))
 
     def tend(self) -> None:
+        if self._strays:
+            self._follow_strays()
         real_s, closings = self.poller.real_s, self._clock.closed_listeners
         if real_s >= self._next_look_s or closings != self._closings:
             self._closings, began_s = closings, time.thread_time()
-            # The bell tells of a closed port that has opened.
-            for port in [it for it in self._ports.values() if it.doors and it.state == "open"]:
-                self._look_at(port)
+            for owner, ports in list(self._found.items()):
+                if any(it.doors and self.is_closed(it.endpoint) for it in ports.values()):
+                    self._find_undeclared(owner)
             # With hundreds of ports, the looks must still take only a small share of the time.
             self._next_look_s = real_s + max(_LOOK_EVERY_S, 100 * (time.thread_time() - began_s))
 
-    def _look_at(self, port: _Port) -> None:
-        endpoint = port.endpoint
-        state: DoorState = "shut"
-        if endpoint.owner in self._alive:
-            inside = self._networks[endpoint.owner].inside
-            state = "open" if inside.has_listener((port.host, endpoint.real_port)) else "guarded"
-        if state != port.state:
-            has_closed, port.state = port.state == "open", state
-            for door in list(port.doors):
-                self._update(door)
-            if has_closed and not endpoint.channel:
-                self._find_undeclared(endpoint.owner)  # another process may want that port now
-
     def _update(self, door: Door) -> None:
-        if not (port := self._ports.get(door.endpoint)):
-            return
         was_guarded = door.state == "guarded"
-        state = "open" if port.state == "guarded" and self._may_wait(door) else port.state
+        state: DoorState = "open" if self._may_wait(door) else "guarded"
         with suppress(OSError):  # the caller listens on this undeclared port itself
-            door.set_state(state)
+            door.set_state(state if door.endpoint.owner in self._alive else "shut")
         if was_guarded and door.state != "guarded":
             self._answer_bell(door.stack, unguarded=door)
 
+    def _hear_bell(self, stack: Stack) -> None:
+        self._answer_bell(stack)
+        self._follow_strays()
+
     def _answer_bell(self, stack: Stack, unguarded: Door | None = None) -> None:
-        """Answers the calls that a door has kept out. `unguarded` did so until just now."""
-        caller, bell = self._bells[stack]
-        rings = [(ring, self._door_for(stack, ring)) for ring in bell.rings()]
-        kept_out = [
-            (it, at) for it, at in rings if at and (at is unguarded or at.state == "guarded")
-        ]
-        for ring, door in kept_out:
-            if port := self._ports.get(door.endpoint):
-                port.host = ring.called[0]
-                self._look_at(port)
-            (bell.refuse if door.state == "guarded" else bell.repeat)(ring)
-        for called in {ring.called for ring, door in rings if not door}:
-            self._follow_stray(caller, stack, called)
+        """Answers the calls that a door has kept out. `unguarded` did so until just now. This adds
+        and removes no door, so it is safe in the middle of another job.
+        """
+        _, bell = self._bells[stack]
+        for ring in bell.rings():
+            if not (door := self._door_for(stack, ring)):
+                self._strays.add((stack, ring.called))
+            elif door.state == "guarded":
+                self._ports[door.endpoint].host = ring.called[0]
+                (bell.refuse if self.is_closed(door.endpoint) else bell.repeat)(ring)
+            elif door is unguarded:
+                bell.repeat(ring)
 
     def _door_for(self, stack: Stack, ring: Ring) -> Door | None:
         host, number = ring.called
@@ -251,22 +242,27 @@ class PrivateWiring(ProcessWiring):
             port = _Port(endpoint, (protocol,), LOOPBACK)
             self._ports[endpoint] = known[protocol, number] = port
             self._once_found.add((owner.machine, number))
-            self._look_at(port)
             for caller in self._networks:
                 self._add_doors(port, caller)
 
     def _remove(self, port: _Port) -> None:
-        del self._ports[port.endpoint]
         while port.doors:
             door = port.doors.pop()
+            self._answer_bell(door.stack)
             self._doors.pop((door.stack, door.host, port.endpoint.real_port), None)
             door.close()
+        del self._ports[port.endpoint]
         while port.ways:
             self._datagrams.shut(port.ways.pop())
 
     def _listens(self, process: ProcessId, address: Address) -> bool:
         inside = self._networks[process].inside
         return (inside, ANY_HOST, address[1]) not in self._doors and inside.has_listener(address)
+
+    def _follow_strays(self) -> None:
+        while self._strays:
+            stack, called = self._strays.pop()
+            self._follow_stray(self._bells[stack][0], stack, called)
 
     def _follow_stray(self, caller: ProcessId, stack: Stack, called: Address) -> None:
         """Looks into a call for which there was no door. Unless it was to the caller itself, it was
@@ -348,6 +344,7 @@ class PrivateWiring(ProcessWiring):
 
     def close(self) -> None:
         self._alive.clear()
+        self.poller.urgent_jobs.clear()
         for port in list(self._ports.values()):
             self._remove(port)
         self._datagrams.close()
