@@ -60,3 +60,20 @@ One run of OVN had no verdict, since a database was busy for 40 s.
 The "correct" reactive toy of the tests failed when it was first fuzzed, and both times rightly. It passed on frames that were addressed to another tenant, and it looped for ever on a packet-in that came before the switch's features. Corrected, it passed six runs of 28,719 inputs in all.
 
 A `drop` at first excused leaks from the moment that it was set. An independent check hid a leak behind one that never caught anything. The excuse now begins when a message is caught.
+
+## Four mistakes that still passed
+
+**A controller that keeps every frame.** With no `host-send`, it passed with a warning. To call such a run unjudged would have taken the verdict from every correct reactive controller too.
+The objection to sending frames at each settle was that they teach the controller, and that does not hold at the end of a run. So if the inputs have sent no frame that must arrive, the hosts
+now send those that the tables leave to the controller, after the probe for a deadlock. A replay repeats that probe if the recorded violation followed it, so a search sees the failure with no new field in the trace.
+Each host sends and gets one frame, since all pairs of 300 hosts would be 90,000 packet-ins.
+
+**A packet-out against a `block` rule.** Only tenants were compared. The rule is now asked at each delivery.
+
+**ARP.** To treat it like other real frames would catch nothing: a host announces itself just when it has moved, so the doubt about its new port excuses every such frame. To ignore that doubt
+would blame a controller whose empty ports stay in their last VLAN until it hears of a host. To send the announcement again after `grace` would give a controller a second chance to hear of a move, which hides bugs.
+So the leak counts at once if the tables would also leak the ARP of a host that is in no doubt, or if the controller itself passed the frame to a tenant that never had that port.
+Otherwise the frame is followed through the tables at each settle, and counts after `grace`. The frames keep their bytes, since the ARP payload names its sender.
+
+**A dropped message** excused all leaks until the next settle. It can cause one in two ways. A switch's tables may differ from what the controller believes, which now excuses leaks through that switch.
+Or the news of an input may be lost, which now only keeps the doubts of recent inputs alive, or those of all moves if the message was between replicas.

@@ -23,6 +23,8 @@ _TCP_SYN = 2
 _ECHO_REQUEST = 8
 _BROADCAST = b"\xff" * 6
 _ARP_REQUEST, _ARP_REPLY = 1, 2
+_ARP_TYPE = fields.ETHERTYPE_ARP.to_bytes(2)
+_ARP_MARK = slice(20, 42)  # the operation and the four addresses
 
 
 class _Shape:
@@ -99,6 +101,9 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
 
     @property
     def mark(self) -> bytes:
+        """The bytes by which a host's frame is known again, though its headers were rewritten."""
+        if self.original.startswith(_ARP_TYPE, 12):
+            return self.original[_ARP_MARK]
         return self.original[_MARK_AT:_MIN_FRAME_BYTES]
 
     def marked_as(self, name: str) -> "Frame":

@@ -61,7 +61,9 @@ class Network:
         # Edge ports that have just come up. Their hosts sent an ARP before the controller could
         # install any entry for the port, so the next settle makes them send it again.
         self.new_ports: set[Place] = set()
-        self.real_frames = RealFrames(self.wiring, self.switches)
+        self.real_frames = RealFrames(
+            self.wiring, self.switches, lambda *names: self.reachability.expected(*names)
+        )
         # False for a trace that was recorded without that. Its frames then have no marks, and its
         # losses are blamed by their kinds alone, so that the recorded violation can come back.
         self.follows_real_frames = True
@@ -178,7 +180,13 @@ class Network:
         """Makes the host on each of these ports send a gratuitous ARP."""
         for switch, port in sorted(places):
             if host := self._attached_host(switch, port):
-                self._enter((switch, port, self.wiring.announcement_of(host.name)), now_s)
+                announcement = self.wiring.announcement_of(host.name)
+                self._note_arp(host, announcement)
+                self._enter((switch, port, announcement), now_s)
+
+    def _note_arp(self, sender: Host, frame: Frame) -> None:
+        if self.follows_real_frames:
+            self.real_frames.note_arp(sender.name, frame)
 
     def host_send(self, host: str, to: str, now_s: float) -> bool:
         """Makes a host send another host one real frame of each kind that the invariants check."""
@@ -208,7 +216,19 @@ class Network:
             and self.reachability.expected(each.sender, each.addressee, each.traffic) == "reach"
         ]
 
-    def send_again(self, flows: Iterable[HostFlow], now_s: float) -> None:
+    def untried_frames(self) -> list[HostFlow]:
+        """Frames that must arrive, and that the tables would only hand to the controller. There are
+        none once the inputs have sent a frame that must arrive. Not all pairs are listed, but every
+        host that is concerned is named as a sender and as an addressee.
+        """
+        if self.real_frames.was_any_due or not self.follows_real_frames:
+            return []
+        undecided = [HostFlow(*each) for each in sorted(self.paths.left_to_the_controller())]
+        by_sender = {(each.sender, each.traffic): each for each in undecided}
+        by_addressee = {(each.addressee, each.traffic): each for each in undecided}
+        return list(dict.fromkeys((*by_sender.values(), *by_addressee.values())))
+
+    def send_all(self, flows: Iterable[HostFlow], now_s: float) -> None:
         for flow in flows:
             self._send(flow, now_s)
 
@@ -289,6 +309,7 @@ class Network:
                 self.frames_received[host.name] += 1
                 self.revision += self.real_frames.note_delivery(host.name, frame)
                 if (answer := self.wiring.answer_of(host, frame)) is not None:
+                    self._note_arp(host, answer)
                     arrivals.append((switch, port, answer))
         return arrivals
 

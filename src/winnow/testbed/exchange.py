@@ -32,6 +32,8 @@ class Exchange:
         self._latest_at: dict[tuple[Node, str], int] = {}
         self.to_controller: dict[tuple[int, int], Channel] = {}  # by switch and replica
         self.conditions = Conditions()
+        # The messages that the scenario has had dropped. The referee empties it.
+        self.dropped: list[tuple[Channel, bytes]] = []
 
     @property
     def now_us(self) -> int:
@@ -73,6 +75,8 @@ class Exchange:
         source, dest, route = channel.source, channel.dest, channel.route
         position = recording.next_position
         fate = self.policy.sent(position, channel, data, label, self.poller.now_s)
+        if fate is _LOST:
+            self.dropped.append((channel, data))
         if route:
             self.quiet.heard_peer(source, dest, data, self.poller.now_s)
             if self.conditions.loses(channel):
@@ -143,6 +147,8 @@ class Exchange:
             return False
         # A delivered message can bring an answer, and that can make the policy add to this list.
         for position, fate in orders.outcomes:
+            if fate is _LOST and position in self._held:
+                self.dropped.append(self._held[position])
             self._conclude(position, fate)
             self.poller.keep_up()
         for number, position in orders.catches:

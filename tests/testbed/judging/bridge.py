@@ -13,6 +13,7 @@ PACKET_IN, PORT_STATUS, PACKET_OUT, FLOW_MOD = 10, 12, 13, 14
 FLOOD, CONTROLLER, ANY = 0xFFFFFFFB, 0xFFFFFFFD, 0xFFFFFFFF
 ADD, DELETE_STRICT = 0, 4
 ARP = bytes.fromhex("0806")
+FROM_A_SPARE_PORT = bytes.fromhex("8000000400000004")
 
 network = json.loads(Path(sys.argv[2]).read_text())
 hosts = {bytes.fromhex(host["mac"].replace(":", "")): host for host in network["hosts"]}
@@ -61,7 +62,10 @@ def route_all(switch: int) -> None:
 
 def on_switch(switch: int) -> None:
     if forwards == "by-routes":
-        write(switch, 2, [CONTROLLER], bytes.fromhex("80000a02") + ARP)
+        is_arp = bytes.fromhex("80000a02") + ARP
+        write(switch, 2, [CONTROLLER, FLOOD] if bug == "floods-arp" else [CONTROLLER], is_arp)
+        if bug in ("spare-ports-flood-arp", "spare-ports-flood-arp-until-used"):
+            write(switch, 3, [CONTROLLER, FLOOD], FROM_A_SPARE_PORT + is_arp)
         route_all(switch)
     else:
         ports = {"by-copies": [CONTROLLER, FLOOD], "by-ports": [*range(1, 10)]}
@@ -72,22 +76,37 @@ def on_move(mac: bytes, switch: int, port: int) -> None:
     hosts[mac] |= {"switch": switch, "port": port}
     for each in writers if forwards == "by-routes" else ():
         route_all(each)
+    if bug == "spare-ports-flood-arp-until-used":
+        write(switch, 3, [CONTROLLER], FROM_A_SPARE_PORT + bytes.fromhex("80000a02") + ARP)
     on_change()
+
+
+def send_out(switch: int, in_port: int, port: int, frame: bytes) -> None:
+    body = struct.pack("!IIH6x", ANY, in_port, 16) + outputs([port])
+    writers[switch].write(message(PACKET_OUT, body + frame))
+
+
+def pass_arp_on(frame: bytes) -> None:
+    sender = hosts[frame[6:12]]
+    for host in hosts.values():
+        if host is not sender and (host["tenant"] == sender["tenant"] or bug == "floods-arp"):
+            send_out(host["switch"], CONTROLLER, host["port"], frame)
 
 
 def on_frame(switch: int, in_port: int, frame: bytes) -> None:
     destination, source = frame[:6], frame[6:12]
     if frame[12:14] == ARP:
         asyncio.get_running_loop().call_later(learns_in_s, on_move, source, switch, in_port)
+        if forwards == "by-packet-outs":
+            pass_arp_on(frame)
     elif hosts[source]["tenant"] != hosts[destination]["tenant"]:
         return
     elif forwards == "hop-by-hop":
         route(switch, source, destination)
     elif forwards == "by-packet-outs" and not (bug == "ignores-the-root" and switch == 1):
         port = FLOOD if bug == "floods-packet-outs" else port_towards(switch, destination)
-        body = struct.pack("!IIH6x", ANY, in_port, 16) + outputs([port])
         # It translates the source's IP address, so that the frame's headers do not identify it.
-        writers[switch].write(message(PACKET_OUT, body + frame[:26] + bytes(4) + frame[30:]))
+        send_out(switch, in_port, port, frame[:26] + bytes(4) + frame[30:])
 
 
 def renew_lease() -> None:

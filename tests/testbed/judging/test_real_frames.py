@@ -10,6 +10,7 @@ from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.wording import sentence_of
 from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace
+from winnow.trace.targets.reach import ReachRule
 from winnow.trace.topologies.topology import Link
 
 RED_LEAVES = {"do": "host-move", "host": "red2", "switch": 3, "port": 4}
@@ -91,13 +92,55 @@ def test_a_drop_that_has_caught_nothing_excuses_no_leak(tmp_path: Path) -> None:
     assert fault_of(run(tmp_path, target, drop, SEND)) == ("isolation", "leak", "port 2:3")
 
 
-@pytest.mark.parametrize("pause", [[], [SETTLE]], ids=["at once", "after a settle"])
-def test_a_dropped_message_excuses_a_leak_until_the_network_has_settled(
-    tmp_path: Path, pause: list[object]
+@pytest.mark.parametrize(
+    ("switch", "pause", "is_excused"),
+    [(2, [], True), (2, [SETTLE], False), (3, [], False)],
+    ids=["on its path", "after a settle", "elsewhere"],
+)
+def test_a_dropped_write_excuses_a_leak_by_its_switch_until_the_network_has_settled(
+    tmp_path: Path, switch: int, pause: list[object], is_excused: bool
 ) -> None:
+    drop = {"do": "drop", "switch": switch, "type": "FLOW_MOD"}
+    lines = [drop, RED_LEAVES, *pause, CHANGE | {"wait": 0.5}, SEND | {"wait": 0.15}]
+    fault = fault_of(run(tmp_path, bridge("isolation", BUG="floods-briefly"), *lines))
+    assert fault == (None if is_excused else ("isolation", "leak", "port 2:3"))
+
+
+def test_a_dropped_port_status_excuses_no_leak_if_no_host_has_moved(tmp_path: Path) -> None:
     target = bridge("isolation", FORWARDS="by-packet-outs", BUG="floods-packet-outs")
-    drop = {"do": "drop", "switch": 1, "type": "PORT_STATUS"}
-    assert bool(fault_of(run(tmp_path, target, drop, CHANGE, *pause, SEND))) == bool(pause)
+    drop = {"do": "drop", "switch": 2, "type": "PORT_STATUS"}
+    summary = run(tmp_path, target, drop, CHANGE | {"switch": 2}, SEND)
+    assert fault_of(summary) == ("isolation", "leak", "port 2:3")
+
+
+@pytest.mark.parametrize(("blocked", "fault"), [("red2", "forbidden"), ("red1", None)])
+def test_a_packet_out_must_keep_to_a_block_rule(tmp_path: Path, blocked: str, fault: str) -> None:
+    topology = replace(TREE, reach=(ReachRule(to=blocked, expect="block"),))
+    summary = run(tmp_path, bridge("isolation", FORWARDS="by-packet-outs"), SEND, topology=topology)
+    assert fault_of(summary) == (fault and ("isolation", fault, "port 3:2"))
+
+
+@pytest.mark.parametrize("design", ["by-routes", "by-packet-outs"])
+def test_an_arp_frame_that_reaches_another_tenant_is_a_leak_at_once(
+    tmp_path: Path, design: str
+) -> None:
+    summary = run(tmp_path, bridge("isolation", FORWARDS=design, BUG="floods-arp"), RED_LEAVES)
+    assert fault_of(summary) == ("isolation", "leak", "port 2:3")
+    assert summary.violation and summary.violation.came_at_once
+    assert summary.violation.witnesses[0].text.startswith("An ARP frame from red2 reaches blue1")
+    assert diagnose(read_trace(tmp_path / "run.trace"))
+
+
+@pytest.mark.parametrize("ending", ["", "-until-used"])
+def test_an_entry_that_leaks_arp_only_since_a_move_gets_grace(tmp_path: Path, ending: str) -> None:
+    summary = run(tmp_path, bridge("isolation", BUG=f"spare-ports-flood-arp{ending}"), RED_LEAVES)
+    assert fault_of(summary) == (None if ending else ("isolation", "leak", "port 3:3"))
+
+
+def test_arp_may_cross_between_tenants_that_a_rule_joins_with_no_router(tmp_path: Path) -> None:
+    topology = replace(TREE, reach=(ReachRule(sender="blue1", traffic="icmp", expect="either"),))
+    summary = run(tmp_path, bridge("isolation", BUG="floods-arp"), RED_LEAVES, topology=topology)
+    assert fault_of(summary) is None
 
 
 @pytest.mark.parametrize("design", ["by-routes", "by-packet-outs"])
@@ -146,16 +189,19 @@ def test_isolation_by_itself_has_nothing_to_judge_in_one_tenant(tmp_path: Path) 
     assert summary.idle_invariants == ("isolation",)
 
 
-@pytest.mark.parametrize(
-    ("design", "line", "is_warned_of"),
-    [
-        ("by-packet-outs", CHANGE, True),
-        ("by-packet-outs", SEND, False),
-        ("by-routes", CHANGE, False),
-    ],
-)
-def test_a_run_says_so_if_only_a_real_frame_could_have_shown_a_blackhole(
-    tmp_path: Path, design: str, line: object, is_warned_of: bool
+def test_a_controller_that_keeps_every_frame_fails_though_no_input_sends_one(
+    tmp_path: Path,
 ) -> None:
-    warnings = run(tmp_path, bridge("blackhole", FORWARDS=design), line).warnings
-    assert any("host-send" in each for each in warnings) == is_warned_of
+    summary = run(tmp_path, bridge("blackhole", FORWARDS="never"), CHANGE)
+    assert fault_of(summary) == ("blackhole", "not-passed-on", "switch 2")
+    attempt = Replayer(read_trace(tmp_path / "run.trace")).attempt()
+    violation = attempt.violation or attempt.doubted_violation
+    assert violation and violation.witnesses[0].kind == "not-passed-on"
+
+
+@pytest.mark.parametrize(("design", "delay_s"), [("by-packet-outs", "0.3"), ("hop-by-hop", "0")])
+def test_a_reactive_controller_passes_though_no_input_sends_a_frame(
+    tmp_path: Path, design: str, delay_s: str
+) -> None:
+    summary = run(tmp_path, bridge("blackhole", FORWARDS=design, DELAY=delay_s), CHANGE)
+    assert (fault_of(summary), summary.warnings) == (None, ())

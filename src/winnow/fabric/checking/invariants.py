@@ -7,6 +7,8 @@ from asyncio import CancelledError
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from winnow.fabric.checking.paths import Misdelivery
+from winnow.fabric.checking.real_frames import ARP, HostFlow
+from winnow.fabric.checking.walk import ending_at
 from winnow.fabric.network import Network
 from winnow.fabric.view import NetworkView
 from winnow.trace.errors import InvariantError
@@ -51,7 +53,6 @@ class Checker:
         self._names = [*(name for name in INVARIANTS if name in names), *custom]
         self._custom = custom
         self._expectations: set[Expectation] = set()  # so far, since inputs may change the rules
-        self._has_seen_a_delivery = False
         self._judged_revision = -1
         self._violation: Violation | None = None
 
@@ -60,7 +61,6 @@ class Checker:
         if self._judged_revision != self._network.revision:
             self._violation = self._judge()
             self._judged_revision = self._network.revision
-            self._has_seen_a_delivery |= self._network.paths.delivered > 0
         return self._violation
 
     def judges(self, name: str) -> bool:
@@ -87,13 +87,6 @@ class Checker:
         self._names = [each for each in self._names if each == name]
         self._judged_revision = -1
 
-    @property
-    def lacks_real_frames(self) -> bool:
-        """Whether `blackhole` has held only because every frame would go to the controller."""
-        has_evidence = self._has_seen_a_delivery or self._network.real_frames.were_any_sent
-        is_at_stake = self.judges("blackhole") and "reach" in self._expectations
-        return is_at_stake and not (has_evidence or self._violation)
-
     def _note_expectations(self) -> None:
         self._expectations |= self._network.reachability.expectations
 
@@ -119,7 +112,8 @@ class Checker:
             case "loop":
                 return witnesses_of(network.paths.loops())
             case "isolation":
-                return witnesses_of(network.paths.leaks())
+                arps = arp_leaks(network, network.real_frames.stray_arps.values())
+                return witnesses_of(network.paths.leaks()) or witnesses_of(arps)
             case "blackhole":
                 by_the_tables = witnesses_of(network.paths.losses(network.blame))
                 return by_the_tables or witnesses_of(_real_losses(network))
@@ -138,15 +132,34 @@ def _real_losses(network: Network) -> Iterator[Misdelivery]:
         yield Misdelivery(flow.sender, flow.addressee, flow.traffic, ending, is_real=True)
 
 
-def real_leaks(network: Network) -> Iterator[Misdelivery]:
-    """Yields the real frames that have wrongly reached another tenant."""
-    frames = network.real_frames
-    for flow, host in frames.strays:
-        addressee = host if flow.traffic == BROADCAST else flow.addressee
-        if not network.reachability.may_overhear(flow.sender, addressee, flow.traffic, host):
-            leak = next((each for each in frames.follow(flow).leaks if each.host == host), None)
-            leak = leak or frames.unexplained(flow, "leak", host)
-            yield Misdelivery(flow.sender, addressee, flow.traffic, leak, is_real=True)
+def real_leak(network: Network, flow: HostFlow, host: str) -> Misdelivery | None:
+    """Says how a stray frame has reached this host, or None if the rules allow that."""
+    frames, rules, hosts = network.real_frames, network.reachability, network.wiring.hosts
+    addressee = host if flow.traffic in (BROADCAST, ARP) else flow.addressee
+    if hosts[host].tenant == hosts[flow.sender].tenant:
+        way = frames.follow(flow).reached.get(host)
+        kind, ending = "forbidden", way and ending_at(hosts[host], "forbidden", *way)
+    elif (
+        rules.may_hear_arp(flow.sender, host)
+        if flow.arp
+        else rules.may_overhear(flow.sender, addressee, flow.traffic, host)
+    ):
+        return None
+    else:
+        kind, ending = (
+            "leak",
+            next((it for it in frames.follow(flow).leaks if it.host == host), None),
+        )
+    ending = ending or frames.unexplained(flow, kind, host)
+    return Misdelivery(flow.sender, addressee, flow.traffic, ending, is_real=True)
+
+
+def arp_leaks(network: Network, arps: Iterable[HostFlow]) -> Iterator[Misdelivery]:
+    """Yields the ways in which the tables, as they are now, would leak these ARP frames."""
+    for flow in arps:
+        for leak in network.real_frames.follow(flow, by_tables_alone=True).leaks:
+            if not network.reachability.may_hear_arp(flow.sender, leak.host):
+                yield Misdelivery(flow.sender, leak.host, ARP, leak)
 
 
 def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None:
@@ -195,6 +208,8 @@ def _witness(misdeliveries: list[Misdelivery]) -> Witness:
 
 
 def _frame_in_words(misdelivery: Misdelivery) -> str:
+    if misdelivery.traffic == ARP:
+        return f"An ARP frame from {misdelivery.sender}"
     if misdelivery.traffic != BROADCAST:
         which = "" if misdelivery.traffic == PLAIN_TRAFFIC else f" ({misdelivery.traffic})"
         return f"A frame{which} from {misdelivery.sender} to {misdelivery.addressee}"

@@ -162,6 +162,18 @@ class Paths:
                 if name not in result.reached and joined(journey.source.sender, name):
                     yield _misdelivery(journey, name, blame(result, name))
 
+    def left_to_the_controller(self) -> Iterator[tuple[str, str, str]]:
+        """Yields the sender, addressee and kind of each frame that must arrive, and will do so only
+        if the controller passes it on.
+        """
+        self.refresh(past_loops=True)
+        for sender, journeys in self._journeys.items():
+            for journey in journeys:
+                if journey.walk and journey.walk.to_controller:
+                    for name in journey.must_reach - journey.walk.reached.keys():
+                        if self._wiring.joined_hosts(sender, name):
+                            yield sender, name, journey.source.traffic
+
     def refresh(self, *, past_loops: bool) -> None:
         """Works out again the path of each frame that the recent changes to the network may have
         altered.

@@ -60,6 +60,20 @@ class Reachability:
             is_among_fellows and self.expected(sender, addressee, traffic) != "block"
         )
 
+    def may_hear_arp(self, sender: str, bystander: str) -> bool:
+        """Whether a host's ARP may reach one of another tenant. It may if any traffic is allowed
+        between the sender and that tenant with no router between them, since that needs ARP.
+        """
+        hosts = self._wiring.hosts
+        return bool(self._rules) and any(
+            self.expected(one, other, kind) != "block"
+            and not self._wiring.is_routed(one, other, kind)
+            for fellow in hosts
+            if hosts[fellow].tenant == hosts[bystander].tenant
+            for one, other in permutations((sender, fellow))
+            for kind in self.traffic
+        )
+
     def _first_match(self, source: Host, destination: Host, traffic: str) -> ReachRule | None:
         for rule in self._rules:
             if (

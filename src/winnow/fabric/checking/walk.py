@@ -103,10 +103,22 @@ def walk(
     Without `past_loops`, it stops at the first loop that it finds. Only the `loop` of the result is
     then complete, which is all that is needed to report that invariant.
     """
+    frame = wiring.frame_between(sender, addressee, traffic)
+    is_routed = wiring.is_routed(sender, addressee, traffic)
+    return walk_frame(wiring, sender, frame, probe, is_routed, past_loops)
+
+
+def walk_frame(
+    wiring: Wiring,
+    sender: str,
+    frame: Frame,
+    probe: Probe,
+    is_routed: bool = False,
+    past_loops: bool = True,
+) -> Walk:
     result, host = Walk(), wiring.hosts[sender]
     if wiring.is_attached(host):
-        frame = wiring.frame_between(sender, addressee, traffic)
-        walker = _Walker(wiring, host, wiring.is_routed(sender, addressee, traffic), result)
+        walker = _Walker(wiring, host, is_routed, result)
         walker.run(Trail((host.switch, host.port, frame), None), probe, past_loops)
     if result.dead_ends and not result.to_controller:
         result.loss = min(result.dead_ends, key=lambda each: RANK[each.kind])

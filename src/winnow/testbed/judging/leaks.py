@@ -1,4 +1,4 @@
-"""Decides whether a real frame that has reached another tenant is a violation at once.
+"""Decides whether a real frame that has reached a forbidden host is a violation at once.
 
 It is, unless an input has just put the entries out of date. Say that a blue host is plugged into a
 port to which red's frames are still sent. No controller could have stopped the next one, so it has
@@ -8,27 +8,38 @@ a moment while it works out new routes, it has only itself to blame.
 So an input that could make a correct entry leak leaves a *doubt*, which excuses leaks:
 
     a host moves, or a port or link comes up      by way of those ports
-    a message is dropped, or the rules change     everywhere
+    the rules change                              everywhere
     a replica, switch or port comes back          of its hosts that have moved, maybe unheard
+    a message about a switch's tables is dropped  by way of that switch
+    a message between replicas is dropped         of all earlier moves and changes of the rules
 
 A doubt is *cleared* once the network is at rest and its tables leak nothing, since any later leak
 must then come from a later write. That write may still rest on old knowledge, if the controller has
 been asked about a real frame since, or if the port had changed just before. In those two cases the
-doubt lasts for all of `grace` too.
+doubt lasts for all of `grace` too. Any dropped message may have carried the news of an input, so it
+brings the recent doubts back until the next settle.
+
+A host sends an ARP frame just when it has moved, so the doubt about its own port would excuse every
+such frame. That doubt therefore counts only if the leak can be due to the port.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from winnow.fabric.checking.invariants import real_leaks, witnesses_of
+from winnow.fabric.checking.invariants import arp_leaks, real_leak, witnesses_of
 from winnow.fabric.checking.paths import Misdelivery
+from winnow.fabric.checking.real_frames import ARP, HostFlow
 from winnow.fabric.network import Network
 from winnow.fabric.wiring import Place
+from winnow.testbed.policy import Channel
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Witness
 
-_DROP, _RULES = "drop", "rules"
+_Subject = Place | int | str  # a port, a switch, a host or the rules
+_RULES = "rules"
+_NOT_ABOUT_TABLES = ("ECHO_", "PACKET_", "PORT_STATUS")  # how the names of such messages begin
 
 
 @dataclass
@@ -49,23 +60,39 @@ class LeakWatch:
         self._grace_s = target.check.grace_s
         self._changes_rules = {each.name for each in target.inputs if each.reach}
         self._ports = {host.name: (host.switch, host.port) for host in network.topology.hosts}
-        self._doubts: dict[Place | str, _Doubt] = {}
+        # Each port with each tenant that has ever been there.
+        self._tenancies = {((it.switch, it.port), it.tenant) for it in network.topology.hosts}
+        self._news: set[_Subject] = set()  # all that the replicas have had to tell each other
+        self._doubts: dict[_Subject, _Doubt] = {}
         self._is_settled = False
-        self._drops = 0
+        self._has_lost_news = False  # since the last settle
 
-    def note_drops(self, drops: int, idle_s: float) -> None:
-        """Takes the number of messages that `drop` inputs have caught so far. One that is still
-        waiting for its message has put nothing out of date.
+    def note_drops(self, dropped: Iterable[tuple[Channel, bytes]], idle_s: float) -> None:
+        """Takes the messages that `drop` inputs have just caught. One that is still waiting for its
+        message has put nothing out of date.
         """
-        if drops != self._drops:
-            self._drops = drops
-            packet_ins = self._network.real_frames.packet_ins
-            self._doubts[_DROP] = _Doubt(idle_s, packet_ins, follows_another=False)
+        for channel, message in dropped:
+            self._has_lost_news = True
+            if channel.route:
+                subjects = self._news
+            elif type_of(message).startswith(_NOT_ABOUT_TABLES):
+                subjects = set()
+            else:
+                subjects = {max(channel.source, channel.dest)}
+            for subject in subjects - self._doubts.keys():
+                packet_ins = self._network.real_frames.packet_ins
+                self._doubts[subject] = _Doubt(idle_s, packet_ins, follows_another=False)
 
     def note_input(self, line: Line, idle_s: float, has_rested: bool) -> None:
         """Call it when an input has changed the network, before the controller hears of that.
         `has_rested` says that the controller had long finished with the inputs before.
         """
+        if line.do == "host-move" and line.host:
+            host = self._network.wiring.hosts[line.host]
+            self._tenancies.add(((host.switch, host.port), host.tenant))
+            self._news.add(f"host {host.name}")
+        elif line.name in self._changes_rules:
+            self._news.add(_RULES)
         for subject in self._subjects_of(line):
             last = self._doubts.get(subject)
             follows_another = last is not None and (idle_s < last.until_s or not last.is_cleared)
@@ -78,17 +105,23 @@ class LeakWatch:
 
     def note_settled(self, idle_s: float) -> None:
         """Call it when a settle has judged the network, and found no violation."""
-        self._is_settled = True
+        self._is_settled, self._has_lost_news = True, False
         self._clear(list(self._doubts.values()))
         doubts = self._doubts.items()
         self._doubts = {key: it for key, it in doubts if idle_s < it.until_s or not it.is_cleared}
 
     def leaks(self, idle_s: float) -> tuple[Witness, ...]:
         """The latest leaks of real frames for which there is no excuse."""
-        leaks = real_leaks(self._network)
-        return witnesses_of(each for each in leaks if not self._is_excused(each, idle_s))
+        leaks = []
+        for flow, host in self._network.real_frames.strays:
+            leak = real_leak(self._network, flow, host)
+            if leak and not self._is_excused(
+                leak, idle_s, self._may_be_by_its_port(flow, host, idle_s)
+            ):
+                leaks.append(leak)
+        return witnesses_of(leaks)
 
-    def _subjects_of(self, line: Line) -> list[Place | str]:
+    def _subjects_of(self, line: Line) -> list[_Subject]:
         match line:
             case Line(do="host-move", host=str(host), switch=int(switch), port=int(port)):
                 old, self._ports[host] = self._ports[host], (switch, port)
@@ -115,13 +148,33 @@ class LeakWatch:
             for doubt in doubts:
                 doubt.is_cleared = True
 
-    def _is_excused(self, leak: Misdelivery, idle_s: float) -> bool:
-        entered = ((hop.switch, hop.in_port) for hop in leak.ending.trail.hops())
-        subjects: list[Place | str] = [_DROP, _RULES, *entered, self._ports[leak.ending.host]]
-        subjects += f"host {leak.sender}", f"host {leak.ending.host}"
+    def _may_be_by_its_port(self, flow: HostFlow, host: str, idle_s: float) -> bool:
+        """Whether a frame may have leaked to this host only because its sender's port is new.
+
+        That is ruled out for an ARP frame which the controller has passed on to a tenant that never
+        had that port, and if the tables would leak the ARP of a host that is in no doubt too.
+        """
+        if not flow.arp:
+            return True
+        network, wiring = self._network, self._network.wiring
+        if all(each.ending.host != host for each in arp_leaks(network, [flow])):
+            return (self._ports[flow.sender], wiring.hosts[host].tenant) in self._tenancies
+        arps = (HostFlow(name, "", ARP, wiring.announcement_of(name)) for name in wiring.hosts)
+        return all(self._is_excused(each, idle_s) for each in arp_leaks(network, arps))
+
+    def _is_excused(self, leak: Misdelivery, idle_s: float, counts_sender: bool = True) -> bool:
+        hops, receiver = leak.ending.trail.hops(), leak.ending.host
+        subjects: list[_Subject] = [_RULES, self._ports[receiver], f"host {receiver}"]
+        subjects += ((hop.switch, hop.in_port) for hop in hops[1:])
+        if counts_sender:
+            subjects += self._ports[leak.sender], f"host {leak.sender}"
+        is_path_known = leak.ending.rule is not None
+        subjects += (hop.switch for hop in hops) if is_path_known else self._network.switches
         for doubt in filter(None, map(self._doubts.get, subjects)):
-            was_asked = self._network.real_frames.packet_ins > doubt.packet_ins
+            was_asked = (
+                leak.traffic == ARP or self._network.real_frames.packet_ins > doubt.packet_ins
+            )
             may_lag = idle_s < doubt.until_s and (was_asked or doubt.follows_another)
-            if may_lag or not doubt.is_cleared:
+            if may_lag or self._has_lost_news or not doubt.is_cleared:
                 return True
         return False

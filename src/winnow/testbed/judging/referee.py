@@ -53,7 +53,9 @@ class Referee:
 
     def judge_real_leaks(self) -> None:
         """Call it soon after frames have moved, while the tables are still those that they met."""
-        self._leak_watch.note_drops(self._deployment.policy.orders.drops, self._quiet.idle_clock_s)
+        if dropped := self._deployment.exchange.dropped:
+            self._leak_watch.note_drops(dropped, self._quiet.idle_clock_s)
+            dropped.clear()
         if strays := self._network.real_frames.strays:
             if self._seeks_real_leaks and self._is_fair():
                 leaks = self._leak_watch.leaks(self._quiet.idle_clock_s)
@@ -152,11 +154,6 @@ class Referee:
             for each in deployment.state_invariants
             if not each.has_had_a_value
         ]
-        if deployment.checker.lacks_real_frames:
-            idle.append(
-                "every frame would go to the controller, so `blackhole` has seen none arrive (add "
-                "`host-send` inputs)"
-            )
         idle += (
             f"`never` could not search the log {path}, which was never made (mend `logs`, or make "
             "the file in `prepare`)"

@@ -2,6 +2,7 @@
 
 from math import inf
 
+from winnow.fabric.checking.real_frames import HostFlow
 from winnow.fabric.wiring import Place
 from winnow.testbed.testbed import Testbed
 from winnow.trace.violation import Violation
@@ -30,12 +31,27 @@ class Hosts:
 
     def speak(self, elapsed_s: float, is_violated: bool) -> bool:
         """Sends the frames that are due, and returns whether there were any."""
-        testbed = self._testbed
-        if not (self._announce(elapsed_s, is_violated) or self._send_again(elapsed_s)):
+        if has_sent := self._announce(elapsed_s, is_violated) or self._send_again(elapsed_s):
+            self._tell_the_controller()
+        return has_sent
+
+    def try_the_controller(self, elapsed_s: float) -> bool:
+        """Sends frames whose fate the tables leave to the controller, if the inputs have sent none.
+        Returns whether it did. Call it only as a run ends, since these frames teach a controller
+        where the hosts are, which could hide a bug from later inputs.
+        """
+        if not self._are_losses_judged() or not (untried := self._testbed.network.untried_frames()):
             return False
-        testbed.exchange.send_from_switches(testbed.recording.next_position - 1)
-        testbed.quiet.restart()
+        self._send(untried, elapsed_s)
+        self._tell_the_controller()
         return True
+
+    def _are_losses_judged(self) -> bool:
+        return self._testbed.checker.judges("blackhole") and self._testbed.is_judged()
+
+    def _tell_the_controller(self) -> None:
+        self._testbed.exchange.send_from_switches(self._testbed.recording.next_position - 1)
+        self._testbed.quiet.restart()
 
     def have_given_up(self, violation: Violation, elapsed_s: float) -> bool:
         """False if the violation is that of a real frame which may still arrive in time."""
@@ -56,12 +72,13 @@ class Hosts:
         return True
 
     def _send_again(self, elapsed_s: float) -> bool:
-        testbed, network = self._testbed, self._testbed.network
-        if elapsed_s < self._retry_at_s or not testbed.checker.judges("blackhole"):
+        missing = self._testbed.network.missing_frames() if elapsed_s >= self._retry_at_s else []
+        if not (missing and self._are_losses_judged()):
             return False
-        if not (missing := network.missing_frames()) or not testbed.is_judged():
-            return False
+        self._send(missing, elapsed_s)
+        return True
+
+    def _send(self, flows: list[HostFlow], elapsed_s: float) -> None:
         self._retry_at_s = elapsed_s + self._retry_s
         self._give_up_at_s = min(self._give_up_at_s, self._retry_at_s + self._grace_s)
-        network.send_again(missing, testbed.now_s)
-        return True
+        self._testbed.network.send_all(flows, self._testbed.now_s)

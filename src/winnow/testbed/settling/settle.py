@@ -126,7 +126,7 @@ def settle(
     just been cut off, so an election is to come. With `awaits_warmup`, the controller gets the
     target's `warmup` time again to set up a switch that has reconnected. The network is not called
     sound before `least_s`, however quiet it is. With `probes`, the replicas must also show that
-    they are not deadlocked.
+    they are not deadlocked, and that they pass on the frames which the tables hand to them.
     """
     testbed.voters = ask_for_voters(testbed)
     has_waited_in_vain = not testbed.await_ready()
@@ -182,6 +182,10 @@ def settle(
                     unjudged = obstacle(Reason.DISCONNECTED, _why_cold(testbed))
                 if not unjudged and probes:
                     unjudged = obstacle(Reason.HANG, work.why_stuck())
+                if not unjudged and probes and hosts.try_the_controller(elapsed_s):
+                    sound_since_s, has_seemed_sound = elapsed_s, False
+                    patience_s += elapsed_s
+                    continue
                 if not unjudged and testbed.is_judged():
                     return _judge_by_commands(testbed, clock, grace_s)
                 if not unjudged or elapsed_s >= patience_s:
