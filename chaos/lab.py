@@ -262,14 +262,16 @@ class Lab:
     def replace(self, old: Machine) -> Machine:
         """Gives a store's place to a new machine, as an operator would, and starts that."""
         new = self._build(old.name, "store", f"{old.name}-{self._cables}", old.zone)
-        command = [*WINNOW, "configure", "-o", str(self.folder / "config")]
-        command += ["--replace-store", f"{old.name}={new.address}"]
-        subprocess.run(command, check=True, capture_output=True)
+        self.reconfigure("--replace-store", f"{old.name}={new.address}")
         new.disk.prepare()
         new.start()
         for machines in (self.machines, self.stores):
             machines[machines.index(old)] = new
         return new
+
+    def reconfigure(self, *options: str) -> None:
+        command = [*WINNOW, "configure", "-o", str(self.folder / "config"), *options]
+        subprocess.run(command, check=True, capture_output=True)
 
     def _add(self, role: Role, count: int) -> list[Machine]:
         for name in (f"{role}{number + 1}" for number in range(count)):

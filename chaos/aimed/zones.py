@@ -68,6 +68,7 @@ def bring_back_a_replaced_machine(stage: Stage) -> None:
         old.disk.wipe()
     coordinator.config = lab.folder / "config" / "coordinator.json"
     old.disk.discard()
+    lab.reconfigure("--erased", old.name)
 
 
 def split_in_halves(stage: Stage) -> None:

@@ -30,6 +30,7 @@ class StoreAddress(Section, frozen=True):
     # the next incarnation and a new random key. The key is no secret.
     incarnation: int = 0
     key: str = ""
+    is_a_replacement: bool = False  # of another machine, which may come back
 
     @property
     def identity(self) -> str:
@@ -54,6 +55,8 @@ class Access(Struct, forbid_unknown_fields=True):
     authority: str | None = None  # the certificate of the stores' CA, as PEM. It turns TLS on
     has_bucket: bool = False  # if so, the stores pass blobs on to S3, and keep no copies
     voter_count: Literal[5, 6] = 5
+    # The identities of the replacements whose old machines the operator has all declared erased.
+    sole: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         if self.voter_count == 6 and len(self.stores) < 6:

@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from winnow.farm.config import StoreAddress
-from winnow.farm.launcher.quorum import obstacle
+from winnow.farm.launcher.quorum import obstacle, why_not_admitted
 from winnow.farm.store.calls import Epoch, Head, Report
 from winnow.farm.store.members import Members, with_a_new_identity
 
@@ -90,3 +90,24 @@ def test_a_new_machine_is_admitted_only_by_a_quorum_of_the_former_voters() -> No
     replaced = Members((with_a_new_identity(STORES[0]), *STORES[1:]), 6)
     assert "waiting for store5, store6" in str(obstacle(replaced, reports_of("esss--")))
     assert obstacle(replaced, reports_of("errrr-")) is None
+
+
+@pytest.mark.parametrize("count", [5, 6])
+def test_no_admitted_list_leaves_enough_machines_to_go_on_under_an_earlier_one(count: int) -> None:
+    """Each place has an `o`ld machine, or its store is `a`way for the change, or `p`resent."""
+    first, admitted_count = Members(STORES, 6 if count == 6 else 5), 0
+    for places in itertools.product("oap", repeat=count):
+        listed = list(zip(STORES, places, strict=False))
+        stores = tuple(with_a_new_identity(it) if place == "o" else it for it, place in listed)
+        present = [store.name for store, place in listed if place != "a"]
+        latest = structs.replace(first, stores=stores)
+        if "o" not in places or why_not_admitted(latest, first.voters_identities, present, True):
+            continue
+        admitted_count += 1
+        for bad_disks in itertools.combinations(range(count), 2):
+            ignorant = "".join(
+                "s" if place != "p" else "r" if at in bad_disks else "-"
+                for at, place in enumerate(places)
+            )
+            assert obstacle(first, reports_of(ignorant))
+    assert admitted_count >= count

@@ -67,6 +67,22 @@ def test_a_replacement_keeps_the_name_and_the_zone_and_outranks_the_old_machine(
     assert (new.name, new.host, new.zone) == ("store3", "s9", "b")
 
 
+def test_a_third_voter_is_replaced_only_once_an_old_machine_is_erased(tmp_path: Path) -> None:
+    configure(tmp_path, "--stores", SIX)
+    for name in ("store1", "store2", "store2"):
+        assert f"--erased {name}" in configure(tmp_path, "--replace-store", name)
+    before = load_farm(tmp_path)
+    assert "--erased store1" in configure(tmp_path, "--replace-store", "store3", status=2)
+    assert load_farm(tmp_path) == before
+    configure(tmp_path, "--replace-store", "store3", "--erased", "store1")
+    merged = Members.of(before.store.access).merged_with(
+        Members.of(load_farm(tmp_path).worker.access)
+    )
+    assert merged.with_old_machines == ["store2", "store3"]
+    # The word was about the machines that store1 had had until then.
+    configure(tmp_path, "--replace-store", "store1", status=2)
+
+
 @pytest.mark.parametrize(
     ("option", "complaint"),
     [
@@ -76,6 +92,7 @@ def test_a_replacement_keeps_the_name_and_the_zone_and_outranks_the_old_machine(
         ("--add-stores=s7", "s7 has no zone"),
         ("--replace-store=store9", "names no one store"),
         ("--replace-store=store1=s2", "has a store already"),
+        ("--erased=store1", "has never been replaced"),
     ],
 )
 def test_a_mistaken_change_of_the_stores_is_explained_and_changes_nothing(

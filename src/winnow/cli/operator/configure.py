@@ -45,6 +45,7 @@ BucketEndpoint = Annotated[
         "winnow configure -o config --workers w1,w2,w3",
         "winnow configure -o config --add-stores s7 --zones s7=a",
         "winnow configure -o config --replace-store store2=s8",
+        "winnow configure -o config --erased store2",
     )
 )
 def configure(
@@ -104,6 +105,12 @@ def configure(
             help="Give a store's place to a new machine, and shut the old one out for good.",
         ),
     ] = None,
+    erased: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="STORE", help="Declare that no old machine of this store can ever run again."
+        ),
+    ] = None,
     # With six voters a store may forget writes unnoticed, and none is lost. A new farm and
     # --add-stores have them anyway. It is off only because a sixth store that has held just blobs
     # must be restarted. Turn it on when `winnow stores` asks. See journal/blobs-in-zones.md.
@@ -141,11 +148,12 @@ def configure(
     Run it again on the same folder to add workers or stores, to set zones, or to replace a store,
     the secrets or certificates.
     """
-    from winnow.farm.operate import certificates
+    from winnow.farm.operate import certificates, store_list
     from winnow.farm.operate import configure as files
     from winnow.farm.operate.zones import overfull_zones
+    from winnow.farm.store.members import Members
 
-    changes_stores = add_stores is not None or replace_store or six_voters
+    changes_stores = add_stores is not None or replace_store or erased or six_voters
     is_new = not (changes_stores or rotate_secrets or (out / files.STORE_FILE).exists())
     needs_restart = rotate_secrets or certificate or authority or trust_one_machine
     zone_of = {} if zones is None else _zones(zones)
@@ -179,10 +187,13 @@ def configure(
     for replacement in replace_store or ():
         name, has_host, host = replacement.partition("=")
         farm.replace_store(name.strip(), _host(host) if has_host else None)
+    for name in erased or ():
+        farm.note_erased(name.strip())
     if add_stores is not None:
         farm.add_stores(_hosts(add_stores))
     if six_voters:
         farm.use_six_voters()
+    store_list.require_few_old_machines(Members.of(farm.store.access))
     farm.set_zones(zone_of)
     if rotate_secrets:
         farm.renew_secrets()
@@ -247,6 +258,13 @@ def _after_a_change(before: "Access", farm: "Farm") -> list[str]:
         steps.append("For the zones, restart every node in turn with its new file, stores first.")
     elif new:
         steps.append("The other nodes need no restart. Give them their new files for their next.")
+    elif after.sole != before.sole:
+        steps.append("Tell the stores with `winnow stores --config store.json`, from the new file.")
+    steps += [
+        f"Once the old machine of {store.name} is erased for good, say so: --erased {store.name}"
+        for store in new
+        if store in after.voters and store.is_a_replacement and store.identity not in after.sole
+    ]
     return steps
 
 

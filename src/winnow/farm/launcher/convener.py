@@ -4,11 +4,19 @@ import asyncio
 import logging
 import time
 from collections.abc import Mapping
+from functools import partial
 
 from winnow.farm.launcher.epochs import start_epoch
 from winnow.farm.launcher.leader import Leader
 from winnow.farm.launcher.place import StorePlace
-from winnow.farm.launcher.quorum import contacts_of, has_a_slow_disk, obstacle, sure_among
+from winnow.farm.launcher.quorum import (
+    contacts_of,
+    former_voters,
+    has_a_slow_disk,
+    obstacle,
+    sure_among,
+    why_not_admitted,
+)
 from winnow.farm.launcher.voter import LOOK_EVERY_S, Voter
 from winnow.farm.store.calls import Caller, Report
 from winnow.farm.store.interface import StoreError
@@ -43,7 +51,8 @@ async def _wanted_epoch(voter: Voter, place: StorePlace, caller: Caller) -> tupl
     """The stores of the epoch that this one should start, if any, and how long it should wait."""
     name, role = place.own.name, voter.role
     is_confirmed = role is not None and role.is_confirmed
-    has_new_voters = isinstance(role, Leader) and role.members.voters != caller.members.voters
+    listed = caller.members.voters_identities
+    has_new_voters = isinstance(role, Leader) and role.epoch.voters != listed
     is_too_slow = (
         isinstance(role, Leader) and name in place.reports and has_a_slow_disk(name, place.reports)
     )
@@ -54,7 +63,9 @@ async def _wanted_epoch(voter: Voter, place: StorePlace, caller: Caller) -> tupl
     if name not in names or any(report.is_fenced for report in reports.values()):
         return [], 0.0
     if is_confirmed:
-        return names, 0.0 if has_new_voters else STALL_S
+        if has_new_voters and _admit_the_list(caller.members, {it: reports[it] for it in names}):
+            return names, 0.0
+        return (names, STALL_S) if is_too_slow else ([], 0.0)
     if any(report.is_confirmed for report in reports.values()):
         return [], 0.0
     stall_s = STALL_S if has_a_leader(caller.members, reports) else 0.0
@@ -65,14 +76,23 @@ def founders_among(members: Members, reports: Mapping[str, Report]) -> list[str]
     """The stores that should start an epoch, or none if those that answer may not.
 
     Stores in doubt are left out unless they are needed, since they may have a whole ledger to check
-    or to fetch. They return to the new epoch by themselves.
+    or to fetch. They return to the new epoch by themselves. New machines are left out if they
+    cannot be admitted yet.
     """
     sure_names = sure_among(reports)
     sure = {name: report for name, report in reports.items() if name in sure_names}
     can_one_lead = any(1 + len(contacts_of(name, sure)) >= members.quorum for name in sure)
-    if can_one_lead and obstacle(members, sure) is None:
-        return list(sure)
-    return [] if obstacle(members, reports) else list(reports)
+    former = former_voters({name: report.head for name, report in reports.items()})
+    admitted = {name: it for name, it in reports.items() if members.named(name).identity in former}
+    groups = [sure, reports, admitted] if can_one_lead else [reports, admitted]
+    able = [group for group in groups if obstacle(members, group) is None]
+    return list(max(able, key=partial(_admit_the_list, members))) if able else []
+
+
+def _admit_the_list(members: Members, reports: Mapping[str, Report]) -> bool:
+    """Whether an epoch that these stores started would have all the listed voters."""
+    heads = {name: report.head for name, report in reports.items() if not report.is_unfit}
+    return why_not_admitted(members, former_voters(heads), heads) is None
 
 
 def has_a_leader(members: Members, reports: Mapping[str, Report]) -> bool:

@@ -38,11 +38,12 @@ from winnow.farm.config import Access, StoreAddress
 from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
 from winnow.farm.launcher.quorum import (
     contacts_of,
+    former_voters,
     has_a_slow_disk,
-    lack_of_former_voters,
     most_advanced,
     obstacle,
     sure_among,
+    why_not_admitted,
 )
 from winnow.farm.store.calls import (
     OTHER_RELEASE,
@@ -167,7 +168,11 @@ async def start_epoch(
         raise UnavailableError(reason)
 
     heads = {name: each.head for name, each in reports.items() if not each.is_unfit}
-    epoch = _epoch_after(fenced, fence)
+    former = former_voters(heads)
+    refusal = why_not_admitted(members, former, heads, fence.is_decreed)
+    if refusal and any(store.identity not in former for store in stores):
+        raise UnavailableError(refusal)
+    epoch = _epoch_after(fenced, fence, former if refusal else members.voters_identities)
     best = None if backup else most_advanced(heads)
     source: Snapshots
     unfinished = b""
@@ -191,8 +196,8 @@ async def start_epoch(
 
     # An unfit store is asked too. Its refusal proves that it has not voted since it was fenced.
     stores = await _those_that_can(caller, stores, reserve)
-    reason = lack_of_former_voters(members, heads.get(best or ""), (each.name for each in stores))
-    if reason and not fence.is_decreed:
+    savers = [store.name for store in stores]
+    if not refusal and (reason := why_not_admitted(members, former, savers, fence.is_decreed)):
         raise UnavailableError(reason)
     stores = await _those_that_can(caller, stores, adopt)
     leader = leader_among({store.name: fenced[store.name] for store in stores}, convener)
@@ -204,7 +209,7 @@ async def start_epoch(
     return EpochStarted(epoch, best, heads)
 
 
-def _epoch_after(fenced: Mapping[str, Fenced], fence: Fence) -> Epoch:
+def _epoch_after(fenced: Mapping[str, Fenced], fence: Fence, voters: tuple[str, ...]) -> Epoch:
     reports = [each.report for each in fenced.values()]
     taken = [each.reserved for each in fenced.values()]
     taken += [report.head.epoch for report in reports if report.head]
@@ -216,7 +221,7 @@ def _epoch_after(fenced: Mapping[str, Fenced], fence: Fence) -> Epoch:
         farm_time = int(statistics.median_low(report.unix_s or 0 for report in reports))
         in_force = max(in_force + 1, farm_time)
     number = max(each.number for each in taken) + 1
-    return Epoch(in_force, number, fence.token, fence.members.voters_identities)
+    return Epoch(in_force, number, fence.token, voters)
 
 
 async def _those_that_can(

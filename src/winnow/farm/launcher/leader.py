@@ -166,7 +166,7 @@ class Leader:
     async def admit(self, store: StoreAddress) -> Reply:
         """Commits a fresh batch for a store that wants to return, which has no vote meanwhile."""
         link = self._links.get(store.name)
-        if link is None or link.store.identity != store.identity:
+        if link is None or store.identity not in self.epoch.voters:
             raise UnavailableError(f"epoch {self.epoch.number} was started without this machine")
         reply = await self.call(LedgerCall())
         link.has_diverged = False

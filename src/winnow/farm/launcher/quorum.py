@@ -16,13 +16,16 @@ disks. So the rule is
 Two quorums of six share two stores. So there, four that are sure have each write twice, and one of
 them may have forgotten it without knowing, as a VM does that is reverted with its memory.
 
-A list with a new machine in it also needs a quorum of the former voters. Otherwise the replaced
-machine, which may still run, could go on with those that have never heard of its successor.
+A replaced machine may come back with any disk, and knows nothing of its successor. Nor does a voter
+that was away. Three such machines and two bad disks could go on under an old list. So a new list is
+*admitted* only once it is saved by a quorum of voters of which no old machine can come back. That
+leaves at most two places in any earlier list that are filled by a machine that knows no better.
+Until then, epochs keep their former voters, and a new machine has no vote.
 """
 
 import collections
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 from winnow.farm.config import quorum_of
 from winnow.farm.store.calls import Epoch, Head, Report
@@ -74,21 +77,42 @@ def obstacle(members: Members, reports: Mapping[str, Report]) -> str | None:
         return f"{members.quorum} stores must be able to write: waiting for {others}"
     if best is not None and best_head not in fit.values():
         return f"only a store that cannot write has the last writes: waiting for {best}"
-    return lack_of_former_voters(members, best_head, fit)
+    if {members.named(name).identity for name in reports} <= {*former_voters(heads)}:
+        return None
+    return why_not_admitted(members, former_voters(heads), fit)
 
 
-def lack_of_former_voters(members: Members, best: Head | None, names: Iterable[str]) -> str | None:
-    """Why these stores are too few to change the voters from those of the best copy's epoch."""
-    if best is None or best.epoch == Epoch():  # No epoch has run, so there are no former voters.
+def former_voters(heads: Mapping[str, Head | None]) -> tuple[str, ...]:
+    """The identities of the voters of the best copy's epoch, or none if no epoch has run."""
+    best = heads.get(most_advanced(heads) or "")
+    return () if best is None or best.epoch == Epoch() else best.epoch.voters
+
+
+def why_not_admitted(
+    members: Members, former: tuple[str, ...], names: Collection[str], is_decreed: bool = False
+) -> str | None:
+    """Why the named stores may not change the voters from `former` to those of `members`.
+
+    Unless an operator orders the change, a quorum of the former voters must take part in it too.
+    """
+    if former == members.voters_identities:
         return None
-    present, former = {members.named(name).identity for name in names}, best.epoch.voters
-    if len(present.intersection(former)) >= (quorum := quorum_of(len(former))):
-        return None
-    absent = [each.name for each in members.voters if each.identity in set(former) - present]
-    return (
-        f"{quorum} of the former stores must admit the new ones:"
-        f" waiting for {', '.join(absent) or 'an operator'}"
-    )
+    absent = [store for store in members.voters if store.name not in names]
+    present = sum(members.named(name).identity in former for name in names)
+    if former and not is_decreed and present < (quorum := quorum_of(len(former))):
+        awaited = ", ".join(store.name for store in absent if store.identity in former)
+        return (
+            f"{quorum} of the former stores must admit the new ones:"
+            f" waiting for {awaited or 'an operator'}"
+        )
+    doubled = members.with_old_machines
+    if len({*names} - {*doubled}) < members.quorum:
+        awaited = "".join(f"{store.name}, or for " for store in absent if store.name not in doubled)
+        return (
+            f"the old machines of {', '.join(doubled)} could come back and go on without the last"
+            f" writes: waiting for {awaited}`winnow configure --erased`"
+        )
+    return None
 
 
 def _lack_of_proof(

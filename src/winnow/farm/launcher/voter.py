@@ -34,7 +34,7 @@ from winnow.farm.launcher.follower import (
 from winnow.farm.launcher.greeter import Greeter
 from winnow.farm.launcher.leader import Leader
 from winnow.farm.launcher.place import StorePlace
-from winnow.farm.launcher.quorum import obstacle
+from winnow.farm.launcher.quorum import obstacle, why_not_admitted
 from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.launcher.witnesses import WentBackError
 from winnow.farm.store.calls import (
@@ -134,6 +134,10 @@ class Voter:
         if not isinstance(self.role, Leader):
             raise UnavailableError(f"{self._name} does not lead")
         self._require_listed(store)
+        voters, members = self.role.epoch.voters, self._caller.members
+        fit = [name for name, report in self._place.reports.items() if not report.is_unfit]
+        if store.identity not in voters and (reason := why_not_admitted(members, voters, fit)):
+            raise UnavailableError(f"{reason} (see docs/operations.md, Replacing a machine)")
         return await self.role.admit(store)
 
     async def fence(self, fence: Fence) -> Fenced:

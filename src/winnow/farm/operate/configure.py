@@ -104,6 +104,14 @@ class Farm(Struct):
         stores = self.store.access.stores
         self._use_stores(store_list.with_a_replacement(stores, name, host, self._store_port))
 
+    def note_erased(self, name: str) -> None:
+        """Takes the operator's word that no earlier machine of this store will ever run again."""
+        access = self.store.access
+        if not (erased := store_list.find(access.stores, name)).is_a_replacement:
+            raise BadInputError(f"{erased.name} has never been replaced, so it has no old machine")
+        sole = (it.identity for it in access.stores if it == erased or it.identity in access.sole)
+        self._tell_every_role(sole=tuple(sole))
+
     def set_zones(self, zones: Mapping[str, str]) -> None:
         self._tell_every_role(stores=store_list.with_zones(self.store.access.stores, zones))
 

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from winnow.farm.config import FEWEST_STORES, StoreAddress
 from winnow.farm.operate.zones import voters_first
-from winnow.farm.store.members import with_a_new_identity
+from winnow.farm.store.members import Members, with_a_new_identity
 from winnow.trace.errors import BadInputError
 
 VOTERS = 6  # of a farm that has so many stores
@@ -37,18 +37,23 @@ def with_more(stores: Stores, hosts: Sequence[str], first_port: int) -> Stores:
         zones_there = Counter(store.zone for store in stores if store.host == host)
         zone = min(zones_there, key=zones_there.__getitem__, default="")
         added = StoreAddress(f"store{len(stores) + 1}", host, *ports, zone=zone)
-        stores = (*stores, with_a_new_identity(added))
+        stores = (*stores, structs.replace(with_a_new_identity(added), is_a_replacement=False))
     return stores
 
 
-def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: int) -> Stores:
-    """Gives the store of this name, or on this host, a new identity and perhaps another host."""
+def find(stores: Stores, name: str) -> StoreAddress:
+    """The store of this name, or on this host."""
     found = [store for store in stores if store.name == name]
     found = found or [store for store in stores if store.host == name]
     if len(found) != 1:
         names = ", ".join(store.name for store in stores)
         raise BadInputError(f"{name!r} names no one store (the stores are {names})")
-    old = new = found[0]
+    return found[0]
+
+
+def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: int) -> Stores:
+    """Gives the store of this name, or on this host, a new identity and perhaps another host."""
+    old = new = find(stores, name)
     if host is not None and host != old.host:
         hosts = {store.host.lower() for store in stores}
         if host.lower() in hosts and len(hosts) == len(stores):
@@ -56,6 +61,16 @@ def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: 
         ports = _free_ports(stores, host, first_port)
         new = StoreAddress(old.name, host, *ports, zone=old.zone, incarnation=old.incarnation)
     return tuple(with_a_new_identity(new) if store == old else store for store in stores)
+
+
+def require_few_old_machines(members: Members) -> None:
+    """Refuses a list that the stores would never admit (see launcher/quorum.py)."""
+    if len(names := members.with_old_machines) > members.voter_count - members.quorum:
+        raise BadInputError(
+            f"the old machines of {', '.join(names)} are too many, since they could come back and"
+            " go on without the last writes (erase one for good, with its store.json and its"
+            f" snapshots, and add --erased {names[0]} or whichever it was)"
+        )
 
 
 def with_zones(stores: Stores, zones: Mapping[str, str]) -> Stores:

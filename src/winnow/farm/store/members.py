@@ -29,10 +29,11 @@ class Members(Struct, frozen=True):
 
     stores: tuple[StoreAddress, ...] = ()
     voter_count: Literal[5, 6] = 5
+    sole: tuple[str, ...] = ()  # as in `Access`
 
     @classmethod
     def of(cls, access: Access) -> "Members":
-        return cls(access.stores, access.voter_count)
+        return cls(access.stores, access.voter_count, access.sole)
 
     @property
     def voters(self) -> tuple[StoreAddress, ...]:
@@ -45,6 +46,12 @@ class Members(Struct, frozen=True):
     @property
     def voters_identities(self) -> tuple[str, ...]:
         return tuple(store.identity for store in self.voters)
+
+    @property
+    def with_old_machines(self) -> list[str]:
+        """The voters that have been replaced, and of which an old machine may still come back."""
+        replacements = (store for store in self.voters if store.is_a_replacement)
+        return [store.name for store in replacements if store.identity not in self.sole]
 
     def lists(self, store: StoreAddress) -> bool:
         """Whether this very machine is a voter, and not another that was given its identity."""
@@ -67,15 +74,18 @@ class Members(Struct, frozen=True):
         voter_count = (
             self.voter_count if self.voter_count > other.voter_count else other.voter_count
         )
-        return Members(tuple(stores.values()), voter_count)
+        identities = (store.identity for store in stores.values())
+        sole = tuple(each for each in identities if each in self.sole or each in other.sole)
+        return Members(tuple(stores.values()), voter_count, sole)
 
     def applied_to(self, access: Access) -> Access:
-        return structs.replace(access, stores=self.stores, voter_count=self.voter_count)
+        return structs.replace(access, **structs.asdict(self))
 
 
 def with_a_new_identity(store: StoreAddress) -> StoreAddress:
-    """Issues the identity of a new store, or of the machine that takes this one's place."""
-    return structs.replace(store, incarnation=store.incarnation + 1, key=secrets.token_hex(8))
+    """Issues the identity of the machine that takes this one's place."""
+    incarnation, key = store.incarnation + 1, secrets.token_hex(8)
+    return structs.replace(store, incarnation=incarnation, key=key, is_a_replacement=True)
 
 
 def saved_members(folder: Path, farm_id: str) -> Members:
