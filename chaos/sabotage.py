@@ -71,7 +71,7 @@ SABOTAGES = {
     "a-cold-start-takes-any-disk": Sabotage(
         "accepted-work-is-kept",
         ("destroy-the-holders",) * 3,
-        (Edit("farm/launcher/epochs.py", "return max(held,", "return min(held,"),),
+        (Edit("farm/launcher/quorum.py", "return max(held,", "return min(held,"),),
     ),
     "a-reverted-store-votes": Sabotage(
         "status-moves-forward",

@@ -130,8 +130,9 @@ def speak_without_tls(stage: Stage) -> None:
     login = json.dumps({"user": "worker-bus", "pass": key, "verbose": False})
     bearer = "GET {} HTTP/1.1\r\nHost: farm\r\nAuthorization: Bearer {}\r\n\r\n"
     calls = [(each, bearer.format("/health", lab.access.token)) for each in lab.api_addresses()]
-    for store in stores_of(stage)[:5]:
-        calls.append(((store["host"], store["client_port"]), f"CONNECT {login}\r\nPING\r\n"))
+    for store in stores_of(stage):
+        if any(store["name"] == voter.name for voter in lab.voters):  # Only voters run NATS.
+            calls.append(((store["host"], store["client_port"]), f"CONNECT {login}\r\nPING\r\n"))
         calls += [
             ((store["host"], store[port]), bearer.format(f"/{store['name']}/blobs", key))
             for port in ("ledger_port", "blob_port")

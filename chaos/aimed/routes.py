@@ -55,14 +55,29 @@ def _pause_in_turns(
 
 
 def deaden_a_ledger_route(stage: Stage) -> None:
-    """The leader's connections to one store lead nowhere for a while. Later, two others go."""
-    leader, peer, *others = stage.stores_led_by_the_leader()
-    flows = [(leader.address, peer.address), (peer.address, leader.address)]
-    with network.cut(flows, stage.lab.store_port("ledger")):
-        stage.note("dead-route", [leader, peer], "ledger")
-        stage.hold_a_spell("two-lost", [peer], TWO_LOST_S)
+    """The ledger's connections between two stores lead nowhere, and stay so while two others go.
+
+    The first time, both are followers, and every store must call itself whole despite the cut. The
+    second time one of them leads, so the last four must choose another leader.
+    """
+    _, one, other, *rest = stage.stores_led_by_the_leader()
+    with _dead_ledger_route(stage, one, other):
+        if stage.await_health():
+            _lose(stage, rest[-2:])
     if stage.await_health():
-        _lose(stage, others[-2:])
+        leader, peer, *rest = stage.stores_led_by_the_leader()
+        with _dead_ledger_route(stage, leader, peer):
+            stage.hold_a_spell("two-lost", [peer], TWO_LOST_S)
+            _lose(stage, rest[-2:])
+
+
+@contextmanager
+def _dead_ledger_route(stage: Stage, one: Machine, other: Machine) -> Iterator[None]:
+    flows = [(one.address, other.address), (other.address, one.address)]
+    with network.cut(flows, stage.lab.store_port("ledger")):
+        stage.note("dead-route", [one, other], "ledger")
+        time.sleep(_NOTICING_S)
+        yield
 
 
 def deaden_a_bus_route(stage: Stage) -> None:
