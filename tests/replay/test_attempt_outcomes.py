@@ -63,3 +63,13 @@ def test_a_replay_that_hangs_or_cannot_write_its_log_is_unknown_and_no_miss_of_a
 ) -> None:
     ((_, attempt),) = side_by_side([(replay, limit_s)], 1)
     assert attempt.run_outcome.reason is reason and attempt.is_spoilt
+
+
+def test_replays_that_starve_each_other_go_on_one_at_a_time() -> None:
+    def replay() -> Attempt:
+        began_s = time.monotonic()
+        time.sleep(0.05)
+        return Attempt("inconclusive", "", seconds=began_s, was_starved=True)
+
+    ended = dict(side_by_side([(replay, 600)] * 12, 4))
+    assert ended[11].seconds - ended[9].seconds >= 0.1

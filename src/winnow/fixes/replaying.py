@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.reports import Source
 from winnow.minimize.certificate import CERTIFICATE, read_certificate
+from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
@@ -144,6 +145,7 @@ class LocalReplays:
         self, jobs: int | None, tell: Callable[[ReplayOrder, Attempt], None] = lambda *_: None
     ) -> None:
         self.at_once = jobs or default_jobs()
+        self._crowding = Crowding()
         self._tell = tell
         self._replayers: dict[Replayable, list[tuple[Target | None, Replayer]]] = {}
 
@@ -160,7 +162,7 @@ class LocalReplays:
             replay = partial(replayer.attempt, real_time=True)
             replays.append((replay, run_limit_s))
         ended = {}
-        for number, attempt in side_by_side(replays, self.at_once):
+        for number, attempt in side_by_side(replays, self.at_once, self._crowding):
             ended[number] = attempt
             self._tell(orders[number], attempt)
         return [ended[number] for number in range(len(orders))]
@@ -175,20 +177,26 @@ class LocalReplays:
 
 
 def side_by_side(
-    replays: Sequence[tuple[Callable[[], Attempt], float]], at_once: int
+    replays: Sequence[tuple[Callable[[], Attempt], float]],
+    at_once: int,
+    crowding: Crowding | None = None,
 ) -> Iterator[tuple[int, Attempt]]:
     """Runs replays in other processes, and yields the index and the outcome of each as it ends.
 
-    Each replay comes with the seconds after which it is taken to hang.
+    Each replay comes with the seconds after which it is taken to hang. Fewer than `at_once` run at
+    a time while they are short of CPU, which `crowding` remembers from one call to the next.
     """
     started = running = 0
+    crowding = crowding or Crowding()
     # The pool tells its processes which replay to run by a subsequence, so that holds the index.
     with closing(Pool(lambda index, *_: replays[index.inputs[0]][0]())) as pool:
         while started < len(replays) or running:
-            while started < len(replays) and running < at_once:
+            while started < len(replays) and running < crowding.slots(at_once):
                 pool.start(started, Subsequence((started,)), Path(), replays[started][1])
                 started, running = started + 1, running + 1
             ended = pool.collect(timeout_s=1.0)
+            for attempt in ended.values():
+                crowding.learn(attempt.was_starved, running)
             running -= len(ended)
             yield from ended.items()
 
