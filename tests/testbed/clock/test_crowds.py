@@ -1,7 +1,7 @@
 import sys
 from contextlib import closing
 
-from tests.testbed.clock.test_timekeeper import Bench
+from tests.testbed.clock.bench import Bench
 
 CROWD = """
 import threading, time

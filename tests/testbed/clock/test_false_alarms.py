@@ -197,7 +197,7 @@ def test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed(tmp_path: Path) 
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
-def test_nor_is_one_that_keeps_the_uptime_open_and_reads_it_again(tmp_path: Path) -> None:
+def test_a_controller_that_keeps_the_uptime_open_is_not_blamed(tmp_path: Path) -> None:
     code = """
         uptime = os.open("/proc/uptime", os.O_RDONLY)
 
@@ -226,13 +226,15 @@ def test_a_controller_that_goes_by_the_time_of_a_packet_is_not_blamed(tmp_path: 
     require_clean_on_both_clocks(make_target(tmp_path / "toy", BY_PACKETS), tmp_path)
 
 
-def test_nor_in_a_replay(tmp_path: Path) -> None:
+def test_a_replay_blames_no_controller_that_goes_by_the_time_of_a_packet(tmp_path: Path) -> None:
     trace, target = tmp_path / "run.trace", make_target(tmp_path / "toy", BY_PACKETS)
     winnow("record", target, "-t", "ring:8", "-s", cuts(tmp_path, 1), "-o", trace, "--real-time")
     assert Replayer(read_trace(trace)).attempt().violation is None
 
 
-def test_nor_by_the_fuzzer_if_it_has_asked_for_such_times_as_it_started(tmp_path: Path) -> None:
+def test_the_fuzzer_skips_nothing_for_a_controller_that_starts_by_asking_for_packets_times(
+    tmp_path: Path,
+) -> None:
     asks = "socket.socket().setsockopt(socket.SOL_SOCKET, 29, 1)"
     target = make_target(tmp_path / "toy", f"{BY_PACKETS}\n    {asks}")
     loaded, ring = load_target(target / "target.toml"), load_topology("ring:4")
@@ -248,7 +250,7 @@ def test_nor_by_the_fuzzer_if_it_has_asked_for_such_times_as_it_started(tmp_path
     ],
     ids=["SO_TIMESTAMP_NEW", "SIOCGSTAMP"],
 )
-def test_nor_if_it_asks_in_another_way_and_would_exit_as_it_starts(
+def test_a_controller_that_a_packets_time_would_end_as_it_starts_is_not_blamed(
     tmp_path: Path, asking: str, reading: str
 ) -> None:
     code = f"""
@@ -308,9 +310,6 @@ def test_the_fuzzer_blames_no_controller_that_first_asks_for_the_times_of_packet
     assert raised.value.outcome.ending == "unknown"
 
 
-@pytest.mark.xfail(
-    reason="the processor's counter is not moved on", raises=AssertionError, strict=True
-)
 def test_a_controller_that_goes_by_the_processors_counter_is_not_blamed(tmp_path: Path) -> None:
     source = "unsigned long long ticks(void) { return __builtin_ia32_rdtsc(); }"
     library = tmp_path / "counter.so"

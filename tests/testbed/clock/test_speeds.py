@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.testbed.clock.test_timekeeper import LONG_S, WAITS, WAYS_TO_WAIT, Bench
+from tests.testbed.clock.bench import Bench
+from tests.testbed.clock.test_timekeeper import LONG_S, WAITS, WAYS_TO_WAIT
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.clock.speeds import speeds_for
 from winnow.testbed.policy import TimerOrder

@@ -7,57 +7,19 @@ import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from winnow.testbed.channels.poller import Poller
+from tests.testbed.clock.bench import Bench
 from winnow.testbed.clock import skipping
-from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.idleness import are_stopped
-from winnow.testbed.processes.process import Process
 
 WAITS = Path(__file__).with_name("waits.py")
 WAYS_TO_WAIT = re.findall(r"^def ([a-z]\w+)\(\)", WAITS.read_text(), re.MULTILINE)
 LONG_S = 40
-
-
-class Bench:
-    def __init__(self) -> None:
-        self.poller = Poller()
-        self.clock = SkippingClock(self.poller)
-
-    def start(self, *command: str) -> Process:
-        return Process(command, os.environ, Path(), self.poller, self.clock)
-
-    def finish(self, process: Process) -> str:
-        """Its last line."""
-        while process.exit_status is None:
-            assert self.poller.skipped_s < 1000, "the clock has run away"
-            if self.clock.is_skipping:
-                self.clock.pass_time(0.05, 0.002, may_skip=True)
-            self.poller.serve(self.poller.wait(0 if self.clock.is_skipping else 0.01))
-        process.wait()
-        assert process.exit_status == 0, "\n".join(process.tail)
-        return process.tail[-1] if process.tail else ""
-
-    def python(self, code: str) -> str:
-        return self.finish(self.start(sys.executable, "-c", f"import time\n{code}"))
-
-    def close(self) -> None:
-        self.clock.close()
-        self.poller.close()
-
-
-@pytest.fixture
-def bench() -> Iterator[Bench]:
-    with closing(Bench()) as bench:
-        bench.clock.start()
-        assert bench.clock.is_skipping, bench.clock.obstacle
-        yield bench
 
 
 @pytest.mark.parametrize("way", WAYS_TO_WAIT)
@@ -211,7 +173,7 @@ def test_where_ptrace_is_refused_time_is_real_and_the_reason_is_given(
 ) -> None:
     """A process can have only one tracer, so a second timekeeper inside the first is refused."""
     inner = f"""import sys; sys.path.insert(0, {str(Path(__file__).parents[3])!r})
-from tests.testbed.clock.test_timekeeper import Bench
+from tests.testbed.clock.bench import Bench
 bench = Bench(); bench.clock.start(); bench.python("time.sleep(0.1)")
 print(bench.clock.obstacle)"""
     assert "ptrace is not allowed" in bench.python(inner)

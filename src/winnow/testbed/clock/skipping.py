@@ -34,9 +34,8 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 # The layouts of `struct request` and `struct answer` in native/main.c.
 _REQUEST = struct.Struct("=iiiiqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
-_ANSWER = struct.Struct("=qqq200s")
+_ANSWER = struct.Struct("=qqqq200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
-_TIMES_OF_PACKETS = "asks for the times of packets"  # as native/threads.c says it
 
 
 class SkippingClock:
@@ -53,7 +52,7 @@ class SkippingClock:
         self.obstacle = ""  # why time is not skipped, though it was asked for
         self.waited_s = 0.0  # by the timekeeper, for a core; known once it is closed
         self.closed_listeners = 0  # this grows before any time is skipped after a port has closed
-        self._is_real_time = False
+        self._is_real_time = self._is_spoilt = self._has_adopted = False
         # The timekeeper makes this file if a process reads /proc/uptime. See native/uptime.c.
         self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
         self._paces: dict[Hashable, int] = {None: 0}  # the timekeeper's number for each owner
@@ -82,6 +81,7 @@ class SkippingClock:
                     [
                         TIMEKEEPER,
                         "serve",
+                        self._mode,
                         str(epoll),
                         self._uptime,
                         networks,
@@ -114,13 +114,17 @@ class SkippingClock:
         return self.is_keeping_time and not self._is_real_time
 
     @property
+    def _mode(self) -> str:
+        return "pace" if self._is_real_time else "skip"
+
+    @property
     def has_misled(self) -> bool:
         """Whether time was skipped before the controller was found to read a clock that stays
         behind. The run then proves nothing, and should be made again in real time.
         """
-        if self.is_keeping_time:  # only an answer brings the news, and a busy loop asks for none
+        if self._timekeeper and self._has_adopted:  # only an answer brings the news
             self.pass_time(0, 0, may_skip=False)
-        return _TIMES_OF_PACKETS in self.obstacle and self._poller.skipped_s > 0
+        return bool(self._is_spoilt)
 
     @property
     def pids(self) -> list[int]:
@@ -135,8 +139,7 @@ class SkippingClock:
         process needs this, even if skipping has stopped, or its clock would be behind the others'.
         """
         is_needed = self.is_keeping_time or self._poller.skipped_s
-        mode = "pace" if self._is_real_time else "skip"
-        return f"{self.pids[0]}:{_filter_for(mode)}" if is_needed else ""
+        return f"{self.pids[0]}:{_filter_for(self._mode)}" if is_needed else ""
 
     def adopt(self, pid: int, its_input: socket.socket, owner: Hashable = None) -> None:
         """Has the timekeeper, the program that skips idle time, attach to a process that was
@@ -145,6 +148,7 @@ class SkippingClock:
         The process writes a byte to its standard input when it is ready, and waits to hear whether
         the timekeeper has attached. All processes of one `owner` share a monotonic clock.
         """
+        self._has_adopted = True
         waiting = select.poll()
         waiting.register(its_input, select.POLLIN)
         for _ in range(_MOST_WAITS_FOR_A_START):
@@ -189,10 +193,11 @@ class SkippingClock:
     def _read_answer(self) -> bool:
         try:
             answer = self._socket.recv(_ANSWER.size)
-            lead_ns, is_yes, self.closed_listeners, obstacle = _ANSWER.unpack(answer)
+            lead_ns, is_yes, *news, obstacle = _ANSWER.unpack(answer)
         except (OSError, struct.error):
             self._complain()
         self._poller.skipped_s = lead_ns / 1e9
+        self.closed_listeners, self._is_spoilt = news
         if obstacle[0] and not self.obstacle:
             self._give_up(obstacle.partition(b"\0")[0].decode(errors="replace"))
         return bool(is_yes)

@@ -8,7 +8,7 @@
 char why_not_skipping[200];
 int lead_memory;
 volatile int64_t *lead_ns;
-bool has_changed_a_pace;
+bool has_changed_a_pace, is_spoilt;
 static volatile struct shared_clock *shared;
 
 /* System V memory is attached by a number. So a process needs no path to it and no descriptor, and
@@ -24,16 +24,22 @@ bool make_clock(void)
     return shared != (void *)-1;
 }
 
-/* A reading of the machine's own clock, or -1 if there is no such clock. */
+/* A reading of the machine's own clock, or -1 if there is no such clock. The vDSO would need the
+ * processor's counter (see counter.c). */
 int64_t real_ns(clockid_t clock)
 {
     struct timespec time;
-    return clock_gettime(clock, &time) ? -1 : time.tv_sec * SECOND_NS + time.tv_nsec;
+    return syscall(SYS_clock_gettime, clock, &time) ? -1 : time.tv_sec * SECOND_NS + time.tv_nsec;
 }
 
 int64_t now_ns(void)
 {
     return real_ns(CLOCK_MONOTONIC) + *lead_ns;
+}
+
+int64_t cpu_time_ns(pid_t process)
+{
+    return real_ns(~(unsigned)process << 3 | 2); /* the id that clock_getcpuclockid would give */
 }
 
 bool is_skipping_clock(clockid_t clock)
@@ -106,17 +112,32 @@ void stop_skipping(pid_t culprit, const char *why)
     snprintf(why_not_skipping, sizeof why_not_skipping, "%s %s", name, why);
 }
 
+/* The controller may have been misled, or harmed, by what was done to its clocks. */
+void spoil_run(pid_t culprit, const char *why)
+{
+    if (!is_spoilt)
+        *why_not_skipping = 0;
+    is_spoilt = true;
+    stop_skipping(culprit, why);
+}
+
+static bool is_for_the_stand_in(struct thread *thread, long address)
+{
+    struct timespec buffer;
+    return read_memory(thread, address, &buffer, sizeof buffer) &&
+           buffer.tv_nsec == ASKED_BY_THE_STAND_IN;
+}
+
 /* For a program that asks the kernel for the time, and not its vDSO. False for any other call. */
 bool answer_clock_call(struct thread *thread, registers *call, long *result)
 {
     long first = *argument(call, 0), second = *argument(call, 1);
     int64_t unix_ns = real_ns(CLOCK_REALTIME) + *lead_ns;
-    struct timespec buffer;
     *result = 0;
     switch (call->orig_rax) {
     case SYS_clock_gettime:
-        return is_skipping_clock(first) && read_memory(thread, second, &buffer, sizeof buffer) &&
-               buffer.tv_nsec != ASKED_BY_THE_STAND_IN &&
+        return is_skipping_clock(first) &&
+               !is_for_the_stand_in(thread, second) &&
                write_time(thread, second, TIMESPEC, reading_of(thread->pace, first));
     case SYS_gettimeofday:
         return first && write_time(thread, first, TIMEVAL, unix_ns);

@@ -5,17 +5,21 @@
  * a connection to the outside is open.
  *
  * Between two of the run's own processes, TCP may hold data back for 40 ms of real time, until an
- * acknowledgement is due. So those connections are hurried along before each skip.
+ * acknowledgement is due. So those connections are hurried along before each skip. Nor is time
+ * skipped while a socket waits for a timer of the kernel's that cannot be hurried: to repeat a SYN
+ * that a full listener has dropped, or one that its process has asked for (network_times.c).
  */
 #include "timekeeper.h"
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -28,7 +32,7 @@ static struct made_socket {
     int descriptor;
     ino_t inode; /* the descriptor may be closed, and its number used again */
     int64_t outside_since_ns;
-    enum { UNSEEN, LISTENER, OTHER } kind;
+    enum kind { UNSEEN, LISTENER, OTHER, TIMED } kind; /* a TIMED one is listed a second time */
     int pace, port; /* of a listener */
 } *sockets;
 static int socket_count;
@@ -49,18 +53,32 @@ static ino_t inode_of(int copy)
     return fstat(copy, &details) ? 0 : details.st_ino;
 }
 
-void note_socket(pid_t process, int pace, int descriptor)
+static void add(pid_t process, int pace, int descriptor, enum kind kind)
 {
     if (*why_not_skipping)
         return;
     if (open_sockets < 0)
         open_sockets = epoll_create1(EPOLL_CLOEXEC);
     int copy = borrow_descriptor(process, descriptor);
-    struct made_socket made = {process, descriptor, inode_of(copy), NEVER, UNSEEN, pace};
+    struct made_socket made = {process, descriptor, inode_of(copy), NEVER, kind, pace};
     epoll_ctl(open_sockets, EPOLL_CTL_ADD, copy, &(struct epoll_event){0, {.u64 = made.inode}});
     close(copy);
+    for (int at = 0; kind == TIMED && at < socket_count; at++)
+        if (sockets[at].kind == TIMED && sockets[at].inode == made.inode)
+            return;
     sockets = realloc(sockets, ++socket_count * sizeof *sockets);
     sockets[socket_count - 1] = made;
+}
+
+void note_socket(pid_t process, int pace, int descriptor)
+{
+    add(process, pace, descriptor, UNSEEN);
+}
+
+/* Whenever this socket holds unsent data, a timer of the kernel's is running for it. */
+void note_timed_socket(pid_t process, int descriptor)
+{
+    add(process, 0, descriptor, TIMED);
 }
 
 static bool is_open_somewhere(ino_t inode)
@@ -134,7 +152,23 @@ static int option(int copy, int name)
     return value;
 }
 
-enum verdict { OF_NO_CONCERN, TO_BE_WATCHED, OUTSIDE };
+enum verdict { OF_NO_CONCERN, TO_BE_WATCHED, OUTSIDE, AWAITS_THE_KERNEL };
+
+static int tcp_state(int copy)
+{
+    struct tcp_info details = {.tcpi_state = TCP_CLOSE};
+    getsockopt(copy, IPPROTO_TCP, TCP_INFO, &details, &(socklen_t){sizeof details.tcpi_state});
+    return details.tcpi_state;
+}
+
+static enum verdict judge_timed(int copy)
+{
+    int unsent_bytes = 0;
+    if (copy < 0)
+        return OF_NO_CONCERN;
+    ioctl(copy, SIOCOUTQNSD, &unsent_bytes);
+    return unsent_bytes && tcp_state(copy) != TCP_CLOSE ? AWAITS_THE_KERNEL : TO_BE_WATCHED;
+}
 
 /* Datagrams on a local socket are mostly for the system's log, and nobody waits for an answer. */
 static enum verdict judge_local(int copy)
@@ -177,6 +211,8 @@ static bool is_for_winnow(const struct made_socket *caller, int port)
 
 static enum verdict judge(struct made_socket *made, int copy)
 {
+    if (made->kind == TIMED)
+        return judge_timed(copy);
     if (made->kind == LISTENER && option(copy, SO_ACCEPTCONN) > 0)
         return TO_BE_WATCHED;
     /* One that has come and gone unseen may have been a listener too. */
@@ -199,6 +235,8 @@ static enum verdict judge(struct made_socket *made, int copy)
     int port = ntohs(peer.v4.sin_port);
     if (!is_on_this_machine(&own, &peer))
         return has_private_networks ? OF_NO_CONCERN : OUTSIDE;
+    if (tcp_state(copy) == TCP_SYN_SENT)
+        return AWAITS_THE_KERNEL;
     if (is_for_winnow(made, port))
         return OF_NO_CONCERN;
     if (!has_private_networks && !is_own_port[port])
@@ -210,9 +248,9 @@ static enum verdict judge(struct made_socket *made, int copy)
 
 /* All threads are asleep. The sockets are judged in the order in which they were made, so that a
  * listener is mostly known before its callers are. */
-bool is_connected_outside(void)
+bool does_a_socket_need_real_time(void)
 {
-    bool is_connected = false;
+    bool is_needed = false;
     int kept = 0;
     for (struct made_socket *made = sockets; made < sockets + socket_count; made++) {
         if (is_still_listening(made)) {
@@ -222,7 +260,7 @@ bool is_connected_outside(void)
         int copy = borrow_socket(made);
         enum verdict verdict = judge(made, copy);
         close(copy);
-        is_connected |= verdict == OUTSIDE;
+        is_needed |= verdict == OUTSIDE || verdict == AWAITS_THE_KERNEL;
         if (verdict != OUTSIDE)
             made->outside_since_ns = NEVER;
         else if (now_ns() - LASTING_NS > made->outside_since_ns)
@@ -233,5 +271,5 @@ bool is_connected_outside(void)
             sockets[kept++] = *made;
     }
     socket_count = kept;
-    return is_connected;
+    return is_needed;
 }

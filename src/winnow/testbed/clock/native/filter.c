@@ -8,6 +8,9 @@
 #include <linux/filter.h>
 #include <linux/futex.h>
 #include <linux/seccomp.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <signal.h>
 #include <stddef.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -32,8 +35,15 @@ static void add(struct sock_filter instruction)
     program[length++] = instruction;
 }
 
-/* Adds a rule: stop this call if both tests hold. A test of all zeros always does. */
-static void stop_if(long number, struct test first, struct test second)
+static const struct test any; /* it always holds */
+
+static struct test equals(int argument, uint32_t value)
+{
+    return (struct test){LOW_HALF(argument), ALL_BITS, IS, value};
+}
+
+/* Adds a rule: this is done with the call if both tests hold. */
+static void add_rule(uint32_t action, long number, struct test first, struct test second)
 {
     struct test is_this_call = {offsetof(struct seccomp_data, nr), ALL_BITS, IS, number};
     struct test tests[] = {is_this_call, first, second};
@@ -46,7 +56,32 @@ static void stop_if(long number, struct test first, struct test second)
                                          test.relation == IS ? 0 : rest,
                                          test.relation == IS ? rest : 0));
     }
-    add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE));
+    add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, action));
+}
+
+static void stop_if(long number, struct test first, struct test second)
+{
+    add_rule(SECCOMP_RET_TRACE, number, first, second);
+}
+
+/* The calls that would show the machine's time, or go by it, once some time has been skipped. */
+static void stop_for_other_times(void)
+{
+    for (size_t at = 0; at < file_call_count; at++)
+        stop_if(file_calls[at].number, any, any);
+    stop_if(SYS_open, any, any);
+    stop_if(SYS_openat, any, any);
+    stop_if(SYS_rt_sigaction, equals(0, SIGSEGV), any);
+
+    for (size_t at = 0; at < timed_option_count; at++)
+        stop_if(SYS_setsockopt, equals(1, timed_options[at].level), equals(2, timed_options[at].name));
+    stop_if(SYS_getsockopt, equals(1, IPPROTO_TCP), equals(2, TCP_INFO));
+    /* SIOCGSTAMP or SIOCGSTAMPNS, old or new. The high half of a request holds only a size. */
+    stop_if(SYS_ioctl, (struct test){LOW_HALF(1), 0xfffe, IS, 0x8906}, any);
+    stop_if(SYS_sendto, (struct test){LOW_HALF(3), MSG_MORE, IS_NOT, 0}, any);
+    stop_if(SYS_sendmsg, (struct test){LOW_HALF(2), MSG_MORE, IS_NOT, 0}, any);
+    stop_if(SYS_sendmmsg, (struct test){LOW_HALF(3), MSG_MORE, IS_NOT, 0}, any);
+    stop_if(SYS_bind, any, any);
 }
 
 static void write_program(bool may_skip)
@@ -58,13 +93,13 @@ static void write_program(bool may_skip)
         SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
         SYS_sysinfo,         SYS_seccomp,      SYS_adjtimex,       SYS_clock_adjtime,
     };
-    const struct test any = {0};
     /* The calls of a 32-bit program have other numbers. */
     uint32_t architecture = offsetof(struct seccomp_data, arch);
     add((struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS, architecture));
     add((struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 1, 0));
     add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
 
+    add_rule(SECCOMP_RET_ALLOW, SYS_clock_gettime, equals(2, (uint32_t)ASKED_BY_THE_STAND_IN), any);
     for (size_t at = 0; at < waiting_call_count; at++) {
         struct waiting_call call = waiting_calls[at];
         struct test is_given = {LOW_HALF(call.timeout_argument), ALL_BITS, IS_NOT, 0};
@@ -80,28 +115,14 @@ static void write_program(bool may_skip)
     }
     for (size_t at = 0; at < COUNT_OF(always); at++)
         stop_if(always[at], any, any);
-    for (size_t at = 0; may_skip && at < file_call_count; at++)
-        stop_if(file_calls[at].number, any, any);
-    if (may_skip) {
-        stop_if(SYS_open, any, any);
-        stop_if(SYS_openat, any, any);
-    }
+    if (may_skip)
+        stop_for_other_times();
     /* Not for the clocks that count CPU time, which are 2, 3 and the negative ones. */
     stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
             (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});
-    stop_if(SYS_prctl, (struct test){LOW_HALF(0), ALL_BITS, IS, PR_SET_SECCOMP}, any);
-    /* The times of packets are by the machine's clock, and cannot be moved on. The numbers are
-     * those of SO_TIMESTAMP_NEW and its kin, which older headers lack. */
-    static const int stamps[] = {SO_TIMESTAMP, SO_TIMESTAMPNS, SO_TIMESTAMPING, 63, 64, 65};
-    for (size_t at = 0; may_skip && at < COUNT_OF(stamps); at++)
-        stop_if(SYS_setsockopt, (struct test){LOW_HALF(1), ALL_BITS, IS, SOL_SOCKET},
-                (struct test){LOW_HALF(2), ALL_BITS, IS, stamps[at]});
-    /* SIOCGSTAMP or SIOCGSTAMPNS, old or new. The high half of a request holds only a size. */
-    if (may_skip)
-        stop_if(SYS_ioctl, (struct test){LOW_HALF(1), 0xfffe, IS, 0x8906}, any);
+    stop_if(SYS_prctl, equals(0, PR_SET_SECCOMP), any);
     /* SO_SNDTIMEO differs from SO_RCVTIMEO only in its last bit. */
-    stop_if(SYS_setsockopt, (struct test){LOW_HALF(1), ALL_BITS, IS, SOL_SOCKET},
-            (struct test){LOW_HALF(2), ~1U, IS, SO_RCVTIMEO});
+    stop_if(SYS_setsockopt, equals(1, SOL_SOCKET), (struct test){LOW_HALF(2), ~1U, IS, SO_RCVTIMEO});
     add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
 }
 

@@ -1,8 +1,9 @@
 /* Gives a new program the stand-in vDSO, between its exec and its first instruction.
  *
  * The program is made to call mmap, for a page that the stand-in is copied to, and shmat, for the
- * lead. Then the address of the vDSO is changed in the auxiliary vector on its stack. Each step
- * is taken when the thread next stops, so that other threads never have to wait for this one.
+ * lead. Then the address of the vDSO is changed in the auxiliary vector on its stack. Last, it is
+ * made to give up the processor's counter (counter.c). Each step is taken when the thread next
+ * stops, so that other threads never have to wait for this one.
  */
 #include "timekeeper.h"
 
@@ -11,6 +12,7 @@
 #include <string.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/shm.h>
 
@@ -98,8 +100,9 @@ static void swap_vdso(struct thread *thread, long lead_address)
     }
     if (page < 0 || !entry)
         return;
-    struct settings settings = {(void *)(peek(thread, entry) + clock_gettime_offset),
-                                (void *)lead_address, (void *)pace_address, *lead_ns};
+    long kernels_clock = is_counter_trapped ? 0 : peek(thread, entry) + clock_gettime_offset;
+    struct settings settings = {(void *)kernels_clock, (void *)lead_address, (void *)pace_address,
+                                *lead_ns};
     poke(thread, page, stand_in, stand_in_end - stand_in);
     poke(thread, page + SETTINGS_OFFSET, &settings, sizeof settings);
     poke(thread, entry, &page, sizeof page);
@@ -108,7 +111,8 @@ static void swap_vdso(struct thread *thread, long lead_address)
 /* The thread has stopped at the start or the end of a system call. */
 void continue_hand_over(struct thread *thread)
 {
-    enum { AFTER_EXEC = 1, BEFORE_MMAP, AFTER_MMAP, BEFORE_SHMAT, AFTER_SHMAT };
+    enum { AFTER_EXEC = 1, BEFORE_MMAP, AFTER_MMAP, BEFORE_SHMAT, AFTER_SHMAT, BEFORE_PRCTL,
+           AFTER_PRCTL };
     registers now;
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &now))
         return;
@@ -133,6 +137,10 @@ void continue_hand_over(struct thread *thread)
         break;
     case AFTER_SHMAT:
         swap_vdso(thread, now.rax);
+        long counter = is_counter_trapped ? PR_TSC_SIGSEGV : PR_TSC_ENABLE;
+        make_it_call(thread, SYS_prctl, (long[6]){PR_SET_TSC, counter});
+        break;
+    case AFTER_PRCTL:
         ptrace(PTRACE_POKETEXT, thread->id, thread->at_call.rip, thread->first_instruction);
         ptrace(PTRACE_SETREGS, thread->id, 0, &thread->at_call);
         thread->hand_over_step = 0;

@@ -1,6 +1,6 @@
 /* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
  *
- *     timekeeper serve EPOLL UPTIME_FILE private|shared PORT...
+ *     timekeeper serve skip|pace EPOLL UPTIME_FILE private|shared PORT...
  *                                         standard input is a socket to Winnow, whose these are
  *     timekeeper filter skip              prints the seccomp filter for a traced command
  *     timekeeper filter pace              the same, for a run in which nothing will be skipped
@@ -35,7 +35,7 @@ struct request {
 struct answer {
     int64_t lead_ns;
     int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
-    int64_t closed_listeners;
+    int64_t closed_listeners, is_spoilt;
     char why_not_skipping[sizeof why_not_skipping];
 };
 
@@ -132,7 +132,7 @@ static bool pass_time(struct request request)
         if (is_over || request.kind == WAIT_FOR_SLEEP)
             return true;
         int64_t closed_before = closed_listeners;
-        if (request.kind != SKIP || is_connected_outside() || *why_not_skipping) {
+        if (request.kind != SKIP || does_a_socket_need_real_time() || *why_not_skipping) {
             look_at_ns = end_ns;
             continue;
         }
@@ -161,7 +161,7 @@ static bool is_filter_allowed(void)
 }
 
 /* Why this machine cannot skip time, or NULL. */
-static const char *prepare(void)
+static const char *prepare(bool may_skip)
 {
     signal(SIGCHLD, SIG_DFL); /* if it were ignored, no stop would be announced */
     sigset_t child_signal;
@@ -180,15 +180,17 @@ static const char *prepare(void)
         return "memfd_create is not allowed here";
     if (!find_kernels_clock())
         return "this kernel has no vDSO";
+    if (may_skip && !trap_counter())
+        return "the processor's counter cannot be trapped here";
     return is_filter_allowed() ? NULL : "seccomp filters are not allowed here";
 }
 
 /* Returns when Winnow has closed its socket, or has died. */
-static int serve(void)
+static int serve(bool may_skip)
 {
     struct request request;
     struct answer answer = {0};
-    const char *obstacle = prepare();
+    const char *obstacle = prepare(may_skip);
     snprintf(answer.why_not_skipping, sizeof answer.why_not_skipping, "%s", obstacle ?: "");
     while (send(STDIN_FILENO, &answer, sizeof answer, MSG_NOSIGNAL) > 0 && !obstacle) {
         while (!serve_threads(STDIN_FILENO, NEVER))
@@ -203,6 +205,7 @@ static int serve(void)
             answer.is_yes = pass_time(request);
         answer.lead_ns = *lead_ns;
         answer.closed_listeners = closed_listeners;
+        answer.is_spoilt = is_spoilt;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
     }
     return 0;
@@ -210,13 +213,13 @@ static int serve(void)
 
 int main(int count, char **words)
 {
-    if (count >= 5 && !strcmp(words[1], "serve")) {
-        winnows = atoi(words[2]);
-        uptime_path = words[3];
-        has_private_networks = !strcmp(words[4], "private");
-        for (int at = 5; at < count; at++)
+    if (count >= 6 && !strcmp(words[1], "serve")) {
+        winnows = atoi(words[3]);
+        uptime_path = words[4];
+        has_private_networks = !strcmp(words[5], "private");
+        for (int at = 6; at < count; at++)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
-        return serve();
+        return serve(!strcmp(words[2], "skip"));
     }
     if (count == 3 && !strcmp(words[1], "filter"))
         return print_filter(!strcmp(words[2], "skip"));

@@ -42,6 +42,7 @@ static struct thread *add(pid_t id)
         find_thread(thread->process == id ? proc_number(id, "status", "PPid: %ld") : thread->process);
     thread->lead_at_start_ns = *lead_ns;
     thread->pace = parent ? parent->pace : 0;
+    thread->catches_faults = id == thread->process && is_catching_faults(id);
     thread->stat_file = open(path, O_RDONLY);
     if (thread->stat_file < 0)
         stop_skipping(thread->process, "cannot be looked at in /proc");
@@ -77,21 +78,17 @@ static void begin_call(struct thread *thread)
     registers call;
     long result;
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call) ||
-        begin_file_call(thread, &call) || begin_open(thread, &call))
+        begin_file_call(thread, &call) || begin_open(thread, &call) ||
+        begin_network_call(thread, &call))
         return;
-    if (call.orig_rax == SYS_ioctl ||
-        (call.orig_rax == SYS_setsockopt && (int)(*argument(&call, 2) & ~1) != SO_RCVTIMEO)) {
-        /* skipping.py knows these words. */
-        stop_skipping(thread->process, "asks for the times of packets, which cannot be skipped");
-    } else if (call.orig_rax == SYS_setsockopt) {
-        has_socket_timeouts = true;
-    } else if (call.orig_rax == SYS_seccomp || call.orig_rax == SYS_prctl) {
+    if (call.orig_rax == SYS_seccomp || call.orig_rax == SYS_prctl) {
         has_own_filter = true;
     } else if (call.orig_rax == SYS_wait4 || call.orig_rax == SYS_waitid) {
         thread->waits_for_children = true;
     } else if (call.orig_rax == SYS_socket || call.orig_rax == SYS_times ||
                call.orig_rax == SYS_sysinfo || call.orig_rax == SYS_adjtimex ||
-               call.orig_rax == SYS_clock_adjtime) {
+               call.orig_rax == SYS_clock_adjtime || call.orig_rax == SYS_bind ||
+               call.orig_rax == SYS_rt_sigaction) {
         thread->has_result_to_see = true;
     } else if (call.orig_rax == SYS_io_uring_setup || call.orig_rax == SYS_io_setup) {
         stop_skipping(thread->process, "uses io_uring or Linux AIO, whose waits cannot be seen");
@@ -107,10 +104,15 @@ static void see_result(struct thread *thread)
 {
     registers call;
     thread->has_result_to_see = false;
-    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || finish_open(thread, &call) ||
-        (long)call.rax < 0)
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || finish_open(thread, &call))
         return;
-    if (call.orig_rax == SYS_socket)
+    if (call.orig_rax == SYS_bind && (long)call.rax == -EADDRINUSE)
+        note_refused_bind(thread, &call);
+    if (call.orig_rax == SYS_bind || (long)call.rax < 0)
+        return;
+    if (call.orig_rax == SYS_rt_sigaction)
+        note_fault_handler(thread);
+    else if (call.orig_rax == SYS_socket)
         note_socket(thread->process, thread->pace, call.rax);
     else if (call.orig_rax == SYS_adjtimex || call.orig_rax == SYS_clock_adjtime)
         add_lead_to_timex(thread, &call);
@@ -164,6 +166,8 @@ static void serve_stop(pid_t id, int signal, int event)
         begin_call(thread);
     else if (is_at_a_call)
         finish_call(thread);
+    else if (!event && signal == SIGSEGV && answer_counter(thread))
+        signal = 0;
     else if (!event)
         hide_ignored_signal(thread, signal);
     bool is_in_a_call =
@@ -220,12 +224,12 @@ static bool is_at_work(const struct thread *thread)
     return !(is_paused || (state == 'Z' && is_outlived(thread)));
 }
 
-static int64_t cpu_time_ns(void)
+static int64_t all_cpu_time_ns(void)
 {
     int64_t total_ns = 0;
     for (struct thread *thread = threads; thread < threads + thread_count; thread++)
-        if (thread->id == thread->process) /* the id is made as clock_getcpuclockid makes it */
-            total_ns += real_ns(~(unsigned)thread->id << 3 | 2);
+        if (thread->id == thread->process)
+            total_ns += cpu_time_ns(thread->id);
     return total_ns;
 }
 
@@ -240,12 +244,12 @@ bool are_all_asleep(void)
     static int last_at_work; /* most often, it still is */
     if (last_at_work < thread_count && is_at_work(&threads[last_at_work]))
         return false;
-    int64_t before_ns = cpu_time_ns();
+    int64_t before_ns = all_cpu_time_ns();
     for (int at = 0; at < thread_count; at++) {
         if (is_at_work(&threads[at])) {
             last_at_work = at;
             return false;
         }
     }
-    return cpu_time_ns() == before_ns;
+    return all_cpu_time_ns() == before_ns;
 }

@@ -60,10 +60,16 @@ struct file_call {
     enum { READS_STAT, READS_STATX, SETS_SECONDS, SETS_TIMEVALS, SETS_TIMESPECS } kind;
 };
 
+struct socket_option {
+    int level, name;
+};
+
 struct thread {
     pid_t id, process;
     int stat_file; /* its stat in /proc, kept open because opening costs more than reading */
     bool is_paused, waits_for_children;
+    bool catches_faults; /* its process handles SIGSEGV. Only a process's first thread has this */
+    int64_t counter_readings;
     int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
     int64_t lead_at_start_ns; /* how much time had been skipped before it began */
 
@@ -96,9 +102,11 @@ extern char why_not_skipping[200]; /* empty for as long as time may be skipped *
 extern int lead_memory;            /* the id of the shared memory that holds the lead */
 extern volatile int64_t *lead_ns;
 extern bool has_changed_a_pace;
+extern bool is_spoilt; /* the run proves nothing, and should be made again in real time */
 bool make_clock(void);
 int64_t real_ns(clockid_t clock);
 int64_t now_ns(void);
+int64_t cpu_time_ns(pid_t process);
 bool is_skipping_clock(clockid_t clock);
 int64_t shared_length_ns(int pace, int64_t own_ns);
 int64_t deadline_at(int pace, clockid_t clock, int64_t reading_ns);
@@ -106,6 +114,7 @@ int64_t own_length_ns(int pace, int64_t shared_ns);
 void set_speed(int pace, int percent);
 struct timespec as_timespec(int64_t ns);
 void stop_skipping(pid_t culprit, const char *why);
+void spoil_run(pid_t culprit, const char *why);
 bool answer_clock_call(struct thread *thread, registers *call, long *result);
 void add_lead_to_timex(struct thread *thread, registers *call);
 void add_lead_to_uptime(struct thread *thread, registers *call);
@@ -119,6 +128,14 @@ bool write_time(struct thread *thread, long address, int unit, int64_t ns);
 int borrow_descriptor(pid_t process, int descriptor);
 FILE *open_proc(pid_t id, const char *name);
 long proc_number(pid_t id, const char *name, const char *format);
+char *stat_field(const char *stat, int number);
+
+/* counter.c */
+extern bool is_counter_trapped;
+bool trap_counter(void);
+bool is_catching_faults(pid_t id);
+void note_fault_handler(struct thread *thread);
+bool answer_counter(struct thread *thread);
 
 /* threads.c */
 extern struct thread *threads;
@@ -173,7 +190,14 @@ extern bool is_winnows_port[1 << 16];
 extern bool has_private_networks;
 extern int64_t closed_listeners;
 void note_socket(pid_t process, int pace, int descriptor);
-bool is_connected_outside(void);
+void note_timed_socket(pid_t process, int descriptor);
+bool does_a_socket_need_real_time(void);
+
+/* network_times.c */
+extern const struct socket_option timed_options[];
+extern const size_t timed_option_count;
+bool begin_network_call(struct thread *thread, registers *call);
+void note_refused_bind(struct thread *thread, registers *call);
 
 /* socket_timeouts.c */
 extern bool has_socket_timeouts;

@@ -1,6 +1,7 @@
 /* Reaches into a traced thread: its registers, its memory, its descriptors and its /proc files. */
 #include "timekeeper.h"
 
+#include <string.h>
 #include <sys/uio.h>
 
 /* A later time would overflow. It is 250 years, so the kernel may as well keep it. */
@@ -86,4 +87,14 @@ long proc_number(pid_t id, const char *name, const char *format)
         continue;
     fclose(file);
     return number;
+}
+
+/* The space before a field of a `stat` in /proc, or NULL. They are counted from 1. The second is a
+ * name in brackets, which may hold brackets and spaces too. */
+char *stat_field(const char *stat, int number)
+{
+    char *start = strrchr(stat, ')');
+    for (int field = 3; start && field <= number; field++)
+        start = strchr(start + 1, ' ');
+    return start;
 }

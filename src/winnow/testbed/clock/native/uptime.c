@@ -67,9 +67,7 @@ static bool copy_stat(const struct thread *of, const char *copy_path)
         (void)!fread(real, 1, sizeof real - 1, whole);
         fclose(whole);
     }
-    char *start = strrchr(real, ')'), *rest;
-    for (int field = 3; start && field <= START_FIELD; field++)
-        start = strchr(start + 1, ' ');
+    char *start = stat_field(real, START_FIELD), *rest;
     int copy = start ? open(copy_path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0444) : -1;
     if (copy < 0)
         return false;

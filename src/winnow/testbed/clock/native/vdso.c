@@ -3,6 +3,7 @@
  * It returns the kernel's time plus the lead. The C library, Go and the JVM all find the vDSO by an
  * address that they are given at their start, so it reaches static programs too.
  */
+#include <sys/syscall.h>
 #include <sys/time.h>
 
 #include "vdso.h"
@@ -10,6 +11,20 @@
 #define SECOND_NS 1000000000L
 
 __attribute__((visibility("hidden"))) extern struct settings settings;
+
+static int ask_the_kernel(clockid_t clock, struct timespec *time)
+{
+    if (settings.kernels_clock_gettime)
+        return settings.kernels_clock_gettime(clock, time);
+    long result = SYS_clock_gettime;
+    __asm__ volatile("syscall"
+                     : "+a"(result)
+                     : "D"((long)clock), "S"(time), "d"(ASKED_BY_THE_STAND_IN)
+                     : "rcx", "r11", "memory");
+    /* A later call of the program's own must not find the mark left in the register. */
+    __asm__ volatile("xor %%edx, %%edx" : : : "rdx", "cc");
+    return result;
+}
 
 /* If the pace changes during a reading, it reads again, or the clock might seem to go backwards.
  * For the same reason, a coarse clock is read finely once its pace has ever been changed. */
@@ -20,7 +35,7 @@ static int read_clock(clockid_t clock, struct timespec *time)
     do {
         version = pace ? pace->version : 0;
         struct timespec real = {.tv_nsec = ASKED_BY_THE_STAND_IN};
-        int error = settings.kernels_clock_gettime(version ? CLOCK_MONOTONIC : clock, &real);
+        int error = ask_the_kernel(version ? CLOCK_MONOTONIC : clock, &real);
         if (error)
             return error;
         ns = real.tv_sec * SECOND_NS + real.tv_nsec;

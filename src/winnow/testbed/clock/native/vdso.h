@@ -35,14 +35,15 @@ static inline int follows_pace(clockid_t clock)
  * same offset. */
 #define SETTINGS_OFFSET 0xfe0
 struct settings {
-    int (*kernels_clock_gettime)(clockid_t, struct timespec *);
+    int (*kernels_clock_gettime)(clockid_t, struct timespec *); /* NULL if `rdtsc` is trapped */
     const volatile int64_t *lead_ns;
     const volatile struct pace *pace; /* NULL if the process cannot reach the shared memory */
     int64_t last_lead_ns; /* for a process that cannot reach the shared memory */
 };
 
 /* On a machine with no fast clock, the kernel's vDSO makes a system call. The stand-in puts this in
- * the buffer first, so that the timekeeper does not add the lead to that call as well. */
+ * the buffer first, so that the timekeeper does not add the lead to that call as well. When it makes
+ * the call itself, this is a third argument, by which the filter knows to let the call pass. */
 #define ASKED_BY_THE_STAND_IN 0x57494e4e4f57L
 
 /* The clocks that count CPU time must not skip. Those of other processes have negative ids. */
