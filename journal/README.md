@@ -187,7 +187,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
 - [A controller could hide files from the limit on its disk](bug-a-controller-hid-files-from-the-disk-limit.md)
 - [A controller could read other machines' keys, and after `winnow configure` the other secrets too](bug-a-replaced-secret-was-no-longer-hidden.md)
-- [A controller that goes by one of the kernel's rarer times fails while idle time is skipped (open)](bug-the-kernels-other-times-are-not-skipped.md)
+- [A controller that goes by one of the kernel's rarer times failed while idle time was skipped](bug-the-kernels-other-times-are-not-skipped.md)
+- [A busy machine stretched a settle, and so hid a bug](bug-a-busy-machine-stretched-a-settle.md)
 - [A controller that loaded for long was taken to write without end](bug-a-slow-start-was-taken-for-endless-writing.md)
 - [A controller that the machine killed for lack of memory was said to have crashed](bug-a-kill-for-lack-of-memory-was-a-crash.md)
 - [A controller that went by `/proc/uptime` failed while idle time was skipped](bug-the-uptime-was-not-skipped.md)

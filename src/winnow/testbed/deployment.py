@@ -105,7 +105,13 @@ class Deployment:
         )
         self.addresses = addresses = wiring.addresses
         ports = (each.front_port for each in addresses.endpoints)
-        self.clock.start(ports, options.real_time, options.orders_timers, wiring.is_private)
+        self.clock.start(
+            ports,
+            options.real_time,
+            options.orders_timers,
+            wiring.is_private,
+            options.notes_opened_files,
+        )
         around = Surroundings(
             target,
             options,
@@ -276,6 +282,14 @@ class Deployment:
     @property
     def now_s(self) -> float:
         return self.poller.now_s
+
+    @property
+    def seen_cpu_ns(self) -> int:
+        """The controller's CPU time as of the latest look at whether it is idle. If two looks find
+        the same, it has not run between them.
+        """
+        processes = (member.process for member in self.supervisor.members)
+        return self.clock.seen_cpu_ns + sum(each.seen_cpu_ns for each in processes if each)
 
     def is_judged(self) -> bool:
         """Whether it is fair to check the invariants now: a majority of the replicas is healthy,

@@ -41,3 +41,6 @@ class Options(Struct, frozen=True):
     keeps_unfinished: bool = False
     # Whether some line orders the timers. The controller is then traced, even in real time.
     orders_timers: bool = False
+    # Whether `SkippingClock.opened_files` is to know the files that the run opens. It is off
+    # because the controller is then traced, even in real time, and stopped at each file.
+    notes_opened_files: bool = False

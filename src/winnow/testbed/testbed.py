@@ -35,6 +35,7 @@ from winnow.trace.scenarios.lines import Line
 # How long to wait before looking whether the controller is idle: at first, and at most.
 _FIRST_LOOK_S = 0.0002
 _LOOK_EVERY_S = 0.002
+_LONGEST_SLEEP_S = 0.1  # the most real time between two looks that may count as idle
 # Winnow serves its own timers, and reads log files, only between two skips of idle time. So the
 # skips after a piece of work begin short, and grow to this share of the pause so far, up to a
 # limit.
@@ -65,6 +66,7 @@ class Testbed(Deployment):
         self._harmless_stalls = Stalls()
         self._wait_s = _FIRST_LOOK_S
         self._asleep_at_s = 0.0  # when the timekeeper last found every thread asleep
+        self._seen_cpu_ns: int | None = None  # if the last iteration found the controller idle
         self._changes = 0
         self.health = HealthWatch(self)
         self.referee = Referee(self)
@@ -110,8 +112,13 @@ class Testbed(Deployment):
             self._harmless_stalls = poller.stalls
         self.steering.note_passed(poller.now_s - began_s)
         self.health.note_loading(poller.now_s - began_s)
+        seen_cpu_ns = self._seen_cpu_ns
+        self._seen_cpu_ns = self.seen_cpu_ns if self.is_still and not ready else None
         if was_still:
-            most_s = poller.skipped_s - skipped_s + _LOOK_EVERY_S
+            # On a busy machine a look comes late. That time was idle too if the controller has not
+            # run since the last one. Otherwise it may have spent it waiting for a core.
+            most_s = _LONGEST_SLEEP_S if self._seen_cpu_ns == seen_cpu_ns else _LOOK_EVERY_S
+            most_s += poller.skipped_s - skipped_s
             self.quiet.idle_clock_s += min(poller.now_s - began_s, most_s)
         if ready:
             poller.serve(ready)

@@ -34,7 +34,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 # The layouts of `struct request` and `struct answer` in native/main.c.
 _REQUEST = struct.Struct("=iiiiqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
-_ANSWER = struct.Struct("=qqqq200s")
+_ANSWER = struct.Struct("=qqqqq200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
 
@@ -52,6 +52,9 @@ class SkippingClock:
         self.obstacle = ""  # why time is not skipped, though it was asked for
         self.waited_s = 0.0  # by the timekeeper, for a core; known once it is closed
         self.closed_listeners = 0  # this grows before any time is skipped after a port has closed
+        self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
+        self._listing: int | None = None  # a file in which the timekeeper lists the opened files
+        self._listed = b""
         self._is_real_time = self._is_spoilt = self._has_adopted = False
         # The timekeeper makes this file if a process reads /proc/uptime. See native/uptime.c.
         self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
@@ -64,16 +67,19 @@ class SkippingClock:
         real_time: bool = False,
         sets_speeds: bool = False,
         has_private_networks: bool = False,
+        notes_opened_files: bool = False,
     ) -> None:
         """Starts the timekeeper, the program that skips the controller's idle time. It is not
-        started if it would neither skip time nor change any clock's speed.
+        started if it would neither skip time, nor change any clock's speed, nor note any file.
 
         It is told `winnows_ports`, so that it does not take a connection to one of them for one
         that leads outside the run.
         """
         self._is_real_time = real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
-        if self._is_real_time and not sets_speeds:
+        if self._is_real_time and not (sets_speeds or notes_opened_files):
             return
+        if notes_opened_files:
+            self._listing = os.memfd_create("opened-files")
         epoll, networks = self._poller.fileno(), "private" if has_private_networks else "shared"
         try:
             with self._far_end:
@@ -88,7 +94,7 @@ class SkippingClock:
                         *map(str, winnows_ports),
                     ],
                     stdin=self._far_end.fileno(),
-                    stdout=subprocess.DEVNULL,
+                    stdout=subprocess.DEVNULL if self._listing is None else self._listing,
                     pass_fds=[epoll],
                     start_new_session=True,  # Ctrl-C is for Winnow alone
                 )
@@ -115,7 +121,8 @@ class SkippingClock:
 
     @property
     def _mode(self) -> str:
-        return "pace" if self._is_real_time else "skip"
+        mode = "pace" if self._is_real_time else "skip"
+        return mode if self._listing is None else f"{mode}+files"
 
     @property
     def has_misled(self) -> bool:
@@ -125,6 +132,18 @@ class SkippingClock:
         if self._timekeeper and self._has_adopted:  # only an answer brings the news
             self.pass_time(0, 0, may_skip=False)
         return bool(self._is_spoilt)
+
+    def opened_files(self) -> dict[Path, bool]:
+        """The absolute paths that the run has tried to open or execute, each with whether that was
+        ever for writing. It is empty without `notes_opened_files`, or if nothing could be traced.
+        """
+        self._read_listing()
+        entries = sorted(self._listed.split(b"\0")[:-1])  # so that "w" comes after "r"
+        return {Path(os.fsdecode(each[1:])): each.startswith(b"w") for each in entries}
+
+    def _read_listing(self) -> None:
+        if self._listing is not None:
+            self._listed = os.pread(self._listing, os.fstat(self._listing).st_size, 0)
 
     @property
     def pids(self) -> list[int]:
@@ -138,7 +157,8 @@ class SkippingClock:
         The new process must then be given to `adopt`. Once any time has been skipped, every later
         process needs this, even if skipping has stopped, or its clock would be behind the others'.
         """
-        is_needed = self.is_keeping_time or self._poller.skipped_s
+        is_listing = self._listing is not None and self._has_adopted
+        is_needed = self.is_keeping_time or self._poller.skipped_s or is_listing
         return f"{self.pids[0]}:{_filter_for(self._mode)}" if is_needed else ""
 
     def adopt(self, pid: int, its_input: socket.socket, owner: Hashable = None) -> None:
@@ -197,7 +217,7 @@ class SkippingClock:
         except (OSError, struct.error):
             self._complain()
         self._poller.skipped_s = lead_ns / 1e9
-        self.closed_listeners, self._is_spoilt = news
+        self.closed_listeners, self._is_spoilt, self.seen_cpu_ns = news
         if obstacle[0] and not self.obstacle:
             self._give_up(obstacle.partition(b"\0")[0].decode(errors="replace"))
         return bool(is_yes)
@@ -224,6 +244,10 @@ class SkippingClock:
             self._timekeeper.wait()
             self._timekeeper = None
             self._uptime.unlink(missing_ok=True)
+        if self._listing is not None:
+            self._read_listing()
+            os.close(self._listing)
+            self._listing = None
 
 
 @cache

@@ -71,7 +71,7 @@ class IdleProbe:
         self._counts: dict[int, int] = {}  # how many threads each process has
         self._cpu_when_whole_ns = -1
         self._restless: deque[int] = deque(maxlen=_RESTLESS_THREADS)
-        self._last_look_ns = self._cpu_at_last_look_ns = 0
+        self._last_look_ns = self.cpu_at_last_look_ns = 0
         self._census_due_ns = self._heard_at_census = 0
         self._look_again()
 
@@ -89,7 +89,7 @@ class IdleProbe:
 
     def _is_idle(self) -> bool:
         before_ns = self._cpu_ns()
-        has_run, self._cpu_at_last_look_ns = before_ns != self._cpu_at_last_look_ns, before_ns
+        has_run, self.cpu_at_last_look_ns = before_ns != self.cpu_at_last_look_ns, before_ns
         if any(thread.is_runnable(has_run) for thread in self._threads.values()):
             return False
         # Only a process that has run can have made a thread or a child.
@@ -102,11 +102,9 @@ class IdleProbe:
 
     def _is_crowd_idle(self, heard: int) -> bool:
         now_ns, cpu_ns = time.monotonic_ns(), self._cpu_ns()
-        has_run = cpu_ns != self._cpu_at_last_look_ns
-        has_worked = cpu_ns - self._cpu_at_last_look_ns > _BUSY_SHARE * (
-            now_ns - self._last_look_ns
-        )
-        self._last_look_ns, self._cpu_at_last_look_ns = now_ns, cpu_ns
+        has_run = cpu_ns != self.cpu_at_last_look_ns
+        has_worked = cpu_ns - self.cpu_at_last_look_ns > _BUSY_SHARE * (now_ns - self._last_look_ns)
+        self._last_look_ns, self.cpu_at_last_look_ns = now_ns, cpu_ns
         suspects = {*self._counts, *self._restless}
         if has_worked or any(self._threads[each].is_runnable(has_run) for each in suspects):
             return False

@@ -105,6 +105,10 @@ class Process:
     def last_words(self) -> list[str]:
         return [output.lines.last_words for output in self._outputs]
 
+    @property
+    def seen_cpu_ns(self) -> int:
+        return self._probe.cpu_at_last_look_ns
+
     def pids(self) -> list[int]:
         return reaper.descendants(self._reaper.pid) if self._is_watched else []
 

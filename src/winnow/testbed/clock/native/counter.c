@@ -21,7 +21,6 @@
 
 static const char rdtsc[] = {0x0f, 0x31}, rdtscp[] = {0x0f, 0x01, 0xf9};
 
-bool is_counter_trapped;
 static struct moment {
     int64_t ns;
     uint64_t ticks;
@@ -53,8 +52,7 @@ bool trap_counter(void)
     ticks_per_ns = (double)(second.ticks - first.ticks) / (second.ns - first.ns);
     /* The timekeeper does without the counter too. On a virtual machine it can take 9 µs to switch
      * between a thread that may read it and one that may not, and each stop is two switches. */
-    is_counter_trapped = !prctl(PR_SET_TSC, PR_TSC_SIGSEGV);
-    return is_counter_trapped;
+    return !prctl(PR_SET_TSC, PR_TSC_SIGSEGV);
 }
 
 /* The kernel wipes out a process's handler if the thread had blocked the signal. Go and the JVM
@@ -104,7 +102,7 @@ bool answer_counter(struct thread *thread)
     siginfo_t details;
     registers at;
     char code[sizeof rdtscp];
-    if (!is_counter_trapped || ptrace(PTRACE_GETSIGINFO, thread->id, 0, &details) ||
+    if (!may_skip || ptrace(PTRACE_GETSIGINFO, thread->id, 0, &details) ||
         details.si_code != SI_KERNEL || ptrace(PTRACE_GETREGS, thread->id, 0, &at))
         return false;
     if (!read_memory(thread, at.rip, code, sizeof rdtsc)) {

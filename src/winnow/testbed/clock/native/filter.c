@@ -84,7 +84,7 @@ static void stop_for_other_times(void)
     stop_if(SYS_bind, any, any);
 }
 
-static void write_program(bool may_skip)
+static void write_program(void)
 {
     static const long always[] = {
         SYS_restart_syscall, SYS_gettimeofday, SYS_time,           SYS_alarm,
@@ -117,6 +117,8 @@ static void write_program(bool may_skip)
         stop_if(always[at], any, any);
     if (may_skip)
         stop_for_other_times();
+    for (size_t at = 0; notes_files && at < opening_call_count; at++)
+        stop_if(opening_calls[at].number, any, any);
     /* Not for the clocks that count CPU time, which are 2, 3 and the negative ones. */
     stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
             (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});
@@ -127,9 +129,9 @@ static void write_program(bool may_skip)
 }
 
 /* False if this machine does not allow it. */
-bool install_filter(bool may_skip)
+bool install_filter(void)
 {
-    write_program(may_skip);
+    write_program();
     struct sock_fprog filter = {length, program};
     /* Without the flag, some kernels slow a filtered process down, to guard against Spectre. */
     int flags = SECCOMP_FILTER_FLAG_SPEC_ALLOW;
@@ -138,8 +140,8 @@ bool install_filter(bool may_skip)
 }
 
 /* Each command's reaper installs this for itself, once the timekeeper has attached to it. */
-int print_filter(bool may_skip)
+int print_filter(void)
 {
-    write_program(may_skip);
+    write_program();
     return fwrite(program, sizeof *program, length, stdout) != length || fflush(stdout);
 }

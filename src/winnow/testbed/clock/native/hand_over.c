@@ -100,7 +100,7 @@ static void swap_vdso(struct thread *thread, long lead_address)
     }
     if (page < 0 || !entry)
         return;
-    long kernels_clock = is_counter_trapped ? 0 : peek(thread, entry) + clock_gettime_offset;
+    long kernels_clock = may_skip ? 0 : peek(thread, entry) + clock_gettime_offset;
     struct settings settings = {(void *)kernels_clock, (void *)lead_address, (void *)pace_address,
                                 *lead_ns};
     poke(thread, page, stand_in, stand_in_end - stand_in);
@@ -137,7 +137,7 @@ void continue_hand_over(struct thread *thread)
         break;
     case AFTER_SHMAT:
         swap_vdso(thread, now.rax);
-        long counter = is_counter_trapped ? PR_TSC_SIGSEGV : PR_TSC_ENABLE;
+        long counter = may_skip ? PR_TSC_SIGSEGV : PR_TSC_ENABLE;
         make_it_call(thread, SYS_prctl, (long[6]){PR_SET_TSC, counter});
         break;
     case AFTER_PRCTL:

@@ -1,9 +1,11 @@
 /* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
  *
- *     timekeeper serve skip|pace EPOLL UPTIME_FILE private|shared PORT...
+ *     timekeeper serve MODE EPOLL UPTIME_FILE private|shared PORT...
  *                                         standard input is a socket to Winnow, whose these are
- *     timekeeper filter skip              prints the seccomp filter for a traced command
- *     timekeeper filter pace              the same, for a run in which nothing will be skipped
+ *     timekeeper filter MODE              prints the seccomp filter for a traced command
+ *
+ * MODE is "skip", or "pace" for a run in which nothing will be skipped. With "+files" after it, the
+ * files that the run opens are listed.
  *
  * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
  * So the clock cannot run away while Winnow is busy, frozen or gone.
@@ -36,8 +38,11 @@ struct answer {
     int64_t lead_ns;
     int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
     int64_t closed_listeners, is_spoilt;
+    int64_t asleep_at_cpu_ns; /* the run's CPU time when all were last found asleep */
     char why_not_skipping[sizeof why_not_skipping];
 };
+
+bool may_skip, notes_files;
 
 static int winnows;         /* Winnow's epoll, which is readable when it has something to read */
 static int stops;           /* readable when some thread has stopped */
@@ -155,13 +160,13 @@ static bool is_filter_allowed(void)
     int status = -1;
     pid_t child = fork();
     if (child == 0)
-        _exit(!install_filter(true));
+        _exit(!install_filter());
     waitpid(child, &status, 0);
     return status == 0;
 }
 
 /* Why this machine cannot skip time, or NULL. */
-static const char *prepare(bool may_skip)
+static const char *prepare(void)
 {
     signal(SIGCHLD, SIG_DFL); /* if it were ignored, no stop would be announced */
     sigset_t child_signal;
@@ -186,11 +191,11 @@ static const char *prepare(bool may_skip)
 }
 
 /* Returns when Winnow has closed its socket, or has died. */
-static int serve(bool may_skip)
+static int serve(void)
 {
     struct request request;
     struct answer answer = {0};
-    const char *obstacle = prepare(may_skip);
+    const char *obstacle = prepare();
     snprintf(answer.why_not_skipping, sizeof answer.why_not_skipping, "%s", obstacle ?: "");
     while (send(STDIN_FILENO, &answer, sizeof answer, MSG_NOSIGNAL) > 0 && !obstacle) {
         while (!serve_threads(STDIN_FILENO, NEVER))
@@ -206,6 +211,7 @@ static int serve(bool may_skip)
         answer.lead_ns = *lead_ns;
         answer.closed_listeners = closed_listeners;
         answer.is_spoilt = is_spoilt;
+        answer.asleep_at_cpu_ns = asleep_at_cpu_ns;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
     }
     return 0;
@@ -213,16 +219,18 @@ static int serve(bool may_skip)
 
 int main(int count, char **words)
 {
+    may_skip = count >= 3 && strstr(words[2], "skip");
+    notes_files = count >= 3 && strstr(words[2], "+files");
     if (count >= 6 && !strcmp(words[1], "serve")) {
         winnows = atoi(words[3]);
         uptime_path = words[4];
         has_private_networks = !strcmp(words[5], "private");
         for (int at = 6; at < count; at++)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
-        return serve(!strcmp(words[2], "skip"));
+        return serve();
     }
     if (count == 3 && !strcmp(words[1], "filter"))
-        return print_filter(!strcmp(words[2], "skip"));
+        return print_filter();
     fputs("This program is a part of Winnow, which starts it by itself.\n", stderr);
     return 2;
 }

@@ -11,6 +11,7 @@
 
 struct thread *threads;
 int thread_count;
+int64_t asleep_at_cpu_ns;
 
 struct thread *find_thread(pid_t id)
 {
@@ -77,8 +78,10 @@ static void begin_call(struct thread *thread)
 {
     registers call;
     long result;
-    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call) ||
-        begin_file_call(thread, &call) || begin_open(thread, &call) ||
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call))
+        return;
+    note_opened_file(thread, &call);
+    if (begin_wait(thread, &call) || begin_file_call(thread, &call) || begin_open(thread, &call) ||
         begin_network_call(thread, &call))
         return;
     if (call.orig_rax == SYS_seccomp || call.orig_rax == SYS_prctl) {
@@ -251,5 +254,6 @@ bool are_all_asleep(void)
             return false;
         }
     }
-    return all_cpu_time_ns() == before_ns;
+    asleep_at_cpu_ns = all_cpu_time_ns();
+    return asleep_at_cpu_ns == before_ns;
 }

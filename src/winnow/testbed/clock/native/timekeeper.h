@@ -60,6 +60,12 @@ struct file_call {
     enum { READS_STAT, READS_STATX, SETS_SECONDS, SETS_TIMEVALS, SETS_TIMESPECS } kind;
 };
 
+/* A system call that opens or executes a file. opened_files.c has the table of them. */
+struct opening_call {
+    long number;
+    int path_argument; /* counted from 0. If it is 1, the folder's descriptor comes before it */
+};
+
 struct socket_option {
     int level, name;
 };
@@ -97,6 +103,9 @@ struct thread {
     long first_instruction, vdso_address;
 };
 
+/* main.c: what the run is traced for, beside the paces of its clocks. */
+extern bool may_skip, notes_files;
+
 /* clock.c: the time. Every deadline is a reading of now_ns(). */
 extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
 extern int lead_memory;            /* the id of the shared memory that holds the lead */
@@ -123,6 +132,7 @@ void add_lead_to_uptime(struct thread *thread, registers *call);
 unsigned long long *argument(registers *call, int index);
 bool read_memory(struct thread *thread, long address, void *into, size_t size);
 bool write_memory(struct thread *thread, long address, const void *from, size_t size);
+bool read_text(struct thread *thread, long address, char *into, size_t room);
 int64_t read_time(struct thread *thread, long address, int unit);
 bool write_time(struct thread *thread, long address, int unit, int64_t ns);
 int borrow_descriptor(pid_t process, int descriptor);
@@ -131,7 +141,6 @@ long proc_number(pid_t id, const char *name, const char *format);
 char *stat_field(const char *stat, int number);
 
 /* counter.c */
-extern bool is_counter_trapped;
 bool trap_counter(void);
 bool is_catching_faults(pid_t id);
 void note_fault_handler(struct thread *thread);
@@ -140,6 +149,7 @@ bool answer_counter(struct thread *thread);
 /* threads.c */
 extern struct thread *threads;
 extern int thread_count;
+extern int64_t asleep_at_cpu_ns;
 struct thread *find_thread(pid_t id);
 bool was_ever_ours(pid_t id);
 bool adopt(pid_t process, int pace);
@@ -147,8 +157,8 @@ bool serve_stops(void);
 bool are_all_asleep(void);
 
 /* filter.c */
-bool install_filter(bool may_skip);
-int print_filter(bool may_skip);
+bool install_filter(void);
+int print_filter(void);
 
 /* hand_over.c */
 bool find_kernels_clock(void);
@@ -178,6 +188,11 @@ bool mark_file_time(void);
 void note_lead_of_files(void);
 bool begin_file_call(struct thread *thread, registers *call);
 bool finish_file_call(struct thread *thread, registers *call);
+
+/* opened_files.c */
+extern const struct opening_call opening_calls[];
+extern const size_t opening_call_count;
+void note_opened_file(struct thread *thread, registers *call);
 
 /* uptime.c */
 extern const char *uptime_path;

@@ -34,6 +34,19 @@ bool write_memory(struct thread *thread, long address, const void *from, size_t 
     return was_copied(thread, process_vm_writev(thread->id, &ours, 1, &theirs, 1, 0), size);
 }
 
+/* False if the text does not fit. It is read a page at a time, since the next may not exist. */
+bool read_text(struct thread *thread, long address, char *into, size_t room)
+{
+    for (size_t done = 0, size; done < room; done += size) {
+        size = earlier(room - done, PAGE_SIZE - (address + done) % PAGE_SIZE);
+        if (!read_memory(thread, address + done, into + done, size))
+            return false;
+        if (memchr(into + done, 0, size))
+            return true;
+    }
+    return false;
+}
+
 /* A timespec or a timeval in nanoseconds. -1 if it cannot be read or is out of range. */
 int64_t read_time(struct thread *thread, long address, int unit)
 {

@@ -110,13 +110,8 @@ bool begin_open(struct thread *thread, registers *call)
     if (call->orig_rax != SYS_open && call->orig_rax != SYS_openat)
         return false;
     char path[32] = "", other[BORROWED_STACK_BYTES];
-    long address = *path_argument(call);
-    /* No path that matters is shorter. The rest is read with care, as it may end with its page. */
-    if (thread->has_kernels_uptime || !read_memory(thread, address, path, sizeof UPTIME) ||
-        strncmp(path, "/proc/", strlen("/proc/")))
+    if (thread->has_kernels_uptime || !read_text(thread, *path_argument(call), path, sizeof path))
         return true;
-    for (size_t size = sizeof path - 1; size && !read_memory(thread, address, path, size);)
-        size--;
     struct thread *starter = late_starter(thread, path);
     if (!starter && strcmp(path, UPTIME))
         return true;

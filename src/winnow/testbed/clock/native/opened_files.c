@@ -1,0 +1,79 @@
+/* Lists the files that the run's processes open or execute, if Winnow has asked for that.
+ *
+ * Each goes to standard output once for reading and once for writing, at most: an "r" or a "w", the
+ * absolute path, and a zero byte. Links are not resolved, and a call that then fails is listed too.
+ */
+#include "timekeeper.h"
+
+#include <fcntl.h>
+#include <limits.h>
+#include <search.h>
+#include <string.h>
+
+#define SYS_OPENAT2 437 /* newer than the headers of some systems */
+
+const struct opening_call opening_calls[] = {
+    {SYS_open, 0},  {SYS_openat, 1}, {SYS_OPENAT2, 1},
+    {SYS_creat, 0}, {SYS_execve, 0}, {SYS_execveat, 1},
+};
+const size_t opening_call_count = COUNT_OF(opening_calls);
+
+static bool is_for_writing(struct thread *thread, registers *call, int path_argument)
+{
+    uint64_t flags = *argument(call, path_argument + 1);
+    switch (call->orig_rax) {
+    case SYS_execve:
+    case SYS_execveat:
+        return false;
+    case SYS_creat:
+        return true;
+    case SYS_OPENAT2: /* its flags come first in a structure */
+        read_memory(thread, flags, &flags, sizeof flags);
+    }
+    return (flags & O_ACCMODE) != O_RDONLY;
+}
+
+/* The folder from which a relative path starts, with a slash at its end. False if there is none. */
+static bool find_folder(struct thread *thread, int descriptor, char folder[PATH_MAX])
+{
+    char link[64];
+    if (descriptor == AT_FDCWD)
+        snprintf(link, sizeof link, "/proc/%d/cwd", thread->id);
+    else
+        snprintf(link, sizeof link, "/proc/%d/fd/%d", thread->id, descriptor);
+    ssize_t length = readlink(link, folder, PATH_MAX - 2);
+    if (length <= 0 || *folder != '/')
+        return false;
+    strcpy(folder + length, length > 1 ? "/" : "");
+    return true;
+}
+
+static int compare_entries(const void *one, const void *other)
+{
+    return strcmp(one, other);
+}
+
+static void list(struct thread *thread, registers *call, int path_argument)
+{
+    static void *listed; /* a tree of the entries so far */
+    char path[PATH_MAX], folder[PATH_MAX], entry[2 * PATH_MAX];
+    *folder = 0;
+    if (!read_text(thread, *argument(call, path_argument), path, sizeof path))
+        return;
+    if (*path != '/' && !find_folder(thread, path_argument ? (int)call->rdi : AT_FDCWD, folder))
+        return;
+    char use = is_for_writing(thread, call, path_argument) ? 'w' : 'r';
+    int length = snprintf(entry, sizeof entry, "%c%s%s", use, folder, path);
+    if (tfind(entry, &listed, compare_entries))
+        return;
+    tsearch(strdup(entry), &listed, compare_entries);
+    (void)!write(STDOUT_FILENO, entry, length + 1);
+}
+
+/* The thread has stopped at the start of any call. */
+void note_opened_file(struct thread *thread, registers *call)
+{
+    for (size_t at = 0; notes_files && at < opening_call_count; at++)
+        if (opening_calls[at].number == (long)call->orig_rax)
+            list(thread, call, opening_calls[at].path_argument);
+}
