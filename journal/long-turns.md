@@ -113,3 +113,10 @@ controller that crashes when its heartbeats are late has a bug all the same. Rep
 would double the time of a command on a machine that is already short of it, and a miss would prove little.
 
 When we tried it, by stopping `winnow record` for 0.6 s in the scenario for `tenth-move`, the run ended in the crash of `rollback-order`, and said that it was in doubt.
+
+## Stalls that the run causes itself
+
+Five of six replays of Faucet on one core were once voided for spells in which its own replicas had the core. A spell in which Winnow works or waits for a core is now only a lag if no heartbeat has ever passed through Winnow, or if no input has gone in yet.
+The timekeeper's and the keeper's waits count as Winnow's, since Winnow waits for their answers. A lag still voids a violation that came before any input, and any run whose cores other programs took. A spell in which Winnow was stopped is a freeze as before.
+
+We did not excuse a spell merely because no connection between replicas was open just then: replicas may make a new one for each heartbeat. The first of these rules had already ended Faucet's voids, and four replays on one core gave no case for the others, so their gain is not measured.

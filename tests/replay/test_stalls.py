@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
@@ -55,6 +56,35 @@ def test_a_wait_for_the_core_is_a_freeze_only_if_winnow_carries_heartbeats(
         stall(0.4)
         poller.wait(0)
         assert poller.stalls.lagged_s and bool(poller.stalls.frozen_s) == is_frozen
+
+
+@pytest.mark.usefixtures("busy_loops")
+def test_a_wait_for_the_core_during_the_start_up_is_only_a_lag_though_heartbeats_were_late() -> (
+    None
+):
+    with closing(Poller()) as poller:
+        connection: Any = object()
+        poller.urgent[connection], poller.is_starting_up = None, True
+        poller.wait(0)
+        wait_for_the_core(0.4)
+        poller.wait(0)
+        assert poller.stalls.lagged_s and not poller.stalls.frozen_s
+
+
+@pytest.mark.usefixtures("busy_loops")
+def test_a_wait_for_a_helper_that_waits_for_the_core_is_only_a_lag() -> None:
+    """So it is when the controller keeps the timekeeper from answering."""
+    work = "import time\nwhile time.process_time() < 0.1: pass\nprint(flush=True)\ninput()"
+    with (
+        subprocess.Popen([sys.executable, "-S", "-c", work], stdin=-1, stdout=-1) as helper,
+        closing(Poller()) as poller,
+    ):
+        assert helper.stdout
+        poller.core_waits.include(helper.pid)
+        helper.stdout.readline()
+        poller.wait(0)
+        helper.kill()
+        assert poller.stalls.lagged_s and not poller.stalls.frozen_s
 
 
 def test_replay_does_not_pass_if_its_only_violation_came_in_a_frozen_replay(

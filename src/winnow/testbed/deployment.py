@@ -112,6 +112,8 @@ class Deployment:
             wiring.is_private,
             options.notes_opened_files,
         )
+        for helper in self.clock.pids + ([self.namespaces.pid] if self.namespaces else []):
+            self.poller.core_waits.include(helper)
         around = Surroundings(
             target,
             options,

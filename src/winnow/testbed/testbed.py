@@ -104,6 +104,7 @@ class Testbed(Deployment):
 
     def _iterate(self, longest_s: float) -> None:
         poller = self.poller
+        poller.is_starting_up = not self.health.has_started
         if self.tend():
             self.stir()
         began_s, skipped_s, was_still = poller.now_s, poller.skipped_s, self.is_still

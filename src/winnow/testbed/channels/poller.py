@@ -67,7 +67,8 @@ class Poller:
         self.urgent_jobs: list[Callable[[], None]] = []  # done whenever those are served
         self.stalls = Stalls()
         self._has_carried_heartbeats = False
-        self._core_waits = CoreWaits()
+        self.is_starting_up = False  # no input has gone in yet
+        self.core_waits = CoreWaits()
         self._waited_at_s = self._kept_up_at_s = 0.0
 
     def tick(self) -> float:
@@ -135,9 +136,11 @@ class Poller:
     def _note_keeping_up(self) -> None:
         real_s = self.tick() - self.skipped_s
         gap_s, self._kept_up_at_s = real_s - self._kept_up_at_s, real_s
-        # With no heartbeat to hold up, a wait for the core parts nobody, and is only a lag.
+        # With no heartbeat to hold up, a wait for the core parts nobody, and is only a lag. So is
+        # one during the start-up, since the first input waits until the network has settled.
         self._has_carried_heartbeats |= bool(self.urgent)
-        queued_s = 0.0 if self._has_carried_heartbeats else self._core_waits.take(real_s)
+        is_harmless = self.is_starting_up or not self._has_carried_heartbeats
+        queued_s = self.core_waits.take(real_s) if is_harmless else 0.0
         if gap_s - queued_s > _STALL_S:
             self.stalls = self.stalls._replace(frozen_s=self.stalls.frozen_s + gap_s)
 
