@@ -73,6 +73,7 @@ class SketchPlayer:
     ) -> None:
         self.announcements = Announcements(terrain, target.check.grace_s)
         self._target = target
+        self._quorums = [frozenset(range(target.replicas)), *Layout(target).services]
         self._weights = weights
         self._terrain = terrain
         self._chance = terrain.chance
@@ -161,9 +162,10 @@ class SketchPlayer:
             if self._must_end_in_its_burst(outage.failure):
                 self._add_step([outage.recovery], self._wait_before_ending(outage.failure, timing))
                 timing = SETTLE
-        while len(cut_off := self._cut_off()) > (self._target.replicas - 1) // 2:
-            self._add_step([self._chance.choice(cut_off).recovery], timing)
-            timing = SETTLE
+        for group in self._quorums:
+            while len(cut_off := self._cut_off(group)) > (len(group) - 1) // 2:
+                self._add_step([self._chance.choice(cut_off).recovery], timing)
+                timing = SETTLE
         # A settle ends the holds at once, perhaps before the last input has been answered.
         if self._holds and timing == SETTLE:
             timing = replace(SETTLE, wait_s=2 * _LEAST_PATIENCE_S)
@@ -248,22 +250,24 @@ class SketchPlayer:
         # Until a wiped replica has caught up, the others hold the only copies.
         wipes = [each for each in (*self._burst, failure) if each.do == "controller-wipe"]
         if wipes and KINDS[failure.do].cuts_off:
-            return bool(self._cut_off()) or wipes != [failure]
-        if self._costs_a_replica(failure):  # one more than the majority can spare, for one burst
-            return len(self._cut_off()) > (self._target.replicas - 1) // 2
+            return any(map(self._cut_off, self._quorums)) or wipes != [failure]
+        if group := self._quorum_hit_by(failure):  # one more than it can spare, for one burst
+            return len(self._cut_off(group)) > (len(group) - 1) // 2
         is_repeated = subject_of(failure) in map(subject_of, alike)
         return is_repeated or len(alike) >= self._most_down.get(failure.do, _HOLDS_PER_BURST)
 
-    def _cut_off(self) -> list[_Outage]:
-        return [each for each in self._outages if self._costs_a_replica(each.failure)]
+    def _cut_off(self, group: frozenset[int]) -> list[_Outage]:
+        return [each for each in self._outages if self._quorum_hit_by(each.failure) == group]
 
-    def _costs_a_replica(self, failure: Line) -> bool:
-        """Whether this fault takes a replica out of the majority that the controller needs.
-
-        A fault of a machine that is no replica, such as a hypervisor, does not.
+    def _quorum_hit_by(self, failure: Line) -> frozenset[int] | None:
+        """The group from which this fault takes a machine, if the controller needs a majority of
+        it. That is so for the replicas and their store, but not for hypervisors.
         """
-        is_other = isinstance(failure.replica, int) and failure.replica >= self._target.replicas
-        return KINDS[failure.do].cuts_off and not is_other
+        machine = (
+            failure.replica if isinstance(failure.replica, int) else 0
+        )  # a role is a replica's
+        groups = self._quorums if KINDS[failure.do].cuts_off else ()
+        return next((group for group in groups if machine in group), None)
 
     def _add_step(self, lines: list[Line], timing: Line, step: SketchStep | None = None) -> bool:
         """Adds the last of `lines` to the inputs that go in next, after the holds and drops before

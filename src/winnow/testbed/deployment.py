@@ -353,16 +353,23 @@ class Deployment:
         """Whether a majority of the replicas pass the test `counts` and can all reach each other.
 
         If the target file has a `members` command, which lists who has a vote in each cluster, they
-        must also be a majority of each such list.
+        must also be a majority of each such list. A replica counts only while it can reach a
+        majority of each group of machines that the replicas need.
         """
         everyone = frozenset(range(len(self.replicas)))
-        counted, most_connected = (
-            set(filter(counts, everyone)),
-            self.exchange.conditions.most_connected,
-        )
+        counted = {each for each in everyone if counts(each) and self._has_its_services(each)}
+        most_connected = self.exchange.conditions.most_connected
         return all(
             2 * most_connected(group & counted) > len(group) for group in (everyone, *self.voters)
         )
+
+    def _has_its_services(self, replica: int) -> bool:
+        conditions = self.exchange.conditions
+        for group in self.layout.services:
+            reached = frozenset(filter(self.is_reachable, group - conditions.cut_from(replica)))
+            if 2 * conditions.most_connected(reached) <= len(group):
+                return False
+        return True
 
     def may_judge(self, invariant: DeclaredInvariant) -> bool:
         if not self.answerable_for(invariant):

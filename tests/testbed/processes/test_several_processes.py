@@ -5,9 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.testbed.toys import SETTLE, all_of, run
+from tests.testbed.toys import RING, SETTLE, all_of, run
+from winnow.fuzz.campaign import fuzz
 from winnow.testbed.errors import StartError
 from winnow.trace.events import Input, Message, Settle, StateChange, Trace
+from winnow.trace.file import read_trace
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 
@@ -168,3 +170,45 @@ def test_a_machine_that_is_no_replica_is_numbered_after_them(tmp_path: Path) -> 
     restart = [{"do": f"controller-{what}", "replica": 2} for what in ("crash", "start")]
     trace = run(tmp_path, target, *restart)
     assert [len(values(trace, machine)) for machine in range(3)] == [0, 1, 2]
+
+
+def _with_a_store_elsewhere(folder: Path, needs: list[str]) -> Target:
+    """Its invariant holds only while the store runs."""
+    tables = f"""
+    [[invariant]]
+    name = "served"
+    command = ["sh", "-c", "kill -0 $(cat {{here}}/pid)"]
+    [machines]
+    database = 1
+    [[process]]
+    name = "store"
+    on = "database"
+    command = ["sh", "-c", "echo $$ > {{here}}/pid; echo up; exec sleep 3600"]
+    ready = {{ log = "up" }}
+    [[process]]
+    name = "client"
+    command = ["sleep", "3600"]
+    needs = {needs}
+    """
+    return target_of(folder, tables)
+
+
+@pytest.mark.parametrize("needs", [[], ["store"]])
+def test_replicas_are_excused_by_the_loss_of_a_machine_only_if_they_need_it(
+    tmp_path: Path, needs: list[str]
+) -> None:
+    target = _with_a_store_elsewhere(tmp_path, needs)
+    trace = run(tmp_path, target, {"do": "controller-crash", "replica": 1})
+    assert (trace.summary.violation is None) == bool(needs)
+
+
+def test_the_fuzzer_brings_a_needed_store_back_before_each_settle(tmp_path: Path) -> None:
+    target, bursts = _with_a_store_elsewhere(tmp_path, ["store"]), iter([True] * 40)
+    out = tmp_path / "fuzzed.trace"
+    fuzz(target, RING, 1, 10**6, out, on_burst=lambda _: next(bursts, False))
+    latest, crashes = "", 0
+    for record in read_trace(out).records:
+        if isinstance(record, Input) and record.line.replica == 1:
+            latest, crashes = record.line.do, crashes + (record.line.do == "controller-crash")
+        assert not (isinstance(record, Settle) and latest == "controller-crash")
+    assert crashes

@@ -52,7 +52,7 @@ def test_a_port_belongs_to_the_process_that_is_given_it(tmp_path: Path) -> None:
         ('port = "raft"', 'port = "rafts"', ':10: it has no port "rafts"'),
         ('name = "main"', 'name = "store"', ':12: the name "store" is taken'),
         ('["store"]', '["main"]', ':13: "main" would wait for itself'),
-        ('["store"]', '["agent"]', ':13: there is no process "agent" on its machine'),
+        ('["store"]', '["agents"]', ':13: there is no process "agents"'),
         ('"{raft_address}"]', '"{raft_adress}"]', ":14: unknown placeholder"),
         (
             '[[process]]\nname = "agent"',

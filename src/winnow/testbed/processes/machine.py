@@ -66,7 +66,8 @@ class Machine:
         return all(each.is_idle(heard) for each in self.members.values())
 
     def may_start(self, member: Member) -> bool:
-        has_its_needs = all(self.members[name].is_ready for name in member.spec.needs)
+        needs_here = self.members.keys() & member.spec.needs
+        has_its_needs = all(self.members[name].is_ready for name in needs_here)
         return member.is_due and not member.is_paused and has_its_needs
 
     def close(self) -> None:

@@ -52,6 +52,16 @@ class Layout:
         names = (name for _, text in texts_in(self.target) for name in placeholders_in(text))
         return bool(self.fixed_ports) or any(name in ADDRESS_PLACEHOLDERS for name in names)
 
+    @cached_property
+    def services(self) -> list[frozenset[int]]:
+        """Each group of other machines that the replicas need, such as the members of a store."""
+        needed = [each for each in self.processes.values() if not each.on]
+        for process in needed:
+            needed += [it for name in process.needs if (it := self.processes[name]) not in needed]
+        return [
+            *{each.on: frozenset(self.machines_of(each)) for each in needed if each.on}.values()
+        ]
+
     @property
     def hosts(self) -> list[str]:
         """The addresses and names of all its machines, if they have any."""

@@ -108,10 +108,9 @@ def _check_process(process: ProcessSpec, layout: Layout, keys: Keys) -> None:
 
 
 def _check_needs(process: ProcessSpec, layout: Layout, keys: Keys) -> None:
-    fellows = [name for name, each in layout.processes.items() if each.on == process.on]
     needed = list(dict.fromkeys(process.needs))
     for name in needed:
         if name == process.name:
             raise FlawError(keys, f'"{name}" would wait for itself (break the circle of `needs`)')
-        check_choice(name, fellows, "there is no process {} on its machine", keys)
+        check_choice(name, layout.processes, "there is no process {}", keys)
         needed += [each for each in layout.processes[name].needs if each not in needed]
