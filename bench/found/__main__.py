@@ -15,19 +15,17 @@ cores. Tune on one range of seeds, and report on another. To compare builds, giv
 """
 
 import argparse
-import multiprocessing
-import os
 import random
 import shlex
 import sys
 from collections import Counter
-from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 from bench.found.records import Fuzzed, failures_in
-from bench.found.steps import Bench, CommandFailedError
+from bench.found.running import run_all
+from bench.found.steps import Bench
 from bench.found.subjects import SUBJECTS
 from bench.found.tables import print_tables, rows_of
 
@@ -70,7 +68,7 @@ def main() -> None:
             print_tables([row for row in rows_of(bench) if row.failure in failures])
             return
     shard, shards = map(int, arguments.shard.split("/"))
-    sys.exit(_run_all(work[shard::shards], arguments.cores_each))
+    sys.exit(run_all(work[shard::shards], arguments.cores_each))
 
 
 def _parse() -> argparse.Namespace:
@@ -118,29 +116,6 @@ def _minimize(bench: Bench, options: list[str], should_audit: bool, failure: Fuz
     searched = bench.minimize(options, failure)
     audited = bench.audit(failure) if searched.is_certified and should_audit else ""
     return f"{failure.bug} {searched} {audited}"
-
-
-def _run_all(work: Sequence[tuple[str, Callable[[], object]]], cores_each: int) -> int:
-    """Gives the exit status: 1 if any command failed. The rest of the work is still done."""
-    cores = sorted(os.sched_getaffinity(0))
-    workers = max(1, len(cores) // cores_each)
-    shares: multiprocessing.Queue[list[int]] = multiprocessing.Queue()
-    for worker in range(workers):
-        shares.put(cores[worker * cores_each : (worker + 1) * cores_each])
-    status = 0
-    with ProcessPoolExecutor(workers, initializer=_take_cores, initargs=(shares,)) as pool:
-        names = {pool.submit(step): name for name, step in work}
-        for done in as_completed(names):
-            try:
-                print(f"{names[done]}: {done.result()}", flush=True)
-            except CommandFailedError as error:
-                print(f"{names[done]}: FAILED: {error}", flush=True)
-                status = 1
-    return status
-
-
-def _take_cores(shares: "multiprocessing.Queue[list[int]]") -> None:
-    os.sched_setaffinity(0, shares.get())
 
 
 if __name__ == "__main__":

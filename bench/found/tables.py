@@ -72,7 +72,7 @@ def print_tables(rows: list[Row]) -> None:
     _print_columns(columns)
     by_bug = _grouped(rows, lambda row: f"{row.failure.subject} {row.bug}")
     lines = [[name, *_figures(group).values()] for name, group in by_bug.items()]
-    _print_table(["Bug", *measures], lines)
+    print_table(["Bug", *measures], lines)
 
 
 def _print_good_results(rows: list[Row]) -> None:
@@ -83,7 +83,7 @@ def _print_good_results(rows: list[Row]) -> None:
         for row in rows
         if row.shortcomings
     ]
-    _print_table(["Not good", "Recorded bug", "Why", "Result"], sorted(lines))
+    print_table(["Not good", "Recorded bug", "Why", "Result"], sorted(lines))
 
 
 def good_figures(rows: list[Row]) -> dict[str, str]:
@@ -189,10 +189,10 @@ def _grouped(rows: list[Row], key: Callable[[Row], str]) -> dict[str, list[Row]]
 def _print_columns(columns: dict[str, dict[str, str]]) -> None:
     measures = next(iter(columns.values()), {})
     lines = [[name, *(each[name] for each in columns.values())] for name in measures]
-    _print_table(["", *columns], lines)
+    print_table(["", *columns], lines)
 
 
-def _print_table(heads: list[str], lines: list[list[str]]) -> None:
+def print_table(heads: list[str], lines: list[list[str]]) -> None:
     for cells in (heads, ["---"] * len(heads), *lines):
         print(f"| {' | '.join(cells)} |")
     print()

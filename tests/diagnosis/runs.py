@@ -78,6 +78,10 @@ class Run:
         self.records.append(events.StateChange(self._now_us, 0, "link", groups, NO_CAUSE))
         return self
 
+    def log(self, upset: str) -> "Run":
+        self.records.append(events.StateChange(self._now_us, 0, upset, (), NO_CAUSE))
+        return self
+
     def settle(self) -> "Run":
         self.records.append(events.Settle(self.wait(0.02)._now_us, SETTLE, self._now_us, 0))
         return self

@@ -176,3 +176,17 @@ def test_a_crash_is_named_by_its_error_and_its_innermost_function() -> None:
     assert sentence_of(of_a_process) == "KeyError in announce_failure"
     panic = Diagnosis("crash", "panic: index out of range", stack=("routes.go:71", "main.go:9"))
     assert sentence_of(panic) == "panic: index out of range in routes.go:71"
+
+
+def test_an_upset_that_the_recording_lacked_near_its_harm_makes_another_mistake() -> None:
+    upset = Run().log("watch-broke").do(DOWN).on_the_dead_link()
+    long_before = Run().log("watch-broke").wait(5).settle().do(DOWN).on_the_dead_link()
+    assert "watch-broke" in difference(long_before, upset)
+    assert not difference(upset, long_before) and not difference(upset, upset)
+
+
+def test_a_diagnosis_from_before_upsets_were_noted_agrees_with_a_new_one() -> None:
+    new = Run().log("watch-broke").do(DOWN).on_the_dead_link()
+    old = replace(new, upsets=None, news_input=None)
+    assert old.agrees_with(new) and not difference(old, new)
+    assert not old.agrees_with(race()) and not replace(new, upsets=()).agrees_with(new)

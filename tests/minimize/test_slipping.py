@@ -13,7 +13,7 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
-from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Subsequence
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Extra, Subsequence
 from winnow.replay.history import Habits, History, PlayedLine, Wave
 from winnow.report.story import claim_in_words
 from winnow.trace.scenarios.lines import Line, Selector
@@ -186,3 +186,19 @@ def test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like
     assert best.subsequence == result_of(Run(one_bug, 1)).subsequence
     (claim,) = claim_in_words(best)
     assert "two bugs may look alike" in claim and "the original trace too" in claim
+
+
+def test_a_fault_that_the_search_added_gets_no_benefit_of_the_doubt() -> None:
+    recorded = replace(BY_A_RACE, upsets=("session left",))
+    guard = SlipGuard(Flapping(60, (RACE,), recorded=recorded).outline(), lambda scene: scene)
+    reset = Extra(FLAPS[-1], Line("channel-reset", replica=0))
+
+    def is_refused(candidate: Subsequence, upset: str) -> bool:
+        seen = replace(recorded, upsets=(upset,))
+        attempt = Attempt("reproduced", candidate.identity(), diagnosis=seen)
+        guard.record(candidate, attempt)
+        return guard.is_another_bug(attempt)
+
+    assert not is_refused(Subsequence(FLAPS), "watch broke") and guard.doubt(Subsequence(FLAPS))
+    assert is_refused(Subsequence(FLAPS, extras=(reset,)), "watch broke")
+    assert not is_refused(Subsequence(FLAPS[1:], extras=(reset,)), "session left")

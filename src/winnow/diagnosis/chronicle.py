@@ -23,7 +23,7 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, subtype_of
 
 # The inputs that change what the tables should say. All others are faults of the control plane.
-_CHANGES = frozenset(
+CHANGES = frozenset(
     ("link-down", "link-up", "switch-down", "switch-up", "port-down", "port-up", "host-move")
 ) | {"run", "apply", "undo", "invoke"}
 _WRITES = (bytes([TYPE_NUMBERS["FLOW_MOD"]]), bytes([TYPE_NUMBERS["GROUP_MOD"]]))
@@ -48,7 +48,7 @@ class Step(NamedTuple):
 
     @property
     def is_change(self) -> bool:
-        return self.line.do in _CHANGES
+        return self.line.do in CHANGES
 
 
 class Chronicle:

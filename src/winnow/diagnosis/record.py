@@ -3,7 +3,7 @@
 A long recording says less than a minimal trace does. Its harm may have lain hidden until some later
 change led a route into it, and much else was going on that had nothing to do with it. So two
 diagnoses are not compared for equality. They *differ* only where both are certain and disagree, or
-where the shorter run had a race that the recording did not.
+where the shorter run had a race or an upset that the recording did not.
 
 Three words recur in this package. The *subject* is the link, switch or host that is hurt. The
 *news* is the change to the network that the controller got wrong. The controller has *rested* once
@@ -16,6 +16,7 @@ from itertools import islice
 from typing import Literal
 
 from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
 
 from winnow.trace.targets.target import AT_ONCE
 
@@ -77,6 +78,17 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     stack: tuple[str, ...] = ()  # of a crash, the innermost frame last
     # The other change among its circumstances is only the failure that the news has ended.
     is_a_quick_return: bool = False
+    # What the controller logged about itself from the news on, such as "session left". It is None
+    # in a diagnosis that an earlier version has stored, which then lacks the next field too.
+    upsets: tuple[str, ...] | None = None
+    news_input: int | None = None  # the number of the input that was the news
+
+    def agrees_with(self, found: "Diagnosis | None") -> bool:
+        """Whether this stored diagnosis says the same as a new one of the same run."""
+        is_older = self.upsets is None
+        return self == (
+            replace(found, upsets=None, news_input=None) if found and is_older else found
+        )
 
     @property
     def timing(self) -> str:
@@ -162,7 +174,9 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
         return f"in the recording {_TIMINGS[recorded.timing]}, and here {_TIMINGS[seen.timing]}"
     then, now = recorded.said or (), seen.said or ()
     shared = min(len(then), len(now)) or 1  # a short run may not have had the earlier one
-    if seen.history and then[-shared:] != now[-shared:]:
+    # Replicas that were all out of touch log nothing, where in the recording only some were.
+    was_deaf = bool(seen.upsets) and not now
+    if seen.history and then[-shared:] != now[-shared:] and not was_deaf:
         return (
             f"after the last change to {seen.subject} the controller's state went to "
             f"{_in_words(then)} in the recording, and to {_in_words(now)} here"
@@ -172,6 +186,8 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
             f"the controller's state went to {_in_words(now[-1:])} in answer to the last change in "
             "the recording, as in a race, and here only after a rest"
         )
+    if recorded.upsets is not None and (upsets := set(seen.upsets or ()) - set(recorded.upsets)):
+        return f'here the controller logs "{min(upsets)}", and in the recording it did not'
     # A race that the recording lacks is a difference, unless the controller logged the same two
     # states in both runs. That is stronger evidence than how closely the inputs were spaced.
     new = seen.races.difference(recorded.circumstances)

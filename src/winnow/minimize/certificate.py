@@ -253,7 +253,7 @@ def _audit_diagnosis(attempt: Attempt, log: Trace) -> None:
     """Checks a worker's account of what the controller did wrong, by working it out again from the
     replay's log. That diagnosis decides which bug a result is filed under.
     """
-    is_borne_out = attempt.diagnosis is None or attempt.diagnosis == diagnose(log)
+    is_borne_out = attempt.diagnosis is None or attempt.diagnosis.agrees_with(diagnose(log))
     _require(is_borne_out, "its log has another diagnosis")
 
 

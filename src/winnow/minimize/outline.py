@@ -14,6 +14,8 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.guesses import guess_suspicion
 from winnow.minimize.clues.history import OutlinedInput, read_steps
 from winnow.minimize.entries import Original
+from winnow.replay.rewrites.catalogue import rewrites_of
+from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
@@ -32,6 +34,7 @@ class Outline(Struct, frozen=True):
     doubt: str = ""  # as in the trace's summary
     seeds: tuple[Seed, ...] = ()  # as they were recorded
     diagnosis: Diagnosis | None = None
+    rewrites: tuple[Rewrite, ...] = ()  # strong faults to try in the place of its accidents
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -43,6 +46,7 @@ def outline_of(trace: Trace) -> Outline:
     suspicions = guess_suspicion(steps, violation, header.topology)
     inputs = tuple(replace(it, suspicion=each) for it, each in zip(steps, suspicions, strict=True))
     switches = len(header.topology.switches)
+    diagnosis = diagnose(replace(trace, summary=with_crash_read_anew(summary, rewords=True)))
     return Outline(
         original=Original(header.run_id, len(inputs), summary.events, switches, violation),
         inputs=inputs,
@@ -52,7 +56,8 @@ def outline_of(trace: Trace) -> Outline:
         topology=header.topology,
         doubt=summary.doubt,
         seeds=header.seeds,
-        diagnosis=diagnose(replace(trace, summary=with_crash_read_anew(summary, rewords=True))),
+        diagnosis=diagnosis,
+        rewrites=rewrites_of(trace, diagnosis),
     )
 
 

@@ -16,6 +16,8 @@ faults around them, at the recorded pace.
    reproducing the bug.
 3. Until then such a replay counts, since it is a true failure. If it becomes the result, that
    result says that it may be of another bug.
+4. But one that has faults which the search has added gets no such benefit of the doubt. Those are
+   strong enough to set off bugs that the recording never met.
 """
 
 from collections import Counter, defaultdict
@@ -79,7 +81,9 @@ class SlipGuard:
         """
         subsequence = self._subsequences.get(attempt.subsequence)
         seen = self._diagnosis_of(subsequence) if subsequence else None
-        return attempt.outcome == "reproduced" and seen is not None and self._is_refuted(seen)
+        if attempt.outcome != "reproduced" or subsequence is None or seen is None:
+            return False
+        return self._is_refuted(seen) or bool(subsequence.extras and self._difference(seen))
 
     def experiment(self, lead: Subsequence) -> Subsequence | None:
         """Returns a trace whose replay would help to tell whether `lead` shows the recorded bug or

@@ -1,0 +1,159 @@
+"""Reads from a failing trace what all rules for stronger faults need: its inputs, paired up."""
+
+import math
+from bisect import bisect
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from winnow.diagnosis.chronicle import CHANGES
+from winnow.diagnosis.record import Diagnosis
+from winnow.replay.derive import limits
+from winnow.replay.history import Habits
+from winnow.trace.events import Caught, Input, Message, Settle, StateChange, Trace
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, touched_by
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.rounds import ends
+from winnow.trace.targets.layout import Layout
+
+
+@dataclass(eq=False)
+class PastInput:
+    """A recorded input that had an effect. A `drop` or a `hold` had it when it caught a message."""
+
+    number: int
+    line: Line
+    position: int  # among the trace's records
+    at_s: float
+    until_s: float  # when a fault that lasts was ended
+    leaders: dict[str, int]  # who held each of the target's roles
+    caught: Message | None = None
+    failure: "PastInput | None" = None  # the one that this input undoes
+    recovery: "PastInput | None" = None
+
+    @property
+    def is_change(self) -> bool:
+        """Whether it changed the network, and is no fault of the control plane."""
+        return self.line.do in CHANGES
+
+    @property
+    def disturbs_calls(self) -> bool:
+        """Whether it may have kept a message between two processes from arriving."""
+        if self.caught:
+            return self.caught.route is not None
+        is_fault = KINDS[self.line.do].upsets and self.line.do not in FAILURE_OF
+        return is_fault and not (self.is_change or self.switches)
+
+    @property
+    def switches(self) -> list[int]:
+        return [each for each in (self.line.a, self.line.b, self.line.switch) if each is not None]
+
+    @property
+    def pair(self) -> tuple[int, ...]:
+        """Its number, with that of its failure or its recovery."""
+        return numbers_of((self.failure, self, self.recovery))
+
+    def rewritten(self, line: Line) -> tuple[int, Line]:
+        return self.number, replace(line, id=self.line.id)
+
+
+def numbers_of(steps: Iterable[PastInput | None]) -> tuple[int, ...]:
+    return tuple(sorted({step.number for step in steps if step}))
+
+
+class FailedRun:
+    UNDER_WAY_S = 0.3  # the messages that an input has caused may still be under way for so long
+
+    def __init__(self, trace: Trace, diagnosis: Diagnosis) -> None:
+        assert trace.summary.violation
+        self.trace, self.target, self.diagnosis = trace, trace.header.target, diagnosis
+        self.witness = trace.summary.violation.witnesses[0]
+        self.grace_s = self.target.check.grace_s
+        habits = Habits(trace.summary.quiet_s, self.grace_s, has_leader=False, is_scripted=False)
+        # In this time the controller does all that it can do, and none of its timeouts fires.
+        self.moment_s = round(limits.to_finish_s(habits), 3)
+        layout = Layout(self.target)
+        # The process that talks to the switches, if a fault has to name it.
+        self.controller = layout.controller if len(layout.processes) > 1 else None
+        self.steps: list[PastInput] = []
+        self.states: list[StateChange] = []
+        self.has_masters = False  # otherwise every replica writes to every switch
+        self._read()
+
+    def _read(self) -> None:
+        traps: dict[int, Input] = {}
+        in_force: list[PastInput] = []
+        for position, record in enumerate(self.trace.records):
+            if type(record) is Message:
+                continue
+            at_s, step = record.time_us / 1e6, None
+            if type(record) is StateChange:
+                self.states.append(record)
+            elif type(record) is Settle:
+                self.has_masters |= record.master is not None
+                for hold in [each for each in in_force if each.caught]:
+                    hold.until_s = record.began_us / 1e6
+                    in_force.remove(hold)
+            elif type(record) is Caught and (trap := traps.pop(record.input_number, None)):
+                caught = self.trace.records[record.message]
+                if isinstance(caught, Message):
+                    step = PastInput(
+                        trap.number, trap.line, position, at_s, at_s, dict(trap.leaders), caught
+                    )
+            elif type(record) is Input and record.line.selector is not None:
+                traps[record.number] = record
+            elif type(record) is Input and record.changed:
+                step = PastInput(
+                    record.number, record.line, position, at_s, at_s, dict(record.leaders)
+                )
+            if step:
+                self._take(step, in_force)
+
+    def _take(self, step: PastInput, in_force: list[PastInput]) -> None:
+        self.steps.append(step)
+        if step.line.do in RECOVERY_OF:
+            step.until_s = math.inf
+            in_force.append(step)
+        elif step.line.do in FAILURE_OF:
+            # Nothing shows whether a command worked, so it may take a second `undo` to undo one.
+            step.failure = next(
+                (it for it in reversed(self.steps) if ends(step.line, it.line)), None
+            )
+            for failure in [each for each in in_force if ends(step.line, each.line)]:
+                failure.recovery, failure.until_s = step, step.at_s
+                in_force.remove(failure)
+
+    @cached_property
+    def recent(self) -> list[PastInput]:
+        """The inputs whose effects may not have been over when the last went in, latest first."""
+        since_s = self.steps[-1].at_s - self.grace_s
+        return [step for step in reversed(self.steps) if step.at_s >= since_s]
+
+    def met_by(self, fault: PastInput) -> list[PastInput]:
+        """The inputs whose messages this fault may have met.
+
+        Those that it cut short come first, since the rest only had to wait.
+        """
+        times_s = fault.at_s - self.UNDER_WAY_S, fault.at_s, fault.until_s + self.moment_s
+        start, middle, end = (bisect(self.steps, at_s, key=lambda it: it.at_s) for at_s in times_s)
+        return [*reversed(self.steps[start:middle]), *self.steps[middle:end]]
+
+    def is_about_the_harm(self, step: PastInput) -> bool:
+        """Whether this input acted on the link, switch or host that is hurt."""
+        is_named = self.diagnosis.subject in touched_by(step.line) and not step.caught
+        return is_named or step.number in self.diagnosis.history
+
+    def messages(self, since: int = 0) -> Iterator[Message]:
+        return (each for each in self.trace.records[since:] if type(each) is Message)
+
+    def allows(self, line: Line) -> bool:
+        """Whether the target claims to survive this fault, so that the fuzzer could have chosen it.
+
+        With any other fault, a correct controller might fail too.
+        """
+        weight = self.target.fuzz_weights.get(line.do, KINDS[line.do].weight)
+        hit = (each for each in self.target.processes if line.process in (None, each.name))
+        is_spared = line.switch is None and any(line.do in each.spared for each in hit)
+        return weight != 0 and not is_spared

@@ -1,0 +1,129 @@
+"""Keeps open the exchange of messages that was unfinished when a replica died.
+
+    recorded    a switch is asked for its table, a link fails before the answer, and a crash follows
+    rewritten   every such question is held, and the link fails once one has been asked
+
+The window was a millisecond wide in the recording, and now stays open until the input is in.
+"""
+
+import re
+from collections.abc import Iterator
+from itertools import dropwhile
+
+from msgspec.structs import replace
+
+from winnow.replay.attempt import Extra
+from winnow.replay.graph import Edge
+from winnow.replay.learn.fingerprints import Fingerprinter
+from winnow.replay.learn.profile import learn_profile
+from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
+from winnow.replay.rewrites.rewrite import Rewrite
+from winnow.trace.events import Message
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.openflow_types import full_type_of, type_of
+
+_MOST_FORMS = 2
+_QUESTIONS = ("FEATURES_REQUEST", "MULTIPART_REQUEST", "BARRIER_REQUEST", "GET_CONFIG_REQUEST")
+
+
+def unanswered_question(recording: FailedRun) -> Iterator[Rewrite]:
+    """Holds the last question that a replica put to a switch before it crashed by itself.
+
+    A reboot of that switch has the question asked again, whichever replica is then its master.
+    """
+    crashed = _crashed_replica(recording)
+    if crashed is None:
+        return
+    sent = (it for it in recording.messages(recording.recent[-1].position) if it.source == ~crashed)
+    questions = [it for it in sent if it.dest >= 0 and type_of(it.data) in _QUESTIONS]
+    for question in questions[-1:]:
+        switch, asked_s = question.dest, question.time_us / 1e6
+        others = [it for it in recording.steps if it.is_change and switch not in it.switches]
+        others.sort(key=lambda it: (bool(it.failure), abs(it.at_s - asked_s)))
+        reboot = Line("switch-down", switch=switch), SETTLE, Line("switch-up", switch=switch)
+        kind = replace(_kind_of(question), switch=switch)
+        for news in others[:_MOST_FORMS]:
+            hold = Line("hold", selector=kind)
+            extras = tuple(Extra(news.number, line) for line in (*reboot[:2], hold, reboot[2]))
+            edges = (
+                Edge("aim", news.number, first=kind, seconds=recording.grace_s / 2),
+                Edge("wait", news.number, seconds=recording.moment_s, is_at_settle=True),
+            )
+            yield Rewrite("unanswered-question", numbers_of((news.failure, news)), extras, edges)
+
+
+def unfinished_operation(recording: FailedRun) -> Iterator[Rewrite]:
+    """Has the last input interrupt an operation that an earlier one began at another replica.
+
+    What that replica sent to the one that crashed is held until the last input is done, and is then
+    the first thing to arrive.
+    """
+    crashed, (last, *earlier) = _crashed_replica(recording), recording.recent
+    begun = (it for it in earlier if it.line.name and it.line.replica not in (None, crashed))
+    operation = next(begun, None)
+    if crashed is None or operation is None:
+        return
+    trace, sender = recording.trace, operation.line.replica
+    fingerprinter = Fingerprinter(learn_profile(trace, recording.target.fingerprints))
+    heard = [it for it in recording.messages(operation.position) if it.dest == ~crashed]
+    forms = [(~each.source, fingerprinter.form_of(each)) for each in heard]
+    work = [
+        (by, form.content) for by, form in forms if not fingerprinter.is_like_chatter(form.kind)
+    ]
+    kinds = dict.fromkeys(kind for by, kind in work if by == sender)
+    the_rest = [*dict.fromkeys(kind for _, kind in work if kind not in kinds)][:_MOST_FORMS]
+    late = Edge("late", last.number, last.number, seconds=recording.moment_s, is_at_settle=True)
+    inputs = numbers_of((operation.failure, operation, last.failure, last))
+    for kind in [*kinds][::-1][:_MOST_FORMS]:
+        edges = (
+            *_held_until(recording, operation, kind, last),
+            *(replace(late, then=it) for it in the_rest),
+        )
+        yield Rewrite("unfinished-operation", inputs, edges=edges)
+
+
+def unfinished_writing(recording: FailedRun) -> Iterator[Rewrite]:
+    """Kills a replica just as far into its work on the switch that is hurt as in the recording.
+
+    What it would have sent next is held, and the kill waits for that.
+    """
+    kill = next((it for it in recording.recent if it.line.do == "controller-crash"), None)
+    if not (kill and recording.witness.path):
+        return
+    switch, replica = recording.witness.path[-1].switch, kill.line.replica
+    prompts = (it for it in recording.recent if it.is_change or it.line.replica == replica)
+    cause = next((it for it in prompts if it.number < kill.number), None)
+    sent = [it for it in recording.messages() if (~it.source, it.dest) == (replica, switch)]
+    sent = [it for it in sent if not type_of(it.data).startswith(("ECHO", "PACKET"))]
+    last = [it for it in sent if abs(it.time_us / 1e6 - kill.at_s) < recording.UNDER_WAY_S]
+    if cause and last:
+        reached = _kind_of(last[-1])
+        onward = dropwhile(lambda kind: kind != reached, map(_kind_of, sent))
+        if kind := next((each for each in onward if each != reached), None):
+            edges = _held_until(
+                recording, cause, replace(kind, switch=switch, replica=replica), kill
+            )
+            inputs = numbers_of((cause.failure, cause, kill))
+            yield Rewrite("unfinished-writing", inputs, edges=edges)
+
+
+def _held_until(
+    recording: FailedRun, cause: PastInput, kind: Selector, step: PastInput
+) -> tuple[Edge, Edge]:
+    """From `cause` on, these messages are held. `step` goes in once one of them has been sent."""
+    patience_s = recording.grace_s / 2
+    return (
+        Edge("after", step.number, cause.number, first=kind, seconds=patience_s),
+        Edge("before", step.number, cause.number, then=kind, seconds=patience_s),
+    )
+
+
+def _crashed_replica(recording: FailedRun) -> int | None:
+    is_crash = recording.diagnosis.invariant in ("crash", "exception")
+    named = re.search(r"replica (\d+)", recording.witness.text)
+    return int(named[1]) if is_crash and named else None
+
+
+def _kind_of(message: Message) -> Selector:
+    kind, _, subtype = full_type_of(message.data).partition(" ")
+    return Selector(direction="to-switch", type=kind, subtype=subtype or None)

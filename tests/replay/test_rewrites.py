@@ -1,0 +1,193 @@
+"""Each rule turns an accident in a recording that is written by hand into a scenario."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from tests.fabric.messages import flow_mod, message
+from winnow.diagnosis.diagnose import diagnose
+from winnow.replay.derive.planner import Planner
+from winnow.replay.rewrites.catalogue import rewrites_of
+from winnow.replay.study import study_of
+from winnow.trace import events
+from winnow.trace.events import NO_CAUSE, Fate, MessageRoute, Trace
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
+from winnow.trace.targets.processes import ProcessSpec
+from winnow.trace.targets.target import Check, StatePattern, Target
+from winnow.trace.topologies.topology_file import load_topology
+from winnow.trace.violation import Hop, Violation, Witness
+
+PROCESSES = ProcessSpec("db", ("db",)), ProcessSpec("agent", ("agent", "{openflow_port}"))
+LEADER = StatePattern("chief", "elected", "db", is_role=True)
+BESIDE_A_STORE = Target("c", (), 3, processes=PROCESSES, states=(LEADER,), check=Check(grace_s=8))
+ALONE = Target("c", ("agent",), 3, check=Check(grace_s=8))
+MOMENT_S = 0.3
+
+DOWN, UP = Line("link-down", a=1, b=3, id="news"), Line("link-up", a=1, b=3)
+RESET = Line("channel-reset", replica=1)
+KILL, START = Line("controller-crash", replica=1), Line("controller-start", replica=1, id="back")
+DEAD_LINK = "blackhole", Witness("dead-link", "link 1-3", "", path=(Hop(3, 3),))
+NO_MASTER = "one-master", Witness("no-master", "switch 3", "")
+CRASH = "crash", Witness("status 1", "TypeError", "replica 0 exited")
+
+
+class Story:
+    def __init__(self, target: Target = BESIDE_A_STORE, master: int | None = 0) -> None:
+        self._target, self._master = target, master
+        self._records: list[events.Record] = []
+        self._now_us = self._inputs = 0
+
+    def _tick(self, seconds: float = 0.002) -> int:
+        self._now_us += round(1e6 * seconds)
+        return self._now_us
+
+    def do(self, *lines: Line) -> "Story":
+        for line in lines:
+            at_us, leaders = self._tick(line.wait_s or 0.002), (("chief", 0),)
+            if line.do == "settle":
+                self._records.append(events.Settle(self._tick(1), line, at_us, self._master))
+            else:
+                made = events.Input(at_us, self._inputs, line, self._master, True, 0, leaders)
+                self._records.append(made)
+                self._inputs += 1
+        return self
+
+    def send(self, source: int, dest: int, data: bytes, via: MessageRoute | None = None) -> "Story":
+        sent = events.Message(self._tick(), source, dest, data, NO_CAUSE, Fate.DELIVERED, via)
+        self._records.append(sent)
+        return self
+
+    def call_anew(self, replica: int) -> "Story":
+        route = MessageRoute("sql", "agent", "db", len(self._records), is_reply=False)
+        return self.send(~replica, ~0, b"hello", route)
+
+    def tell_replica_0(self, sender: int, kind: str) -> "Story":
+        route = MessageRoute("peers", "db", "db", sender, is_reply=False)
+        return self.send(~sender, ~0, json.dumps({"type": kind}).encode(), route)
+
+    def log(self, replica: int, name: str, value: str = "", process: str = "") -> "Story":
+        groups = (("value", value),) if value else ()
+        change = events.StateChange(self._tick(), replica, name, groups, NO_CAUSE, process)
+        self._records.append(change)
+        return self
+
+    def ending_in(self, invariant: str, witness: Witness) -> dict[str, list[Line]]:
+        """The scenario of the first form of each rule that applies, less its plain settles."""
+        header = events.Header("0" * 32, "fuzz", 0, self._target, load_topology("leaf-spine:4"))
+        violation = Violation(invariant, (witness,), self._inputs - 1)
+        summary = events.Summary(0, self._inputs, self._now_us / 1e6, 1.0, 0.02, violation)
+        trace = Trace(header, self.do(SETTLE)._records, summary)
+        planner = Planner(trace, study_of(trace, self._target.fingerprints))
+        return {
+            each.name: [cue.line for cue in planner.plan(each.alone).cues if cue.line != SETTLE]
+            for each in reversed(rewrites_of(trace, diagnose(trace)))
+        }
+
+
+def test_news_whose_call_broke_has_its_requests_or_answers_lost_at_every_replica() -> None:
+    noise = Line("link-down", a=2, b=4)
+    forms = Story().do(SETTLE, noise, SETTLE, DOWN, RESET).call_anew(1).ending_in(*DEAD_LINK)
+    for name, sender in (("lost-requests", "agent"), ("lost-answers", "db")):
+        news, *resets = forms[name]
+        assert news == DOWN and [each.replica for each in resets] == [0, 1, 2]
+        held = Selector(channel="sql", sender_process=sender)
+        assert (resets[0].wait_s, resets[2].orderings) == (
+            MOMENT_S,
+            (Ordering(then=held, since=3),),
+        )
+    assert [line.replica for line in forms["deaf-replica"]] == [None, 1]
+    assert "reset-first" not in forms
+
+
+def test_news_that_came_while_a_caller_was_away_follows_a_reset_of_all() -> None:
+    forms = Story().do(SETTLE, RESET, DOWN).call_anew(1).ending_in(*DEAD_LINK)
+    assert [line.do for line in forms["reset-first"]] == [*["channel-reset"] * 3, "link-down"]
+
+
+def test_answers_are_held_for_as_long_as_it_took_the_recorded_caller_to_give_up() -> None:
+    cut, heal = Line("partition", replica=1), Line("heal", replica=1, wait_s=1)
+    forms = Story().do(SETTLE, DOWN, cut, heal).call_anew(1).ending_in(*DEAD_LINK)
+    assert forms["late-answers"][1].wait_s == pytest.approx(1 + MOMENT_S, abs=0.01)
+
+
+def test_no_call_is_broken_if_none_broke_near_the_news() -> None:
+    assert not Story().do(SETTLE, DOWN, RESET).ending_in(*DEAD_LINK)
+    assert not Story().do(SETTLE, RESET).call_anew(1).do(SETTLE, DOWN).ending_in(*DEAD_LINK)
+
+
+def test_a_fault_that_the_target_does_not_claim_to_survive_is_never_added() -> None:
+    spared = PROCESSES[0], replace(PROCESSES[1], spared=("channel-reset",))
+    unweighted = replace(BESIDE_A_STORE, fuzz_weights={"channel-reset": 0})
+    for target in (unweighted, replace(BESIDE_A_STORE, processes=spared)):
+        assert not Story(target).do(SETTLE, DOWN, RESET).call_anew(1).ending_in(*DEAD_LINK)
+
+
+def test_one_replicas_lost_channel_becomes_a_reboot_whose_failure_meets_the_fault() -> None:
+    down, up = (Line(do, switch=3, replica=1, id=do) for do in ("channel-down", "channel-up"))
+    forms = Story().do(SETTLE, down, up, RESET).call_anew(1).ending_in(*NO_MASTER)
+    first, *_, last = forms["lost-requests"]
+    assert first == Line("switch-down", switch=3, id="channel-down")
+    assert last == Line("switch-up", switch=3, id="channel-up", wait_s=MOMENT_S)
+
+
+def test_a_restart_is_made_of_the_controller_alone_and_before_any_timer() -> None:
+    story = Story().do(SETTLE, KILL, replace(START, wait_s=1))
+    kill, start = story.ending_in(*NO_MASTER)["quick-restart"]
+    assert (kill.process, start.process, start.wait_s, start.id) == ("agent", "agent", 0, "back")
+    assert start.orderings[0].is_of_timers
+
+
+def test_a_change_that_met_an_election_comes_inside_a_pause_of_the_leader() -> None:
+    slow = Line("channel-slow", replica=0, delay_s=1)
+    story = Story().do(SETTLE, DOWN, slow, Line("channel-restore", replica=0, wait_s=2))
+    forms = story.log(2, "chief", process="db").ending_in(*DEAD_LINK)
+    pause, news, resume = forms["long-outage"]
+    assert (pause, news) == (Line("controller-pause", replica=0), DOWN) and resume.wait_s > 2
+    assert resume.orderings[0].first == Selector(state="chief", replica=2)
+
+
+def test_the_last_question_of_a_crashed_replica_is_held_while_the_news_comes() -> None:
+    story = Story().do(SETTLE, DOWN).send(~0, 4, message(TYPE_NUMBERS["BARRIER_REQUEST"]))
+    _, hold, reboot, news, settle = story.ending_in(*CRASH)["unanswered-question"]
+    assert hold.selector == news.after == Selector(4, "to-switch", "BARRIER_REQUEST")
+    assert (reboot.do, news.id, settle.wait_s) == ("switch-up", "news", MOMENT_S)
+
+
+def test_an_operation_stays_unfinished_until_the_input_that_interrupted_it_is_done() -> None:
+    join, stop = Line("invoke", name="join", replica=2), Line("invoke", name="stop", replica=0)
+    story = Story().do(SETTLE, join, stop).tell_replica_0(2, "caught-up").tell_replica_0(1, "vote")
+    _, interruption, settle = story.ending_in(*CRASH)["unfinished-operation"]
+    awaited, held = interruption.orderings
+    assert awaited.first == held.then and "caught-up" in str(held.then)
+    assert "vote" in str(settle.orderings[0].then)
+
+
+def test_a_replica_is_killed_just_before_the_write_that_it_never_made() -> None:
+    wipe, add = flow_mod(command=3), flow_mod()
+    story = Story(ALONE).send(~1, 3, wipe).send(~1, 3, add).do(SETTLE, KILL, SETTLE, START)
+    *_, kill = story.send(~1, 3, wipe).do(KILL).ending_in(*DEAD_LINK)["unfinished-writing"]
+    awaited, held = kill.orderings
+    assert awaited.first == held.then == Selector(3, "to-switch", "FLOW_MOD", 1, subtype="add")
+
+
+def with_roots(*roots: str, master: int | None = None) -> dict[str, list[Line]]:
+    story = Story(ALONE, master)
+    for replica in range(3):
+        story.log(replica, "root", "s1")
+    story.do(SETTLE, DOWN, replace(UP, wait_s=1))
+    for replica, root in enumerate(roots):
+        story.log(replica, "root", root)
+    return story.ending_in(*DEAD_LINK)
+
+
+def test_equal_replicas_that_ended_apart_are_set_apart_by_an_outage_that_only_one_sees() -> None:
+    down, up, reset, _ = with_roots("s1", "s2", "s1")["split-view"]
+    assert down == Line("channel-down", switch=1, replica=0, id="news")
+    assert up.after == Selector(state="root", replica=0)
+    assert (reset.do, reset.switch, reset.replica) == ("channel-reset", 1, 1)
+
+
+def test_replicas_that_agree_or_have_a_master_are_not_set_apart() -> None:
+    assert not with_roots("s2", "s2", "s2") and not with_roots("s1", "s2", "s1", master=0)
