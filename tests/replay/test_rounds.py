@@ -22,7 +22,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_trace, read_trace
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.scenarios.rounds import undoing_of
+from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.scenarios.scenario import format_line
 from winnow.trace.targets.target import Target
 
@@ -227,3 +227,10 @@ def test_hosts_go_straight_back_unless_they_have_swapped_their_ports() -> None:
     )
     assert undoing_of([away, behind], RING) == [[other_back, back]]
     assert undoing_of([away, behind, across], RING) == [[away, other_back, back]]
+
+
+def test_variants_go_round_the_members_of_a_store_unless_that_is_all_that_is_tested() -> None:
+    target = toy(3)
+    assert [leaders_in(each, {"leader": 1}, target)["leader"] for each in range(3)] == [1, 2, 0]
+    alone = replace(target, openflow=replace(target.openflow, own_switches=True))
+    assert leaders_in(1, {"leader": 1}, alone) == {"leader": 1}

@@ -1,6 +1,7 @@
 """Replays a trace, or some of its inputs, on a freshly started controller."""
 
 import time
+from collections.abc import Mapping
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -26,7 +27,7 @@ from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import orders_timers
-from winnow.trace.scenarios.rounds import undoing_of
+from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.targets.target import Target
 
 
@@ -132,7 +133,10 @@ class Replayer:
         def leader() -> int | None:
             return run.testbed.network.leading_replica() if plan.habits.has_leader else None
 
-        roles = Roles(self._target.replicas, leader, lambda: run.testbed.leaders)
+        def leaders() -> Mapping[str, int]:
+            return leaders_in(roles.rotation, run.testbed.leaders, self._target)
+
+        roles = Roles(self._target.replicas, leader, leaders)
         gate = Gate(roles.number_of, self._target.check.grace_s)
         planned_s, unmade, player = time.monotonic(), attempt, None
         try:

@@ -107,6 +107,7 @@ class Roles:
         self.begin_round(0)
 
     def begin_round(self, rotation: int) -> None:
+        self.rotation = rotation
         self._controllers = _Cast(self._replicas, rotation)
         self._stores = _Cast(self._replicas, rotation)
         self._failures: dict[Hashable, Line] = {}  # in force, by recorded subject, as they went in

@@ -56,7 +56,6 @@ class Orders:
     outcomes: list[tuple[int, Fate]] = field(default_factory=list)
     # The input number of a drop or a hold, and the message that it caught.
     catches: list[tuple[int, int]] = field(default_factory=list)
-    drops: int = 0  # how many of all the run's catches were made by a drop
     timers: list[TimerOrder] = field(default_factory=list)  # all that are in force just now
     # The processes, by name, whose leader is cut off. Their winners cannot be hurried.
     unhurried: set[str] = field(default_factory=set)

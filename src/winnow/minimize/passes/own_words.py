@@ -6,6 +6,7 @@ what happened together:
 
     the slice       the last changes of the thing that is hurt, and the faults around them
     the last burst  with the outages of replicas that were in force during it
+    the last faults of replicas, without the changes of the network among them
     larger bodies   ever more of the last bursts, and of those in which replicas were upset
 
 Each holds the one before it. replay/derive/own_words.py says how they are played.
@@ -30,6 +31,7 @@ _MOST_BODIES = 8
 _BEFORE_S, _AFTER_S = 0.5, 1.5
 # A race takes up to three changes of one thing: down, up and down again.
 _LAST_CHANGES = 3
+_LAST_UPSETS = 4
 
 
 def bodies(bench: Workbench, whole: Trial) -> list[Subsequence]:
@@ -86,18 +88,27 @@ class _Stretches:
         """Yields what to add to the guess next."""
         changes = self._changes_of_the_subject()[::-1]
         last = list(self._bursts)[::-1]
-        upsets = (it for it in self._faults if KINDS[it.line.do].upsets and not it.line.selector)
+        upsets = [it for it in self._faults if KINDS[it.line.do].upsets and not it.line.selector]
         upset = list(dict.fromkeys(each.burst for each in upsets))[::-1]
-        the_slice, last_burst = self._around(changes[:_LAST_CHANGES]), self._whole(last[:1])
+        racing = [
+            each
+            for each in changes[:_LAST_CHANGES]
+            if each.burst == changes[0].burst
+            or each.number == changes[0].failure
+            or changes[0].at_s - each.at_s < _AFTER_S
+        ]
+        the_slice, last_burst = self._around(racing), self._whole(last[:1])
         has_a_fault = any(each.number in the_slice for each in self._faults)
         if has_a_fault and (changes[0].number in last_burst or len(last_burst) > FEW_INPUTS):
             yield the_slice
         yield last_burst
-        yield the_slice | self._whole([*(each.burst for each in changes[:1]), *upset[:1]])
+        # A fault may harm a backup, and that shows only once later faults have made it the master.
+        yield self._around(changes[:_LAST_CHANGES]) | {it.number for it in upsets[-_LAST_UPSETS:]}
         for count in (2, 4, 8):
             in_force = {each.number for each in self._in_force}
             history = self._around(changes[: _LAST_CHANGES * count])
-            yield in_force | history | self._whole([*last[:count], *upset[:count]])
+            bursts = [*last[:count], *upset[:count], *(each.burst for each in changes[:1])]
+            yield in_force | history | self._whole(bursts)
 
     def paired(self, numbers: set[int]) -> set[int]:
         failures = {failure for each in numbers for failure in self._failures_of.get(each, ())}

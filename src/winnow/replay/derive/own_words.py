@@ -9,9 +9,10 @@ author *meant* is only this:
 If the `host-send` is left out, its half second goes on to the next line. The `link-down` then has
 two edges: a "wait" of 0.51 s, and an "aim" at the PORT_DESC.
 
-There are two styles. "written" also keeps the time between bursts, and before the violation.
-"tight" does not, and has a plain wait in place of a settle that was brief in the recording. With
-fewer faults in force such a settle may take long, and would close the window of a race.
+There are two styles. "written" also keeps the time between bursts, that of each restart, and that
+before the violation. "tight" does not, and has a plain wait in place of a settle that was brief in
+the recording. With fewer faults in force such a settle may take long, and would close the window of
+a race. A tight `drop` also loses just the kind of message that it did, at the same replica.
 """
 
 from collections.abc import Container, Iterator, Mapping, Sequence

@@ -24,7 +24,7 @@ from winnow.replay.plan import ReplayPlan
 from winnow.replay.roles import with_roles
 from winnow.replay.study import Study
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import ALL_PROCESSES, Line
 from winnow.trace.topologies.topology import Topology
 
 BurstRule = Callable[[list[Window], Habits], Iterable[Edge]]
@@ -91,7 +91,7 @@ class Planner:
         edges = [*self._orderings(subsequence, bursts, kept), *subsequence.added]
         edges += _gap_edges(subsequence, kept)
         edges = [edge for edge in edges if _can_happen(edge, switches)]
-        cues = cues_of(bursts, set(kept), rewrites, switches, subsequence.style != "recorded")
+        cues = cues_of(bursts, set(kept), rewrites, switches, subsequence.style == "written")
         if subsequence.style == "tight":
             waits = own_words.in_place_of_settles(bursts, set(kept), study.habits)
             cues = without_settles_before({edge.line for edge in waits}, cues)
@@ -144,6 +144,8 @@ class Planner:
         if is_tight:
             return [*edges, *own_words.in_place_of_settles(bursts, is_kept, habits)]
         edges += own_words.between_bursts(bursts, is_kept, habits)
+        # How long a restart takes depends on the machine, and decides a race with a lease.
+        edges += [it for it in self._study.elections if it.then and it.then.timers == ALL_PROCESSES]
         return [*edges, *timers.ending(self._study.onset, kept, habits)]
 
     def _derive(self, bursts: list[Burst], kept: list[int]) -> Iterator[Edge]:

@@ -148,7 +148,6 @@ class Gate:
         if trap:
             self.orders.catches.append((trap.number, position))
             if trap.is_drop:
-                self.orders.drops += 1
                 return Fate.LOST
         reasons: list[Hashable] = [*self._barriers.stopping(message, group)]
         if trap:
@@ -360,7 +359,6 @@ class Gate:
                 frozen.remove(message)
                 self.orders.catches.append((trap.number, message.position))
                 if trap.is_drop:
-                    self.orders.drops += 1
                     self._queues.doom(message)
                 else:
                     self._queues.add_reason(message, trap)

@@ -12,6 +12,7 @@ from winnow.testbed.gate.player import Cue
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.kinds import RECOVERY_OF, subject_of
 from winnow.trace.scenarios.lines import Line, ReplicaName, role_names
+from winnow.trace.scenarios.rounds import leaders_in, rotated
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, replica_of
 
 _HOLDER, _OTHER = 0, 2  # among `role_names`
@@ -61,12 +62,11 @@ class ScenarioNames:
 
     def number_of(self, name: ReplicaName) -> int:
         if isinstance(name, int):
-            replicas = len(self.testbed.replicas)
-            return (name + self._rotation) % replicas if name < replicas else name
+            return rotated(name, self._rotation, len(self.testbed.replicas))
         if name in self._aliases:
             return self._aliases[name]
         role, place = self._role_of(name) or (None, _HOLDER)
-        master = self.testbed.leaders.get(role, 0) if role else self._master()
+        master = self._holder_of(role) if role else self._master()
         others = [replica for replica in self.testbed.replicas if replica.number != master]
         if place == _HOLDER or not others:
             return master
@@ -74,6 +74,9 @@ class ScenarioNames:
             unnamed = [each for each in others if each.number not in self._aliases.values()]
             return (unnamed or others)[-1].number
         return max(others, key=lambda replica: (replica.is_running, replica.is_alive)).number
+
+    def _holder_of(self, role: str) -> int:
+        return leaders_in(self._rotation, self.testbed.leaders, self.testbed.target).get(role, 0)
 
     def _role_of(self, name: ReplicaName | None) -> tuple[str | None, int] | None:
         """Splits a name such as "master" or "backup of leader" into the role that it refers to, and

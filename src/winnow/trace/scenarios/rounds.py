@@ -12,7 +12,7 @@ A race may go better at another replica, or with other waits. So a round can be 
 every third also takes the next factor for the waits.
 """
 
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from winnow.trace.events import Input, Record
 from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of, undo_of
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
 _FACTORS_FOR_WAITS = (1.0, 0.5, 2.0, 1.0, 0.7, 1.4)
@@ -41,6 +42,22 @@ def can_repeat(lines: Iterable[Line]) -> bool:
     inputs that a target declares may be, since the fuzzer runs them again and again too.
     """
     return all(line.do != "run" for line in lines)
+
+
+def rotated(replica: int, variant: int, replicas: int) -> int:
+    """A machine that is no replica, such as a hypervisor, is the same in every variant."""
+    return (replica + variant) % replicas if replica < replicas else replica
+
+
+def leaders_in(variant: int, leaders: Mapping[str, int], target: Target) -> Mapping[str, int]:
+    """Says which replica counts as the holder of each of the target's own roles, in a variant.
+
+    A fault of a store may matter because of the controller that was calling that member, whoever
+    leads the store. So variants go round the members, unless the store is all that is tested.
+    """
+    if target.openflow.own_switches:
+        return leaders
+    return {role: rotated(holder, variant, target.replicas) for role, holder in leaders.items()}
 
 
 def factor_for_waits(variant: int) -> float:
