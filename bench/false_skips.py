@@ -33,6 +33,11 @@ while True: there.put(1); back.get(timeout=1000)""",
     "signals": """signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 child = os.fork(); child and os.kill(child, signal.SIGUSR1)
 while True: os.kill(signal.sigwaitinfo([signal.SIGUSR1]).si_pid, signal.SIGUSR1)""",
+    "parked workers": """one, other = socket.socketpair()
+end, jobs = one if os.fork() else other, queue.Queue()
+threading.Thread(target=lambda: [end.send(each) for each in iter(jobs.get, 0)]).start()
+end is one and jobs.put(b"x")
+while True: jobs.put(end.recv(1))""",
     "disk": """file = tempfile.TemporaryFile(buffering=0)
 while True: os.pwrite(file.fileno(), b"x", 0); os.fsync(file.fileno())""",
 }

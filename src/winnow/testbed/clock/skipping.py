@@ -32,7 +32,7 @@ REAL_TIME_VARIABLE = "WINNOW_REAL_TIME"
 TIMEKEEPER = Path(__file__).with_name("timekeeper")
 
 # The layouts of `struct request` and `struct answer` in native/main.c.
-_REQUEST = struct.Struct("=iiiiqq")
+_REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _ANSWER = struct.Struct("=qqqqq200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
@@ -52,6 +52,8 @@ class SkippingClock:
         self.obstacle = ""  # why time is not skipped, though it was asked for
         self.waited_s = 0.0  # by the timekeeper, for a core; known once it is closed
         self.closed_listeners = 0  # this grows before any time is skipped after a port has closed
+        # Set this after sending a process a signal, which can wake a thread that nothing else can.
+        self.has_signalled = False
         self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
         self._listing: int | None = None  # a file in which the timekeeper lists the opened files
         self._listed = b""
@@ -207,7 +209,8 @@ class SkippingClock:
 
     def _ask(self, *request: int) -> bool:
         with suppress(OSError):
-            self._socket.send(_REQUEST.pack(*request))
+            self._socket.send(_REQUEST.pack(*request, self.has_signalled))
+        self.has_signalled = False
         return self._read_answer()
 
     def _read_answer(self) -> bool:

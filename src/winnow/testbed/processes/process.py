@@ -56,6 +56,7 @@ class Process:
         if entrance.words:  # the folder may exist only there
             env[reaper.ENTRANCE_VARIABLE], folder = f"{entrance.words}:{folder}", Path("/")
         self._poller = poller
+        self._clock = clock
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()
         # The terminal is read first, so that what a crash prints to stderr stays last in the log.
@@ -78,7 +79,7 @@ class Process:
         self._lifeline.settimeout(_REAPER_PATIENCE_S)
         if tracing:
             clock.adopt(self._reaper.pid, self._lifeline, owner)
-        self._probe = IdleProbe(self._reaper.pid)
+        self.probe = IdleProbe(self._reaper.pid)
         self._report = b""
         self._is_watched = True
         self.tail: deque[str] = deque(maxlen=TAIL_LINES)
@@ -107,7 +108,7 @@ class Process:
 
     @property
     def seen_cpu_ns(self) -> int:
-        return self._probe.cpu_at_last_look_ns
+        return self.probe.cpu_at_last_look_ns
 
     def pids(self) -> list[int]:
         return reaper.descendants(self._reaper.pid) if self._is_watched else []
@@ -117,12 +118,13 @@ class Process:
         return self._is_watched and count_awake([self._reaper.pid, *self.pids()]) > 0
 
     def is_idle(self, heard: int) -> bool:
-        return not self._is_watched or self._probe.is_idle(heard)
+        return not self._is_watched or self.probe.is_idle(heard)
 
     def send_signal(self, number: signal.Signals) -> None:
         if not self._report and self._is_watched:
             self._serve_lifeline()  # waits until the reaper has made the process
         reaper.send_signal(pids := self.pids(), number)
+        self._clock.has_signalled = True
         # A traced process stops only once the timekeeper has passed the signal on. Until then its
         # other threads run, and would read the very input that was to come after the pause.
         deadline_s = time.monotonic() + _LONGEST_STOPPING_S
@@ -136,6 +138,7 @@ class Process:
         """
         if self._is_watched:
             reaper.send_signal(self.pids(), signal.SIGKILL)
+            self._clock.has_signalled = True
             self._let_go()
 
     def wait(self) -> None:
@@ -169,7 +172,7 @@ class Process:
         self._is_watched = False
         self._poller.forget(self._lifeline.fileno())
         self._lifeline.close()
-        self._probe.close()
+        self.probe.close()
         for output in self._outputs:
             output.close(self._poller)
 

@@ -46,6 +46,7 @@ bool is_winnows_port[1 << 16];    /* Winnow answers there for one of them */
 bool has_private_networks;        /* then no IP connection can lead outside */
 /* Winnow refuses calls to a closed port, and must learn of one before any more time passes. */
 int64_t closed_listeners;
+int64_t opened_listeners; /* a new one ends Winnow's wait, so that the switches call it at once */
 
 static ino_t inode_of(int copy)
 {
@@ -104,9 +105,12 @@ static bool leads_to(int folder, const char *link, ino_t inode)
 /* This is asked before every skip, and costs much less than to borrow the socket. */
 static bool is_still_listening(const struct made_socket *made)
 {
+    struct group *owner = find_group(made->process);
+    if (made->kind != LISTENER || !owner || owner->has_known_listeners)
+        return made->kind == LISTENER && owner;
     char link[48];
     snprintf(link, sizeof link, "/proc/%d/fd/%d", made->process, made->descriptor);
-    return made->kind == LISTENER && leads_to(AT_FDCWD, link, made->inode);
+    return leads_to(AT_FDCWD, link, made->inode);
 }
 
 /* The number by which a process knows the socket, or -1. */
@@ -271,5 +275,7 @@ bool does_a_socket_need_real_time(void)
             sockets[kept++] = *made;
     }
     socket_count = kept;
+    for (struct group *group = groups; group; group = group->next)
+        group->has_known_listeners = true;
     return is_needed;
 }

@@ -59,24 +59,15 @@ bool trap_counter(void)
  * need theirs, and would crash some time later. */
 static void require_its_handler(struct thread *thread)
 {
-    struct thread *first_thread = find_thread(thread->process);
-    if (!first_thread || !first_thread->catches_faults || is_catching_faults(thread->id))
+    if (!thread->group->catches_faults || is_catching_faults(thread->id))
         return;
-    first_thread->catches_faults = false;
+    thread->group->catches_faults = false;
     spoil_run(thread->process, "reads the processor's counter while it blocks SIGSEGV");
 }
 
 bool is_catching_faults(pid_t id)
 {
     return proc_number(id, "status", "SigCgt: %lx") >> (SIGSEGV - 1) & 1;
-}
-
-/* The thread has stopped at the end of a call that has changed what is done about SIGSEGV. */
-void note_fault_handler(struct thread *thread)
-{
-    struct thread *first_thread = find_thread(thread->process);
-    if (first_thread)
-        first_thread->catches_faults = is_catching_faults(thread->id);
 }
 
 static void count_reading(struct thread *thread)

@@ -4,6 +4,7 @@
  */
 #include "timekeeper.h"
 
+#include <fcntl.h>
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/futex.h>
@@ -12,6 +13,7 @@
 #include <netinet/tcp.h>
 #include <signal.h>
 #include <stddef.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -76,12 +78,33 @@ static void stop_for_other_times(void)
     for (size_t at = 0; at < timed_option_count; at++)
         stop_if(SYS_setsockopt, equals(1, timed_options[at].level), equals(2, timed_options[at].name));
     stop_if(SYS_getsockopt, equals(1, IPPROTO_TCP), equals(2, TCP_INFO));
-    /* SIOCGSTAMP or SIOCGSTAMPNS, old or new. The high half of a request holds only a size. */
-    stop_if(SYS_ioctl, (struct test){LOW_HALF(1), 0xfffe, IS, 0x8906}, any);
+    stop_if(SYS_ioctl, (struct test){LOW_HALF(1), PACKET_TIME_MASK, IS, PACKET_TIME_REQUEST}, any);
     stop_if(SYS_sendto, (struct test){LOW_HALF(3), MSG_MORE, IS_NOT, 0}, any);
     stop_if(SYS_sendmsg, (struct test){LOW_HALF(2), MSG_MORE, IS_NOT, 0}, any);
     stop_if(SYS_sendmmsg, (struct test){LOW_HALF(3), MSG_MORE, IS_NOT, 0}, any);
     stop_if(SYS_bind, any, any);
+}
+
+/* The calls after which another process may wake a thread that seems to be parked (see sleep.c).
+ * They send a signal, have the kernel send some later, or use a futex that is not private. */
+static void stop_for_wakings(void)
+{
+    static const long sending[] = {
+        SYS_kill,      SYS_tkill,           SYS_tgkill,            SYS_pidfd_send_signal,
+        SYS_mq_notify, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo,
+    };
+    static const int commands[] = {F_SETOWN, F_SETOWN_EX, F_SETLEASE, F_NOTIFY};
+    static const int requests[] = {FIOSETOWN, SIOCSPGRP, TIOCSPTLCK}; /* the last makes a terminal */
+    for (size_t at = 0; at < COUNT_OF(sending); at++)
+        stop_if(sending[at], any, any);
+    for (size_t at = 0; at < COUNT_OF(commands); at++)
+        stop_if(SYS_fcntl, equals(1, commands[at]), any);
+    for (size_t at = 0; at < COUNT_OF(requests); at++)
+        stop_if(SYS_ioctl, equals(1, requests[at]), any);
+    struct test is_shared = {LOW_HALF(1), FUTEX_PRIVATE_FLAG, IS, 0};
+    stop_if(SYS_futex, is_shared, (struct test){LOW_HALF(1), ALL_BITS, IS_NOT, FUTEX_WAKE});
+    stop_if(SYS_FUTEX_WAIT, any, any);
+    stop_if(SYS_FUTEX_WAITV, any, any);
 }
 
 static void write_program(void)
@@ -92,6 +115,7 @@ static void write_program(void)
         SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
         SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
         SYS_sysinfo,         SYS_seccomp,      SYS_adjtimex,       SYS_clock_adjtime,
+        SYS_listen,
     };
     /* The calls of a 32-bit program have other numbers. */
     uint32_t architecture = offsetof(struct seccomp_data, arch);
@@ -115,6 +139,7 @@ static void write_program(void)
     }
     for (size_t at = 0; at < COUNT_OF(always); at++)
         stop_if(always[at], any, any);
+    stop_for_wakings();
     if (may_skip)
         stop_for_other_times();
     for (size_t at = 0; notes_files && at < opening_call_count; at++)

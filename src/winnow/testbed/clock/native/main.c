@@ -33,6 +33,7 @@ struct request {
     int process, pace, percent; /* for the first two kinds; the others let time pass */
     int64_t longest_ns;         /* on the controller's clock */
     int64_t longest_real_ns;
+    int64_t has_signalled; /* Winnow has sent some process a signal since its last request */
 };
 struct answer {
     int64_t lead_ns;
@@ -83,15 +84,20 @@ static void count_the_cost(int64_t look_ns)
 }
 
 /* A thread that has just written to Winnow looks asleep. So does one that SIGCONT has woken. */
-static bool is_still(bool is_to_skip)
+static bool has_news(void)
 {
     struct pollfd watched[] = {{stops, POLLIN}, {winnows, POLLIN}};
+    return poll(watched, COUNT_OF(watched), 0);
+}
+
+static bool is_still(bool is_to_skip)
+{
     int64_t began_ns = real_ns(CLOCK_THREAD_CPUTIME_ID);
-    if (has_more_stops || !are_all_asleep())
+    if (has_more_stops || !are_all_asleep(has_news))
         return false; /* this is not counted, or a long start-up would seem to lose time */
     if (is_to_skip)
         count_the_cost(real_ns(CLOCK_THREAD_CPUTIME_ID) - began_ns);
-    return !poll(watched, COUNT_OF(watched), 0);
+    return true;
 }
 
 /* All is still. Moves the clock to the next deadline, or to `until_ns`. True if somebody woke. */
@@ -202,6 +208,7 @@ static int serve(void)
             continue;
         if (read(STDIN_FILENO, &request, sizeof request) != sizeof request)
             break;
+        may_have_signalled |= request.has_signalled;
         if (request.kind == SET_SPEED)
             set_speed(request.pace % PACE_COUNT, request.percent);
         else if (request.kind == ADOPT)

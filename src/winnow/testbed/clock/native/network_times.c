@@ -61,6 +61,8 @@ bool begin_network_call(struct thread *thread, registers *call)
         note_option(thread, call);
         return true;
     case SYS_ioctl:
+        if ((*argument(call, 1) & PACKET_TIME_MASK) != PACKET_TIME_REQUEST)
+            return false;
         go_by_the_machine(thread, of_packets);
         return true;
     case SYS_getsockopt:

@@ -1,7 +1,8 @@
-/* Follows every thread of the run, deals with its ptrace stops, and says whether all are asleep. */
+/* Follows every thread of the run, and deals with its ptrace stops. */
 #include "timekeeper.h"
 
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
@@ -11,7 +12,7 @@
 
 struct thread *threads;
 int thread_count;
-int64_t asleep_at_cpu_ns;
+struct group *groups;
 
 struct thread *find_thread(pid_t id)
 {
@@ -29,11 +30,47 @@ bool was_ever_ours(pid_t id)
     return id > 0 && id < MOST_IDS && has_been_ours[id];
 }
 
+struct group *find_group(pid_t process)
+{
+    struct group *group = groups;
+    while (group && group->id != process)
+        group = group->next;
+    return group;
+}
+
+static struct group *join_group(pid_t process)
+{
+    struct group *group = find_group(process);
+    if (!group) {
+        group = malloc(sizeof *group);
+        *group = (struct group){process, groups, .catches_faults = is_catching_faults(process)};
+        groups = group;
+    }
+    group->thread_count++;
+    return group;
+}
+
+static void leave_group(struct group *group)
+{
+    if (--group->thread_count)
+        return;
+    struct group **link = &groups;
+    while (*link != group)
+        link = &(*link)->next;
+    *link = group->next;
+    free(group);
+}
+
+static int open_threads_file(pid_t id, const char *name)
+{
+    char path[64];
+    snprintf(path, sizeof path, "/proc/%d/task/%d/%s", id, id, name);
+    return open(path, O_RDONLY);
+}
+
 /* It may move the others in memory. */
 static struct thread *add(pid_t id)
 {
-    char path[64];
-    snprintf(path, sizeof path, "/proc/%d/task/%d/stat", id, id);
     has_been_ours[id % MOST_IDS] = true;
     threads = realloc(threads, (thread_count + 1) * sizeof *threads);
     struct thread *thread = &threads[thread_count++];
@@ -43,8 +80,10 @@ static struct thread *add(pid_t id)
         find_thread(thread->process == id ? proc_number(id, "status", "PPid: %ld") : thread->process);
     thread->lead_at_start_ns = *lead_ns;
     thread->pace = parent ? parent->pace : 0;
-    thread->catches_faults = id == thread->process && is_catching_faults(id);
-    thread->stat_file = open(path, O_RDONLY);
+    thread->group = join_group(thread->process);
+    note_awake(thread);
+    thread->stat_file = open_threads_file(id, "stat");
+    thread->bed_file = open_threads_file(id, "wchan");
     if (thread->stat_file < 0)
         stop_skipping(thread->process, "cannot be looked at in /proc");
     return thread;
@@ -54,7 +93,11 @@ static void forget(pid_t id)
 {
     struct thread *thread = find_thread(id);
     if (thread) {
+        note_awake(thread);
+        may_have_signalled = true; /* its parent, and perhaps its children */
+        leave_group(thread->group);
         close(thread->stat_file);
+        close(thread->bed_file);
         *thread = threads[--thread_count];
     }
 }
@@ -81,25 +124,53 @@ static void begin_call(struct thread *thread)
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &call))
         return;
     note_opened_file(thread, &call);
+    if (thread->bed.is_private && may_wait_on_a_shared_futex(&call))
+        thread->bed = (struct bed){0}; /* the kernel's function is the same for both kinds */
     if (begin_wait(thread, &call) || begin_file_call(thread, &call) || begin_open(thread, &call) ||
         begin_network_call(thread, &call))
         return;
-    if (call.orig_rax == SYS_seccomp || call.orig_rax == SYS_prctl) {
+    switch (call.orig_rax) {
+    case SYS_seccomp:
+    case SYS_prctl:
         has_own_filter = true;
-    } else if (call.orig_rax == SYS_wait4 || call.orig_rax == SYS_waitid) {
+        break;
+    case SYS_wait4:
+    case SYS_waitid:
         thread->waits_for_children = true;
-    } else if (call.orig_rax == SYS_socket || call.orig_rax == SYS_times ||
-               call.orig_rax == SYS_sysinfo || call.orig_rax == SYS_adjtimex ||
-               call.orig_rax == SYS_clock_adjtime || call.orig_rax == SYS_bind ||
-               call.orig_rax == SYS_rt_sigaction) {
+        break;
+    case SYS_kill:
+    case SYS_tkill:
+    case SYS_tgkill:
+    case SYS_rt_sigqueueinfo:
+    case SYS_rt_tgsigqueueinfo:
+    case SYS_pidfd_send_signal:
+        may_have_signalled = true;
+        break;
+    case SYS_fcntl: /* with these it asks the kernel for a signal whenever data comes */
+    case SYS_ioctl:
+    case SYS_mq_notify:
+        may_wake_unseen = true;
+        break;
+    case SYS_socket:
+    case SYS_bind:
+    case SYS_listen:
+    case SYS_times:
+    case SYS_sysinfo:
+    case SYS_adjtimex:
+    case SYS_clock_adjtime:
+    case SYS_rt_sigaction:
         thread->has_result_to_see = true;
-    } else if (call.orig_rax == SYS_io_uring_setup || call.orig_rax == SYS_io_setup) {
+        break;
+    case SYS_io_uring_setup:
+    case SYS_io_setup:
         stop_skipping(thread->process, "uses io_uring or Linux AIO, whose waits cannot be seen");
-    } else if (answer_clock_call(thread, &call, &result) ||
-               answer_timer_call(thread, &call, &result)) {
-        call.orig_rax = -1; /* the kernel then passes the call over, and returns rax */
-        call.rax = result;
-        ptrace(PTRACE_SETREGS, thread->id, 0, &call);
+        break;
+    default:
+        if (answer_clock_call(thread, &call, &result) || answer_timer_call(thread, &call, &result)) {
+            call.orig_rax = -1; /* the kernel then passes the call over, and returns rax */
+            call.rax = result;
+            ptrace(PTRACE_SETREGS, thread->id, 0, &call);
+        }
     }
 }
 
@@ -114,7 +185,9 @@ static void see_result(struct thread *thread)
     if (call.orig_rax == SYS_bind || (long)call.rax < 0)
         return;
     if (call.orig_rax == SYS_rt_sigaction)
-        note_fault_handler(thread);
+        thread->group->catches_faults = is_catching_faults(thread->id);
+    else if (call.orig_rax == SYS_listen)
+        opened_listeners++;
     else if (call.orig_rax == SYS_socket)
         note_socket(thread->process, thread->pace, call.rax);
     else if (call.orig_rax == SYS_adjtimex || call.orig_rax == SYS_clock_adjtime)
@@ -148,6 +221,7 @@ static void serve_stop(pid_t id, int signal, int event)
         renewed->pace = before.pace;
         renewed->lead_at_start_ns = before.lead_at_start_ns;
         renewed->hand_over_step = 1;
+        renewed->group->catches_faults = false;
     } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
         /* The new thread may be slow to make its first stop, and must count as busy until then.
          * It may also have come and gone already, and is then no longer ours to wait for. */
@@ -155,13 +229,20 @@ static void serve_stop(pid_t id, int signal, int event)
         ptrace(PTRACE_GETEVENTMSG, id, 0, &other);
         if (!find_thread(other) && !waitid(P_PID, other, &(siginfo_t){0}, flags))
             add(other);
+        /* Two processes that share their memory share their private futexes too. */
+        struct thread *maker = find_thread(id), *made = find_thread(other);
+        if (event != PTRACE_EVENT_VFORK && maker && made && maker->process != made->process)
+            may_wake_unseen |= !syscall(SYS_kcmp, id, other, KCMP_VM, 0, 0);
     }
     struct thread *thread = find_thread(id) ?: add(id);
     bool is_at_a_call = signal == (SIGTRAP | 0x80);
+    note_awake(thread);
+    may_have_signalled |= thread->is_paused; /* its parent is told that it goes on */
     if (thread->is_socket_timing_out)
         finish_socket_wait(thread);
     thread->is_paused = event == PTRACE_EVENT_STOP && signal != SIGTRAP;
     if (thread->is_paused) {
+        may_have_signalled = true;
         ptrace(PTRACE_LISTEN, id, 0, 0); /* it stays so until SIGCONT */
         return;
     }
@@ -195,65 +276,4 @@ bool serve_stops(void)
         }
     }
     return true;
-}
-
-/* A process's first thread may end before the others, and is a zombie for as long as they run. */
-static bool is_outlived(const struct thread *first)
-{
-    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
-        if (thread->process == first->id && thread != first)
-            return true;
-    return false;
-}
-
-/* The kernel says that a thread sleeps for all the while that it is clearing a dead child away.
- * This file, which costs more to read, says "running" unless the thread is really off its core. */
-static bool is_reaping(const struct thread *thread)
-{
-    return thread->waits_for_children && proc_number(thread->id, "syscall", "%ld") < 0;
-}
-
-/* One that waits for a core or a disk is at work too. So is one that has stopped or ended, and
- * waits for us: on a busy machine, the signal that tells us so can be milliseconds late. */
-static bool is_at_work(const struct thread *thread)
-{
-    char stat[64] = ""; /* as in "123 (name) S 1 ...", where the name may hold brackets too */
-    (void)!pread(thread->stat_file, stat, sizeof stat - 1, 0);
-    const char *name_end = strrchr(stat, ')');
-    char state = name_end ? name_end[2] : 'R';
-    bool is_paused = thread->is_paused && (state == 't' || state == 'T');
-    if (state == 'S')
-        return is_reaping(thread);
-    return !(is_paused || (state == 'Z' && is_outlived(thread)));
-}
-
-static int64_t all_cpu_time_ns(void)
-{
-    int64_t total_ns = 0;
-    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
-        if (thread->id == thread->process)
-            total_ns += cpu_time_ns(thread->id);
-    return total_ns;
-}
-
-/* The stops do not tell this: a wait with no timeout makes none, and a thread that has been woken
- * makes its next only once it has had a core. So the scheduler is asked about each thread.
- *
- * One that was looked at early could be woken by one that is looked at late, and has gone to sleep
- * by then. That takes CPU time, so the processes' CPU clocks must have stood still meanwhile.
- */
-bool are_all_asleep(void)
-{
-    static int last_at_work; /* most often, it still is */
-    if (last_at_work < thread_count && is_at_work(&threads[last_at_work]))
-        return false;
-    int64_t before_ns = all_cpu_time_ns();
-    for (int at = 0; at < thread_count; at++) {
-        if (is_at_work(&threads[at])) {
-            last_at_work = at;
-            return false;
-        }
-    }
-    asleep_at_cpu_ns = all_cpu_time_ns();
-    return asleep_at_cpu_ns == before_ns;
 }

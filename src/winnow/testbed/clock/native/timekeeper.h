@@ -42,6 +42,10 @@
 #define BORROWED_STACK_BYTES 128
 #define COUNT_OF(array) (sizeof(array) / sizeof *(array))
 
+/* Newer than the headers of some systems. */
+#define SYS_FUTEX_WAITV 449
+#define SYS_FUTEX_WAIT 455
+
 typedef struct user_regs_struct registers;
 
 /* A system call that waits with a timeout. waits.c has the table of them. */
@@ -70,11 +74,26 @@ struct socket_option {
     int level, name;
 };
 
+/* What the threads of one process share. */
+struct group {
+    pid_t id;
+    struct group *next;
+    int thread_count;
+    bool catches_faults;              /* it has a handler for SIGSEGV. See counter.c */
+    int64_t cpu_ns, asleep_at_cpu_ns; /* at the latest look; at the latest that found all asleep */
+    bool has_known_listeners;         /* it has not run since they were last found to be open */
+};
+
 struct thread {
     pid_t id, process;
-    int stat_file; /* its stat in /proc, kept open because opening costs more than reading */
+    struct group *group;
+    bool is_parked; /* see sleep.c, which also explains the bed */
+    struct bed {
+        char name[32];
+        bool is_private, is_certain;
+    } bed;
+    int stat_file, bed_file; /* its `stat` and `wchan` in /proc. To open costs more than to read */
     bool is_paused, waits_for_children;
-    bool catches_faults; /* its process handles SIGSEGV. Only a process's first thread has this */
     int64_t counter_readings;
     int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
     int64_t lead_at_start_ns; /* how much time had been skipped before it began */
@@ -143,18 +162,24 @@ char *stat_field(const char *stat, int number);
 /* counter.c */
 bool trap_counter(void);
 bool is_catching_faults(pid_t id);
-void note_fault_handler(struct thread *thread);
 bool answer_counter(struct thread *thread);
 
 /* threads.c */
 extern struct thread *threads;
 extern int thread_count;
-extern int64_t asleep_at_cpu_ns;
+extern struct group *groups;
+struct group *find_group(pid_t process);
 struct thread *find_thread(pid_t id);
 bool was_ever_ours(pid_t id);
 bool adopt(pid_t process, int pace);
 bool serve_stops(void);
-bool are_all_asleep(void);
+
+/* sleep.c */
+extern int64_t asleep_at_cpu_ns;
+extern bool may_have_signalled; /* some process may have got a signal since all were last asleep */
+extern bool may_wake_unseen;    /* some process can be woken in a way that is not followed */
+void note_awake(struct thread *thread);
+bool are_all_asleep(bool (*has_news)(void));
 
 /* filter.c */
 bool install_filter(void);
@@ -168,6 +193,7 @@ void continue_hand_over(struct thread *thread);
 extern const struct waiting_call waiting_calls[];
 extern const size_t waiting_call_count;
 extern bool has_own_filter; /* some process of the run has installed a seccomp filter */
+bool may_wait_on_a_shared_futex(registers *call);
 bool begin_wait(struct thread *thread, registers *call);
 void finish_wait(struct thread *thread);
 void hide_ignored_signal(struct thread *thread, int signal);
@@ -203,12 +229,14 @@ bool finish_open(struct thread *thread, registers *call);
 /* connections.c */
 extern bool is_winnows_port[1 << 16];
 extern bool has_private_networks;
-extern int64_t closed_listeners;
+extern int64_t closed_listeners, opened_listeners;
 void note_socket(pid_t process, int pace, int descriptor);
 void note_timed_socket(pid_t process, int descriptor);
 bool does_a_socket_need_real_time(void);
 
-/* network_times.c */
+/* network_times.c. The request is SIOCGSTAMP or SIOCGSTAMPNS, old or new: their sizes differ. */
+#define PACKET_TIME_MASK 0xfffe
+#define PACKET_TIME_REQUEST 0x8906
 extern const struct socket_option timed_options[];
 extern const size_t timed_option_count;
 bool begin_network_call(struct thread *thread, registers *call);

@@ -212,7 +212,7 @@ static void send_signal(struct timer *timer)
 {
     if (timer->kind == POSIX && (!timer->signal || is_pending(timer)))
         return;
-    timer->may_be_pending = true;
+    timer->may_be_pending = may_have_signalled = true;
     /* The C library's thread for timers heeds only signals with this code. */
     siginfo_t details = {.si_signo = timer->signal, .si_code = SI_TIMER};
     details.si_timerid = timer->id;

@@ -12,8 +12,6 @@
 
 /* Newer than the headers of some systems. */
 #define SYS_EPOLL_PWAIT2 441
-#define SYS_FUTEX_WAITV 449
-#define SYS_FUTEX_WAIT 455
 #define FUTEX_LOCK_PI_2 13
 
 /* Results that only a tracer sees. With each, the kernel makes the call again after a signal. */
@@ -57,6 +55,13 @@ static const struct waiting_call *look_up(registers *call)
             return each;
     }
     return NULL;
+}
+
+bool may_wait_on_a_shared_futex(registers *call)
+{
+    if (call->orig_rax == SYS_futex)
+        return !(*argument(call, 1) & FUTEX_PRIVATE_FLAG);
+    return call->orig_rax == SYS_FUTEX_WAIT || call->orig_rax == SYS_FUTEX_WAITV;
 }
 
 /* Whether the timeout is a time to wait until, and not a length. Also says on which clock. */
@@ -253,6 +258,7 @@ int64_t end_due_waits(void)
             continue;
         if (thread->deadline_ns <= now) {
             thread->wait = TIMING_OUT;
+            note_awake(thread);
             ptrace(PTRACE_INTERRUPT, thread->id, 0, 0);
         } else {
             next_ns = earlier(next_ns, thread->deadline_ns);
