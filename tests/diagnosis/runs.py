@@ -24,14 +24,15 @@ _ROLE_REPLY = 25
 
 
 class Run:
-    def __init__(self) -> None:
+    def __init__(self, master: int | None = 0) -> None:
+        self._master = master
         self.records: list[events.Record] = []
         self._now_us = self._inputs = 0
         self._last_failure: int | None = None
         for switch, port in ((1, 2), (2, 2), (3, OVER_THE_LINK), (4, 3)):
             self.records += [events.Connection(0, switch, replica, True) for replica in (0, 1)]
             self.role(switch, replica=0).write(port, switch)
-        self.settle()
+        self.log("root", "s1").log("root", "s1", replica=1).settle()
 
     def wait(self, seconds: float) -> "Run":
         self._now_us += round(1e6 * seconds)
@@ -39,7 +40,9 @@ class Run:
 
     def do(self, *lines: Line) -> "Run":
         for line in lines:
-            self.records.append(Input(self.wait(0.002)._now_us, self._inputs, line, 0, True))
+            self.records.append(
+                Input(self.wait(0.002)._now_us, self._inputs, line, self._master, True)
+            )
             self._last_failure = self._inputs if line == DOWN else self._last_failure
             self._inputs += 1
         return self
@@ -78,22 +81,26 @@ class Run:
         self.records.append(events.StateChange(self._now_us, 0, "link", groups, NO_CAUSE))
         return self
 
-    def log(self, upset: str) -> "Run":
-        self.records.append(events.StateChange(self._now_us, 0, upset, (), NO_CAUSE))
+    def log(self, state: str, *values: str, replica: int = 0) -> "Run":
+        groups = tuple(("value", each) for each in values)
+        self.records.append(events.StateChange(self._now_us, replica, state, groups, NO_CAUSE))
         return self
 
     def settle(self) -> "Run":
         self.records.append(events.Settle(self.wait(0.02)._now_us, SETTLE, self._now_us, 0))
         return self
 
-    def ending_in(self, witness: Witness, invariant: str = "blackhole") -> Diagnosis:
+    def trace(self, witness: Witness, invariant: str = "blackhole") -> Trace:
         self.wait(2).settle()
         header = events.Header(
             "0" * 32, "record", 0, Target("c", (), 3), load_topology("leaf-spine:4")
         )
         violation = Violation(invariant, (witness,), self._inputs - 1)
         summary = events.Summary(0, self._inputs, self._now_us / 1e6, 0.1, 0.02, violation)
-        diagnosis = diagnose(Trace(header, self.records, summary))
+        return Trace(header, self.records, summary)
+
+    def ending_in(self, witness: Witness, invariant: str = "blackhole") -> Diagnosis:
+        diagnosis = diagnose(self.trace(witness, invariant))
         assert diagnosis is not None
         return diagnosis
 

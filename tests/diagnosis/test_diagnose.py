@@ -179,8 +179,14 @@ def test_a_crash_is_named_by_its_error_and_its_innermost_function() -> None:
 
 
 def test_an_upset_that_the_recording_lacked_near_its_harm_makes_another_mistake() -> None:
-    upset = Run().log("watch-broke").do(DOWN).on_the_dead_link()
-    long_before = Run().log("watch-broke").wait(5).settle().do(DOWN).on_the_dead_link()
+    def after_a_break(wait_s: float, *faults: Line) -> Diagnosis:
+        run = Run().do(*faults).log("watch-broke")
+        return run.wait(wait_s).settle().do(DOWN).on_the_dead_link()
+
+    reset = Line("channel-reset", replica=1)
+    upset, long_before = after_a_break(0, reset), after_a_break(5, reset)
+    # What the recorded controller logged with no fault in sight is its ordinary work.
+    assert not difference(after_a_break(5), upset)
     assert "watch-broke" in difference(long_before, upset)
     assert not difference(upset, long_before) and not difference(upset, upset)
 

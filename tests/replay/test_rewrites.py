@@ -73,16 +73,20 @@ class Story:
         self._records.append(change)
         return self
 
-    def ending_in(self, invariant: str, witness: Witness) -> dict[str, list[Line]]:
+    def ending_in(
+        self, invariant: str, witness: Witness, disputed: str = ""
+    ) -> dict[str, list[Line]]:
         """The scenario of the first form of each rule that applies, less its plain settles."""
         header = events.Header("0" * 32, "fuzz", 0, self._target, load_topology("leaf-spine:4"))
         violation = Violation(invariant, (witness,), self._inputs - 1)
         summary = events.Summary(0, self._inputs, self._now_us / 1e6, 1.0, 0.02, violation)
         trace = Trace(header, self.do(SETTLE)._records, summary)
         planner = Planner(trace, study_of(trace, self._target.fingerprints))
+        diagnosis = diagnose(trace)
+        assert diagnosis
         return {
             each.name: [cue.line for cue in planner.plan(each.alone).cues if cue.line != SETTLE]
-            for each in reversed(rewrites_of(trace, diagnose(trace)))
+            for each in reversed(rewrites_of(trace, replace(diagnosis, disputed=disputed)))
         }
 
 
@@ -172,22 +176,17 @@ def test_a_replica_is_killed_just_before_the_write_that_it_never_made() -> None:
     assert awaited.first == held.then == Selector(3, "to-switch", "FLOW_MOD", 1, subtype="add")
 
 
-def with_roots(*roots: str, master: int | None = None) -> dict[str, list[Line]]:
-    story = Story(ALONE, master)
-    for replica in range(3):
-        story.log(replica, "root", "s1")
-    story.do(SETTLE, DOWN, replace(UP, wait_s=1))
-    for replica, root in enumerate(roots):
-        story.log(replica, "root", root)
-    return story.ending_in(*DEAD_LINK)
-
-
-def test_equal_replicas_that_ended_apart_are_set_apart_by_an_outage_that_only_one_sees() -> None:
-    down, up, reset, _ = with_roots("s1", "s2", "s1")["split-view"]
+def test_replicas_that_disagreed_are_set_apart_by_an_outage_that_only_one_sees() -> None:
+    story = Story(ALONE, master=None).log(0, "root", "s1").do(SETTLE, DOWN, replace(UP, wait_s=1))
+    down, up, reset, _ = story.log(0, "root", "s2").ending_in(*DEAD_LINK, "root")["split-view"]
     assert down == Line("channel-down", switch=1, replica=0, id="news")
     assert up.after == Selector(state="root", replica=0)
     assert (reset.do, reset.switch, reset.replica) == ("channel-reset", 1, 1)
+    assert not story.ending_in(*DEAD_LINK)
 
 
-def test_replicas_that_agree_or_have_a_master_are_not_set_apart() -> None:
-    assert not with_roots("s2", "s2", "s2") and not with_roots("s1", "s2", "s1", master=0)
+def test_a_leader_that_won_its_office_back_is_left_to_campaign_alone() -> None:
+    story = Story().do(SETTLE, DOWN, Line("partition", replica=0), Line("heal", replica=0))
+    lines = story.log(0, "chief", process="db").ending_in(*DEAD_LINK)["long-outage"]
+    assert [line.replica for line in lines] == [0, None, 1, 2, 0, 1, 2]
+    assert [line.do for line in lines[3:5]] == ["controller-pause", "controller-resume"]

@@ -28,6 +28,7 @@ from winnow.diagnosis.circumstances import all_effects_in, circumstances_of, is_
 from winnow.diagnosis.record import FIRST_GUESS, Circumstance, Course, Diagnosis
 from winnow.diagnosis.route import onset_of
 from winnow.diagnosis.stack import stack_of
+from winnow.diagnosis.upsets import disputed_state, upsets_since
 from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import exact_kind_of, touched_by
@@ -36,8 +37,6 @@ from winnow.trace.violation import Witness
 
 _DEAD = ("dead-link", "dead-switch")
 _MOST_HISTORY = 16
-# A replica that has lost a connection is silent, and may not be back when the next burst begins.
-_UPSETS_LAST_IN_GRACES = 0.125
 
 
 class _Harm(NamedTuple):
@@ -95,8 +94,9 @@ def diagnose(trace: Trace) -> Diagnosis | None:
         is_said_at_once=is_at_once,
         stack=tuple(stack_of(trace)),
         is_a_quick_return=bool(news and may_add and is_a_quick_return(chronicle, news)),
-        upsets=_upsets_since(trace, chronicle, min(moments)) if subject else (),
+        upsets=upsets_since(trace, chronicle, min(moments)) if subject else (),
         news_input=news.number if news else None,
+        disputed="" if harm.onset is None else disputed_state(trace, chronicle, witness),
     )
 
 
@@ -105,23 +105,6 @@ def with_diagnosis(trace: Trace) -> Trace:
     one as the trace arrives, without reading its records."""
     guess = {FIRST_GUESS: msgpack.encode(diagnose(trace))}
     return replace(trace, attachments=trace.attachments | guess)
-
-
-def _upsets_since(trace: Trace, chronicle: Chronicle, moment: int) -> tuple[str, ...]:
-    """Names the states that the controller logged about itself, from shortly before a record on.
-
-    A state with a number in it is about a switch, a host or a term, and is left out.
-    """
-    burst_us = trace.records[chronicle.burst_around(moment).start].time_us
-    since_us = burst_us - 1e6 * _UPSETS_LAST_IN_GRACES * trace.header.target.check.grace_s
-    started = min(chronicle.settles, default=0)
-    said = {
-        (state.name, *(value for _, value in state.groups))
-        for position, state in chronicle.states
-        if position > started and state.time_us >= since_us
-    }
-    upsets = (" ".join(words) for words in said if all(map(str.isalpha, words[1:])))
-    return tuple(sorted(upsets)[:_MOST_HISTORY])
 
 
 def _in_order(found: Collection[Circumstance]) -> tuple[Circumstance, ...]:

@@ -36,6 +36,8 @@ def pattern_of(found: Diagnosis) -> str:
         return digest(found.harm, found.stack or faults)
     if found.invariant in AT_ONCE:  # the log names the error, and the function that raised it
         return digest(found.invariant, found.harm)
+    if found.disputed:  # whichever harm the mix of their writes does
+        return digest("disputed", found.disputed)
     if "role-lost" in (*found.circumstances, *found.earlier) and found.subject:
         return digest("role-lost")  # a switch that nobody claims gets every later change wrong
     # A switch's failure or reboot breaks its connections, which is then no fault of its own.

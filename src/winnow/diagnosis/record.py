@@ -79,16 +79,16 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     # The other change among its circumstances is only the failure that the news has ended.
     is_a_quick_return: bool = False
     # What the controller logged about itself from the news on, such as "session left". It is None
-    # in a diagnosis that an earlier version has stored, which then lacks the next field too.
+    # in a diagnosis that an earlier version has stored, which then lacks the next two fields too.
     upsets: tuple[str, ...] | None = None
     news_input: int | None = None  # the number of the input that was the news
+    disputed: str = ""  # the state about which the replicas disagreed, if that did the harm
 
     def agrees_with(self, found: "Diagnosis | None") -> bool:
         """Whether this stored diagnosis says the same as a new one of the same run."""
-        is_older = self.upsets is None
-        return self == (
-            replace(found, upsets=None, news_input=None) if found and is_older else found
-        )
+        if found and self.upsets is None:
+            found = replace(found, upsets=None, news_input=None, disputed="")
+        return self == found
 
     @property
     def timing(self) -> str:
@@ -170,9 +170,15 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
     """
     if recorded.stack and seen.stack and recorded.stack != seen.stack:
         return "the recorded crash has another stack"
+    if None not in (recorded.upsets, seen.upsets) and recorded.disputed != seen.disputed:
+        where = "here" if seen.disputed else "in the recording"
+        return f'only {where} do the replicas disagree on "{seen.disputed or recorded.disputed}"'
+    if seen.disputed and recorded.disputed:
+        return ""  # which change then made the replicas write is chance
     if recorded.is_course_certain and seen.is_course_certain and recorded.timing != seen.timing:
         return f"in the recording {_TIMINGS[recorded.timing]}, and here {_TIMINGS[seen.timing]}"
-    then, now = recorded.said or (), seen.said or ()
+    is_comparable = recorded.subject.split()[:1] == seen.subject.split()[:1]
+    then, now = (recorded.said or (), seen.said or ()) if is_comparable else ((), ())
     shared = min(len(then), len(now)) or 1  # a short run may not have had the earlier one
     # Replicas that were all out of touch log nothing, where in the recording only some were.
     was_deaf = bool(seen.upsets) and not now
@@ -197,6 +203,25 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
         race = "a takeover" if "takeover" in new else f"another change to {seen.subject}"
         return f"here the news races with {race}, and in the recording it did not"
     return ""
+
+
+def is_one_mistake(recorded: Diagnosis, seen: Diagnosis) -> bool:
+    """Whether a replay shows the recorded mistake so clearly that the place of its harm does not
+    matter. That takes more than the lack of a `difference`.
+
+    Either the same disagreement did both harms. Or the controller got the very same input wrong
+    while a replica was out of touch, and no kind of message was lost only in the replay.
+    """
+    losses = (each for each in seen.circumstances if each.endswith("-lost"))
+    is_same_news = (
+        seen.news_input is not None
+        and recorded.news_input == seen.news_input
+        and "replicas-apart" in set(recorded.circumstances).intersection(seen.circumstances)
+        and bool(seen.upsets)
+        and set(recorded.circumstances).issuperset(losses)
+    )
+    is_shown = is_same_news or recorded.disputed == seen.disputed != ""
+    return is_shown and recorded.invariant == seen.invariant and not difference(recorded, seen)
 
 
 _TIMINGS = {

@@ -8,8 +8,10 @@ Only the switches that the frame comes to are ever brought up to date.
 import math
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from winnow.fabric.checking.walk import Arrival, Walk, walk
 from winnow.fabric.network import Network
@@ -58,6 +60,19 @@ def onset_of(trace: Trace, witness: Witness, settles: Sequence[int]) -> int | No
         return None
     last_sound = max((at for at, turn in enumerate(turns) if not turn.kind), default=0)
     return next(turn.position for turn in turns[last_sound:] if turn[1:] == turns[-1][1:])
+
+
+def is_done_by(trace: Trace, witness: Witness, replicas: Container[int]) -> bool:
+    """Whether the frame would go wrong in the same way if only these replicas had written."""
+    records = [
+        replace(each, data=b"")
+        if type(each) is Message and each.dest >= 0 and ~each.source not in replicas
+        else each
+        for each in trace.records
+    ]
+    alone = replace(trace, records=records)
+    turns = _turns_of(alone, _Follower(alone, witness), since=len(records) - 1)
+    return bool(turns) and turns[-1][1:] == (witness.kind, witness.place)
 
 
 def entry_that_turns_back(trace: Trace, witness: Witness) -> tuple[int, str] | None:

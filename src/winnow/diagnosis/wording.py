@@ -82,6 +82,8 @@ def sentence_of(diagnosis: Diagnosis) -> str:
     elif diagnosis.harm == "no-master":
         sentence = _OF_MASTERSHIP.get(diagnosis.course, "A switch is never claimed {when}")
         sentence = sentence.format(when=when)
+    elif diagnosis.disputed:
+        sentence = f'Replicas that disagree on "{diagnosis.disputed}" leave {_harm_of(diagnosis)}'
     elif not diagnosis.news:
         sentence = f"The controller leaves {_harm_of(diagnosis)} {when}"
     else:

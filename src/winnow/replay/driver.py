@@ -12,6 +12,7 @@ from winnow.diagnosis.diagnose import diagnose
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.crash_noise import CrashNoise
 from winnow.replay.derive.planner import Planner
+from winnow.replay.elsewhere import RecordedMistake
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.proposals import history_of
@@ -80,6 +81,7 @@ class Replayer:
         self._target = target or recorded
         self._options = options
         self._noise = CrashNoise(trace.summary.violation)
+        self._mistake = RecordedMistake(trace)
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
 
@@ -162,6 +164,10 @@ class Replayer:
                 was_starved = strain.is_by_others or (
                     player.has_drifted and strain.usage.is_crowded
                 )
+                if run.violation and not player.first_passed:
+                    played = Trace(header, run.testbed.recording.since(0), run.summary())
+                    if alike := self._mistake.shown_elsewhere(played):
+                        run.end_with(alike)
                 attempt = replace(player.judge(attempt, strain), was_starved=was_starved)
                 if asked and not real_time:
                     attempt = _by_its_clean_rounds(attempt, strain)

@@ -9,10 +9,10 @@ from winnow.minimize.certificate import CERTIFICATE
 from winnow.minimize.entries import Certificate
 from winnow.replay.plan import as_played, stored_plan
 from winnow.report.orderings import has_a_burst, orderings_in_words
-from winnow.trace.crash_names import noise_in_words
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.flaws import listing
 from winnow.trace.outcome import Reason
+from winnow.trace.sameness import liberty_in_words
 from winnow.trace.scenarios.rounds import start_of_last_round, undoing_of
 from winnow.trace.violation import Witness
 from winnow.trace.words import (
@@ -74,7 +74,7 @@ def claim_in_words(certificate: Certificate) -> list[str]:
         "That shows the same violation as far as can be seen from outside, where two bugs may look "
         "alike. So check a fix against the original trace too."
     ]
-    claim += sorted({noise_in_words(recorded, each) for each in seen} - {""})[:1]
+    claim += sorted({liberty_in_words(recorded, each) for each in seen} - {""})[:1]
     if last_lines and _last_lines(recorded) not in last_lines:
         claim.append(
             f"The recorded log ended with {_last_lines(recorded)}, and a replay's with "

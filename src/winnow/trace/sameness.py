@@ -23,7 +23,7 @@ from enum import IntEnum
 
 from msgspec.structs import replace
 
-from winnow.trace.crash_names import differ_only_in_noise, is_one_crash
+from winnow.trace.crash_names import differ_only_in_noise, is_one_crash, noise_in_words
 from winnow.trace.violation import Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
@@ -87,6 +87,8 @@ def has_only_other_causes(recorded: Violation, seen: Violation) -> bool:
 def _is_followed(witness: Witness, recorded: Violation, seen: Violation) -> bool:
     if recorded.invariant != seen.invariant:
         return False
+    if witness.stands_for == harm_of(recorded.witnesses[0]):
+        return True
     followed = other = _Likeness.NONE
     for each in recorded.witnesses:
         likeness = _likeness(each, recorded, witness, seen)
@@ -163,6 +165,22 @@ def is_due_to_moves(witness: Witness, hosts: Set[str]) -> bool:
     """
     addressees = set(witness.addressees or witness.hosts[1:2])
     return witness.kind in (*_MISROUTED, "leak") and bool(addressees) and addressees <= hosts
+
+
+def harm_of(witness: Witness) -> str:
+    return f"{witness.kind} at {witness.place}"
+
+
+def liberty_in_words(recorded: Witness, seen: Witness) -> str:
+    """Tells the user what differs, if a replay counts as the recorded violation although its harm
+    or its words are not the recorded ones. Otherwise it gives "".
+    """
+    if seen.stands_for != harm_of(recorded):
+        return noise_in_words(recorded, seen)
+    return (
+        f"The recorded harm was {harm_of(recorded)}, and a replay's {harm_of(seen)}. They count as "
+        "one because the controller made the same mistake in both."
+    )
 
 
 def manner_of(witness: Witness) -> str:

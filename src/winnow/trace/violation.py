@@ -55,6 +55,8 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     is_heard_by_minority: bool = False  # only a replica that was cut off heard of the move
     last_words: LastWords | None = None  # of a crash
     is_real: bool = False  # a host really sent the frame, so the tables alone may not show the harm
+    # In a replay: the recorded harm, if the same mistake did this one (replay/elsewhere.py).
+    stands_for: str = ""
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):

@@ -23,10 +23,9 @@ from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, verdict_on_replays
-from winnow.trace.crash_names import noise_in_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
-from winnow.trace.sameness import same_violation
+from winnow.trace.sameness import liberty_in_words, same_violation
 from winnow.trace.saving import CannotSaveError, check_output, save
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.words import counted, describe_doubt, describe_violation
@@ -134,7 +133,7 @@ def replay(
             if (
                 sought
                 and seen
-                and (doubt := noise_in_words(sought.witnesses[0], seen.witnesses[0]))
+                and (doubt := liberty_in_words(sought.witnesses[0], seen.witnesses[0]))
             ):
                 note(f"  {doubt}")
             is_finding = seen is not None and not is_sought

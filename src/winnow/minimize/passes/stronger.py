@@ -9,7 +9,7 @@ from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
 
 _MOST_FORMS = 6
-_MOST_OPENINGS = 10
+_MOST_OPENINGS = 12
 
 
 def strong_openings(bench: Workbench) -> list[Subsequence]:

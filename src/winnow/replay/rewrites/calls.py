@@ -48,8 +48,15 @@ def broken_calls(recording: FailedRun) -> Iterator[Rewrite]:
     # A frame can also go wrong by news of something else, which has changed its route.
     of_routes = [each for each in breaks if each.news.is_change and recording.witness.path]
     latest = sorted(of_routes, key=lambda each: -each.news.number)
-    for each in {it.news: it for it in (*of_the_harm[:1], *latest[:1])}.values():
-        yield from _forms(recording, each)
+    chosen = {it.news: it for it in (*of_the_harm[:1], *latest[:1])}.values()
+    blamed = recording.diagnosis.news_input
+    for each in sorted(chosen, key=lambda each: each.news.number != blamed):
+        forms = list(_forms(recording, each))
+        yield from forms
+        # The frame may take its recorded path only while other links are down.
+        if (setting := recording.down_at_the_end()) and recording.witness.path:
+            wider = (replace(it, inputs=tuple(sorted({*it.inputs, *setting}))) for it in forms[:2])
+            yield from (it for it in wider if it not in forms)
 
 
 def _breaks(recording: FailedRun) -> Iterator[_Break]:

@@ -140,6 +140,11 @@ class FailedRun:
         start, middle, end = (bisect(self.steps, at_s, key=lambda it: it.at_s) for at_s in times_s)
         return [*reversed(self.steps[start:middle]), *self.steps[middle:end]]
 
+    def down_at_the_end(self) -> tuple[int, ...]:
+        """The numbers of the inputs that took links and switches down for good."""
+        lasting = (each for each in self.steps if each.until_s == math.inf)
+        return numbers_of(it for it in lasting if it.line.do in ("link-down", "switch-down"))
+
     def is_about_the_harm(self, step: PastInput) -> bool:
         """Whether this input acted on the link, switch or host that is hurt."""
         is_named = self.diagnosis.subject in touched_by(step.line) and not step.caught

@@ -10,7 +10,7 @@ mind, has the same effect every time:
 """
 
 import re
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 
 from winnow.replay.rewrites.recording import FailedRun, PastInput
@@ -18,34 +18,16 @@ from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import StateChange
 from winnow.trace.scenarios.lines import Line, Selector
 
-_MOST_FORMS = 3
-
 
 def split_view(recording: FailedRun) -> Iterator[Rewrite]:
-    for changes in () if recording.has_masters else _disputed_states(recording):
-        causes = _outages_before(recording, changes)
-        named = Counter(switch for step in causes for switch in step.switches)
+    changes = [each for each in recording.states if each.name == recording.diagnosis.disputed]
+    causes = _outages_before(recording, changes)
+    if named := Counter(switch for step in causes for switch in step.switches):
         # A value such as "s1" may well name the switch that the replicas rely on.
         in_value = re.findall(r"\d+", " ".join(value for _, value in changes[0].groups))
-        for hidden in sorted(named, key=lambda it: (str(it) in in_value, named[it]))[-1:]:
-            cause = next(step for step in reversed(causes) if hidden in step.switches)
-            path = dict.fromkeys((hidden, *(hop.switch for hop in recording.witness.path)))
-            for switch in [*path][:_MOST_FORMS]:
-                yield _form(recording, cause, changes[0].name, hidden, switch)
-
-
-def _disputed_states(recording: FailedRun) -> Iterator[list[StateChange]]:
-    """Yields the changes of each state that had one value at the start, and several at the end."""
-    by_name = defaultdict(list)
-    for change in recording.states:
-        by_name[change.name].append(change)
-    started_us = 1e6 * recording.trace.summary.startup_s
-    for changes in by_name.values():
-        first = [each for each in changes if each.time_us <= started_us]
-        is_of_all = len({each.replica for each in first}) == recording.target.replicas
-        last = {each.replica: each.groups for each in changes}
-        if is_of_all and len({each.groups for each in first}) == 1 < len({*last.values()}):
-            yield changes
+        hidden = max(named, key=lambda switch: (str(switch) in in_value, named[switch]))
+        cause = next(step for step in reversed(causes) if hidden in step.switches)
+        yield from _forms(recording, cause, changes[0].name, hidden)
 
 
 def _outages_before(recording: FailedRun, changes: list[StateChange]) -> list[PastInput]:
@@ -56,13 +38,19 @@ def _outages_before(recording: FailedRun, changes: list[StateChange]) -> list[Pa
     return [it for at_s in left_s for it in outages if it.at_s < at_s < it.until_s + reach_s]
 
 
-def _form(recording: FailedRun, cause: PastInput, state: str, hidden: int, switch: int) -> Rewrite:
-    rest_s = recording.target.check.warmup_s or recording.moment_s
-    lines = (
-        Line("channel-up", switch=hidden, replica=0, after=Selector(state=state, replica=0)),
-        Line("channel-reset", switch=switch, replica=1, wait_s=rest_s),
-        Line("settle", wait_s=rest_s),
-    )
+def _forms(recording: FailedRun, cause: PastInput, state: str, hidden: int) -> Iterator[Rewrite]:
+    """The other replica writes to the switch that was hidden, or to one end of the frame's path."""
+    witness, rest_s = recording.witness, recording.target.check.warmup_s / 2 or recording.moment_s
     outage = cause.rewritten(Line("channel-down", switch=hidden, replica=0))
-    extras = after(cause.number, *lines)
-    return Rewrite("split-view", (cause.number,), extras, lines=(outage,), replaces=cause.pair)
+    back = Line("channel-up", switch=hidden, replica=0, after=Selector(state=state, replica=0))
+    # A controller that learns from traffic has no entries for the frame until it has been sent.
+    sends = [each.line for each in recording.steps if each.line.do == "host-send"]
+    is_sent = any(each.host in witness.hosts[:1] for each in sends) and len(witness.hosts) > 1
+    sender, addressee = (*witness.hosts, None, None)[:2]
+    rest = Line("settle", wait_s=rest_s)
+    frame = Line("host-send", host=sender, to=addressee, wait_s=rest_s) if is_sent else rest
+    ends = [(hop.switch, frame) for hop in (*witness.path[-1:], *witness.path[:1])]
+    for switch, last in dict.fromkeys(((hidden, rest), *ends)):
+        reset = Line("channel-reset", switch=switch, replica=1, wait_s=rest_s)
+        extras = after(cause.number, back, reset, last)
+        yield Rewrite("split-view", (cause.number,), extras, (), (outage,), cause.pair)

@@ -1,0 +1,63 @@
+"""A replay is the recorded bug if it shows the same mistake, wherever the harm shows."""
+
+from msgspec.structs import replace
+
+from tests.diagnosis.runs import DOWN, ELSEWHERE, ROUND_IT, Run
+from winnow.diagnosis.record import difference
+from winnow.diagnosis.wording import sentence_of
+from winnow.replay.elsewhere import RecordedMistake
+from winnow.trace.sameness import liberty_in_words, same_violation
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.violation import Hop, Violation, Witness
+
+RESET = Line("channel-reset", replica=1)
+ON_THE_LINK = Witness("dead-link", "link 1-3", "", ("h1", "h3"), (Hop(3, 3),), made_by=0)
+TURNED_BACK = Witness("ingress-port", "switch 2", "", ("h1", "h3"), (Hop(3, 3), Hop(2, 1)))
+BACK_TO_3 = 1  # a port of switch 2
+
+
+def out_of_touch(*lines: Line) -> Run:
+    return Run().do(*lines).log("connection", "lost again")
+
+
+def counted(replay: Run, witness: Witness = TURNED_BACK) -> Violation | None:
+    """In the recording no switch is rerouted. In the replay only the first one is."""
+    recording = out_of_touch(DOWN, RESET).trace(ON_THE_LINK)
+    trace = replay.write(BACK_TO_3, switch=2).write(ROUND_IT).trace(witness)
+    return RecordedMistake(recording).shown_elsewhere(trace)
+
+
+def test_the_same_news_that_is_missed_in_the_same_way_counts_and_the_verdict_says_so() -> None:
+    recorded, seen = Violation("blackhole", (ON_THE_LINK,)), counted(out_of_touch(DOWN, RESET))
+    assert seen and same_violation(recorded, seen)
+    assert not same_violation(recorded, replace(seen, witnesses=(TURNED_BACK,)))
+    another = replace(recorded, witnesses=(replace(ON_THE_LINK, place="link 2-4"),))
+    assert not same_violation(another, seen)
+    told = liberty_in_words(ON_THE_LINK, seen.witnesses[0])
+    assert "dead-link at link 1-3" in told and "ingress-port at switch 2" in told
+
+
+def test_another_harm_counts_for_nothing_after_other_news_or_with_no_replica_out_of_touch() -> None:
+    assert not counted(out_of_touch(RESET, replace(ELSEWHERE, a=1)))
+    assert not counted(out_of_touch(DOWN))
+
+
+def test_another_harm_counts_for_nothing_with_an_upset_or_a_loss_that_was_not_recorded() -> None:
+    assert not counted(out_of_touch(DOWN, RESET).log("session", "left"))
+    assert not counted(out_of_touch(DOWN, RESET).lose_role_request(2))
+
+
+def test_another_harm_counts_for_nothing_if_a_correct_controller_would_have_done_it() -> None:
+    assert not counted(out_of_touch(DOWN, RESET), replace(TURNED_BACK, is_unheard=True))
+
+
+def among_equals(second_writer: int, root: str = "s2") -> Run:
+    run = Run(master=None).do(RESET).log("root", root, replica=1)
+    return run.write(BACK_TO_3, switch=2).write(ROUND_IT, replica=second_writer)
+
+
+def test_a_disagreement_is_blamed_only_if_the_harm_needs_the_writes_of_both_sides() -> None:
+    mixed, of_one = (among_equals(writer).ending_in(TURNED_BACK) for writer in (1, 0))
+    assert sentence_of(mixed).startswith('Replicas that disagree on "root"')
+    assert not of_one.disputed and not among_equals(1, "s1").ending_in(TURNED_BACK).disputed
+    assert "disagree" in difference(mixed, of_one) and "disagree" in difference(of_one, mixed)
