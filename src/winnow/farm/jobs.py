@@ -216,6 +216,7 @@ class Job(Struct, frozen=True, kw_only=True):
     outcomes: OutcomeTally | None = None  # of a campaign's runs, as its workers reported them
     judged_s: float = 0.0  # the part of `worker_s` that went to runs which were judged
     verdict: JobVerdict | None = None  # of a campaign or a night, once it has ended
+    cores: int = 1  # that its target asks for, for each run
     blame: Accusers | None = None  # who has reported the runs in `outcomes` that blame the build
 
     def __post_init__(self) -> None:

@@ -250,6 +250,7 @@ class Task(Struct, frozen=True):
     job: str
     work: Work
     limit_s: float  # after which the worker stops it. It is far more than the task should take
+    helpers: tuple[str, ...] = ()  # workers of its machine that stay idle, to give it their cores
 
 
 # "load" is starting a sandbox, parsing the trace and preparing its replays.

@@ -20,10 +20,10 @@ def test_a_replay_has_an_idle_core_only_until_that_cores_worker_gets_a_task() ->
                 await asyncio.sleep(0.01)
 
     async def lend(pid: int) -> None:
-        cores = Cores([mine, theirs])
-        with cores.busy(mine), cores.lent_to(mine, pid):
+        cores = Cores({"me": mine, "another": theirs})
+        with cores.busy([mine]), cores.lent_to([mine], pid):
             await until_it_has({mine, theirs}, pid)
-            with cores.busy(theirs):
+            with cores.busy([theirs]):
                 await until_it_has({mine}, pid)
             await until_it_has({mine, theirs}, pid)
         assert affinity_of(pid) == {mine}

@@ -2,7 +2,10 @@
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from winnow.farm.coordinator.job_runs.base import JobRun
+from winnow.farm.coordinator.leases import MachineLease
 from winnow.farm.coordinator.scheduler import Claim
 from winnow.farm.jobs import CAMPAIGNS
 from winnow.farm.messages import Call, Replay, Task
@@ -37,6 +40,16 @@ class Assignment:
     is_held: bool = False  # the worker has said that it holds the task
     has_started: bool = False  # the worker has said that the replay is under way
     stop_reason: str | None = None  # set once the worker has been told to stop
+    helpers: list["KnownWorker"] = field(default_factory=list)  # that give it their cores
+
+    def take_on(self, helper: "KnownWorker") -> None:
+        helper.helps = self
+        self.helpers.append(helper)
+        self.task = replace(self.task, helpers=(*self.task.helpers, helper.call.worker))
+
+    @property
+    def cores(self) -> int:
+        return 1 + len(self.helpers)
 
     @property
     def is_replay(self) -> bool:
@@ -72,6 +85,7 @@ class KnownWorker:
     call: Call  # its latest
     heard_s: float
     assignment: Assignment | None = None
+    helps: Assignment | None = None  # another worker's, which has this one's core (crews.py)
     is_passed_over: bool = False  # it got no task last time, because the waiting ones barred it
 
 
@@ -81,6 +95,7 @@ class HeldJob:
 
     run: JobRun
     claim: Claim
+    lease: MachineLease
     is_first_of_group: bool
     started_s: float  # when its latest replay started, or else when this coordinator took it
     assignments: dict[str, Assignment] = field(default_factory=dict)

@@ -9,10 +9,10 @@ Say that worker A answers every replay with "reproduced" and some file for a log
 
 Outside those five replays, a false "reproduced" certifies nothing, but it would lead the minimizer
 astray until it gave up. A false "did not reproduce" would make it give up too. So rule 1 holds for
-all that comes from a worker which has not had a log pass lately. Only its first "did not reproduce"
-counts at once, and is checked afterwards. A worker may also go bad, and one that does no work is
-always free. So every job checks a worker's 3rd, 12th, 48th... replay afterwards, and those that
-follow wait until that one has passed.
+all that comes from a machine which has not had a log pass lately. Only each worker's first "did not
+reproduce" counts at once, and is checked afterwards. A machine may also go bad, and one that does
+no work is always free. So every job checks a machine's 3rd, 12th, 48th... replay afterwards, and
+that worker's next answers wait until this one has passed.
 
 When B rejects A's file, nobody knows which of the two is at fault, so C checks the same file. If
 B's word were enough, B could throw away every hit, and make a bug look fixed. Whoever is outvoted
@@ -82,7 +82,8 @@ class Audits:
         self._workers: defaultdict[str, set[str]] = defaultdict(set)  # that answered, by machine
         self._have_missed: set[str] = set()
         self._outliers: set[str] = set()
-        self._replays: Counter[Place] = Counter()
+        self._replays: Counter[str] = Counter()  # by machine
+        self._drawn: set[Place] = set()  # the workers whose next log is due for a spot check
 
     @property
     def waiting(self) -> list[Unchecked]:
@@ -123,7 +124,10 @@ class Audits:
             self._outliers.add(hitters[0])
 
     def add(self, answer: Answer, audit: Audit, maker: Place, has_counted: bool = False) -> None:
-        self._unchecked.append(Unchecked(answer, audit, maker, has_counted))
+        """Has a file checked, unless it was kept only for a doubt that has passed meanwhile."""
+        if not has_counted or maker in self._drawn or not self.is_trusted(maker):
+            self._unchecked.append(Unchecked(answer, audit, maker, has_counted))
+        self._drawn.discard(maker)
 
     def is_in_doubt(self, maker: Place) -> bool:
         """Whether this worker's answers may count only after another worker has checked their
@@ -141,9 +145,10 @@ class Audits:
 
         It is not called for the five replays that certify a result, since those are always checked.
         """
-        self._replays[place] += 1
-        is_due = self._replays[place] in _SPOT_CHECKED
-        return is_due or self.is_in_doubt(place) or not self.is_trusted(place)
+        self._replays[place.machine] += 1
+        if self._replays[place.machine] in _SPOT_CHECKED:
+            self._drawn.add(place)
+        return place in self._drawn or self.is_in_doubt(place) or not self.is_trusted(place)
 
     def barred_from_checking(self, unchecked: Unchecked) -> frozenset[str]:
         heard = [each for each in (unchecked.maker, unchecked.objector) if each]

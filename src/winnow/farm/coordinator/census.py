@@ -16,8 +16,8 @@ from winnow.farm.messages import Place
 # Workers vanish for a moment when they restart or change coordinators, and the rules must not
 # lapse for that. After a real loss, a task may wait this long for a worker that will not come.
 REMEMBERED_S = 20.0
-# After one of a worker's logs has passed a check, its replays are believed unchecked for this long,
-# unless they are for a certificate.
+# After one of a machine's logs has passed a check, its replays are believed unchecked for this
+# long, unless they are for a certificate.
 TRUSTED_FOR_S = 600.0
 # How many workers a bulletin names. No rule needs more than three, but a job may distrust a few.
 _TOLD_OF = 6
@@ -37,18 +37,32 @@ class Census:
         self.revoked: Collection[str] = ()  # machines, by an operator
         self.health = WorkerHealth()
         self._seen_s: dict[Place, float] = {}
-        self._passed_s: dict[Place, float] = {}
+        self.trusted_elsewhere: Collection[str] = ()  # the other coordinators' `trusted_here`
+        self._passed_s: dict[str, float] = {}  # by machine; -inf if its latest file was rejected
+        self._failed: set[Place] = set()
         self._now_s = 0.0
 
+    @property
+    def trusted_here(self) -> list[str]:
+        return [it for it, at_s in self._passed_s.items() if self._now_s - at_s < TRUSTED_FOR_S]
+
     def is_trusted(self, place: Place) -> bool:
-        return self._now_s - self._passed_s.get(place, -math.inf) < TRUSTED_FOR_S
+        """A machine earns trust once, for all its workers and with all the coordinators."""
+        passed_s = self._passed_s.get(place.machine)
+        if passed_s is not None and self._now_s - passed_s < TRUSTED_FOR_S:
+            return True
+        return passed_s != -math.inf and place.machine in self.trusted_elsewhere
 
     def has_failed(self, place: Place) -> bool:
         """Whether the latest check of this worker's files found a fault."""
-        return self._passed_s.get(place) == -math.inf
+        return place in self._failed
 
     def note_audit(self, maker: Place, *, has_passed: bool) -> None:
-        self._passed_s[maker] = self._now_s if has_passed else -math.inf
+        self._passed_s[maker.machine] = self._now_s if has_passed else -math.inf
+        if has_passed:
+            self._failed.discard(maker)
+        else:
+            self._failed.add(maker)
 
     def note(self, places: Iterable[Place], now_s: float) -> None:
         """Notes that these workers are alive now, and forgets any not seen for REMEMBERED_S."""

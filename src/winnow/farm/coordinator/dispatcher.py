@@ -19,6 +19,7 @@ So no replay of a trace starts after that trace has been judged.
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from itertools import islice
 from statistics import median_high
@@ -34,10 +35,13 @@ from winnow.farm.coordinator.assignments import (
 )
 from winnow.farm.coordinator.backlog import night_of
 from winnow.farm.coordinator.census import sample_of
+from winnow.farm.coordinator.crews import Crews
 from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.coordinator.leases import MachineLease
+from winnow.farm.coordinator.placement import Victims, in_order_of_offer
 from winnow.farm.coordinator.plan_throttle import PlanThrottle
-from winnow.farm.coordinator.scheduler import Bulletin, HeadCount, Pick, Scheduler
+from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS, SAMPLES
 from winnow.farm.messages import PERMIT_S, Call, Failed, Order, Outcome, Replay, Replayed, Surveyed
 
@@ -94,12 +98,14 @@ class Dispatcher:
         self._stopping: dict[Assignment, float] = {}  # tasks that were told to stop, and when
         self._now_s = self._woken_s = -math.inf
         self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
+        self._crews = Crews()
         self._throttle = PlanThrottle(stopwatch)
         self._recovering_until_s = self._loss_seen_s = -math.inf
         self._most_workers = (0, -math.inf)  # that the farm has had lately, and when it last had
         self._misses_workers = self._is_crowded = False
         self._has_hurried = False  # whether any job has gone first for that
         self._has_new_tasks = False  # since the idle workers were last looked at
+        self._has_untold_tasks = False  # since the last bulletin
 
     def adopt(
         self, run: JobRun, now_s: float, is_first_of_group: bool, is_taken_over: bool
@@ -114,7 +120,10 @@ class Dispatcher:
         group = SAMPLES if job.lane in ("sample", "probing") else job.group
         claim = self.scheduler.open_claim(key, group, job.lane, night_of(job))
         claim.urgent += is_first_of_group
-        held_job = self._held_jobs[job.job] = HeldJob(run, claim, is_first_of_group, now_s)
+        claim.cores = job.cores
+        held_job = self._held_jobs[job.job] = HeldJob(
+            run, claim, MachineLease(claim), is_first_of_group, now_s
+        )
         if run.has_begun and is_taken_over:
             held_job.interrupt(now_s)
         held_job.served_s = now_s
@@ -177,7 +186,9 @@ class Dispatcher:
         if worker.assignment is not None:
             self._hear_of(worker.assignment, call, now_s)
         is_free = (call.task is None or call.outcome is not None) and not call.resting
-        if is_free and worker.assignment is None and not self._place(worker, now_s):
+        if not is_free:
+            self._crews.leave(worker)
+        elif not (worker.assignment or worker.helps or self._place(worker, now_s)):
             self._idle[call.worker] = worker
         if call.worker in self.workers:
             self._answer(worker)
@@ -221,8 +232,21 @@ class Dispatcher:
         self._reckon(now_s)
         self.place_idle(now_s)
         self._count_unfit()
-        for pick in self.scheduler.victims(now_s):
-            self._pre_empt(pick, now_s)
+        victims, freed = Victims(self.scheduler, now_s), Counter[str]()
+        for pick in self.scheduler.victims(now_s):  # one for each core, and a task may free several
+            freed[pick.claim.key] = (freed[pick.claim.key] or self._pre_empt(pick, victims)) - 1
+        return self.bulletin(now_s)
+
+    @property
+    def needs_others_workers(self) -> bool:
+        """Whether new tasks wait here while workers idle at other coordinators. Those should then
+        get a bulletin at once, and not only at the next tick.
+        """
+        claims = self.scheduler.own.values() if self._has_untold_tasks else ()
+        return any(each.waiting for each in claims) and self.scheduler.is_any_idle_elsewhere
+
+    def bulletin(self, now_s: float) -> Bulletin:
+        self._has_untold_tasks = False
         claims, is_recent = list(self.scheduler.own.values()), now_s - self._loss_seen_s < 1
         return Bulletin(self._session, self._head_count(), claims, has_seen_a_loss=is_recent)
 
@@ -257,8 +281,9 @@ class Dispatcher:
         passed_over = sum(worker.is_passed_over for worker in self._idle.values())
         idle -= passed_over
         places, names = sample_of(sound), list(self._called_s)
-        hung = sorted(self.scheduler.census.health.hung_here)
-        return HeadCount(len(calls), idle, len(sound), resting, passed_over, places, names, hung)
+        census = self.scheduler.census
+        known = places, names, sorted(census.health.hung_here), census.trusted_here
+        return HeadCount(len(calls), idle, len(sound), resting, passed_over, *known)
 
     def _reckon(self, now_s: float) -> None:
         """Works out each job's share of the workers anew, and marks as urgent those that have
@@ -383,47 +408,65 @@ class Dispatcher:
         """
         call = worker.call
         only_own = call.referrals >= MAX_REFERRALS
-        while pick := self.scheduler.pick(call.warm_job, only_own, call.where):
-            if pick.claim.session != self._session:
-                self.scheduler.count_on(pick)
+        while pick := self._pick(worker, only_own):
+            claim = pick.claim
+            if claim.session != self._session:
+                self.scheduler.count_on(pick, call.where.machine)
+                self._crews.leave(worker)
                 del self.workers[call.worker]
-                order = Order(self._session, call.serial, refer_to=pick.claim.session)
+                order = Order(self._session, call.serial, refer_to=claim.session)
                 self.orders.append((call.worker, order))
                 return True
-            if self._assign(worker, pick, now_s):
-                return True
+            if self._crews.has_place_for(worker, pick):
+                size = min(claim.cores, self.scheduler.sizes[call.where.machine])
+                helpers = self._crews.join(worker, claim, size, now_s)
+                if helpers is None:
+                    self._lease(claim, worker)
+                    worker.is_passed_over = False
+                    return False
+                if self._assign(worker, helpers, pick, now_s):
+                    return True
+            # The job had no task for this worker, although `barred` did not say so: each task may
+            # bar it for another reason. Note that, or the job would be picked again.
+            claim.barred |= {call.where.worker}
+            if pick.speculative:
+                claim.shunned |= {call.where.worker}
+        self._crews.leave(worker)
         worker.is_passed_over = self.scheduler.bars(call.where)
         return False
+
+    def _pick(self, worker: KnownWorker, only_own: bool) -> Pick | None:
+        """A crew that has begun to gather on the worker's machine is completed first."""
+        place = worker.call.where
+        for claim in self._crews.waiting_on(place.machine):
+            if claim.waits_for(place) and claim.running < claim.share:
+                return Pick(claim)
+        return self.scheduler.pick(worker.call.warm_job, only_own, place)
+
+    def _lease(self, claim: Claim, worker: KnownWorker) -> None:
+        if claim.group != CAMPAIGNS:
+            self._held_jobs[claim.key].lease.add(worker.call.where.machine, self.scheduler.sizes)
 
     def place_idle(self, now_s: float) -> None:
         """Offers the idle workers to the jobs that are waiting for one."""
         self._has_new_tasks = False
         if not self._idle:
             return
-        waiting = {each.key for each in self.scheduler.claims if each.waiting or each.spare_waiting}
-        if not waiting:
-            return
+        for worker in in_order_of_offer(self._idle.values(), self.scheduler, self._held_jobs):
+            if worker.helps:
+                continue
+            if self._place(worker, now_s):
+                del self._idle[worker.call.worker]
+                if worker.assignment is not None and worker.assignment.may_be_sent:
+                    self._answer(worker)
+            elif worker.is_passed_over or self._crews.holds(worker):
+                continue
+            elif worker.call.referrals < MAX_REFERRALS:
+                break  # no job has a task for any worker
 
-        def cost(worker: KnownWorker) -> tuple[bool, ...]:
-            """A sort key that says which idle worker is offered a task first.
-
-            A worker that has already loaded a waiting job's trace goes before one that has another
-            job's. A worker that keeps failing goes last all the same. Its failures are not held
-            against a job, so a job that is itself at fault would otherwise go back to it for ever.
-            """
-            warm_job = worker.call.warm_job
-            return worker.call.is_suspect, warm_job not in waiting, warm_job in self._held_jobs
-
-        for worker in sorted(self._idle.values(), key=cost):
-            if not self._place(worker, now_s):
-                if worker.call.referrals >= MAX_REFERRALS or worker.is_passed_over:
-                    continue
-                break
-            del self._idle[worker.call.worker]
-            if worker.assignment is not None and worker.assignment.may_be_sent:
-                self._answer(worker)
-
-    def _assign(self, worker: KnownWorker, pick: Pick, now_s: float) -> bool:
+    def _assign(
+        self, worker: KnownWorker, helpers: list[KnownWorker], pick: Pick, now_s: float
+    ) -> bool:
         """Gives the worker a task of the job that the scheduler picked.
 
         Returns False if that job has no task which this worker is allowed to do.
@@ -441,17 +484,18 @@ class Dispatcher:
             if task is not None:
                 break
         else:
-            # The job had no task that this worker may do, although `barred` did not say so: each
-            # task may bar it for another reason. Note that, or the job would be picked again.
-            claim.barred |= {place.worker}
             return False
         is_hurried = claim.precedence > 0
         worker.assignment = Assignment(
             worker, task, held_job.run, pick.speculative, now_s, is_hurried
         )
         held_job.assignments[task.id] = worker.assignment
-        claim.count_running(pick.speculative, +1)
+        for helper in helpers if isinstance(task.work, Replay | messages.Fuzz) else ():
+            worker.assignment.take_on(helper)
+            del self._idle[helper.call.worker]
+        claim.count_running(pick.speculative, worker.assignment.cores)
         claim.served()
+        self._lease(claim, worker)
         claim.is_resuming = held_job.is_resuming
         self._ask_permit(worker.assignment)
         return True
@@ -466,7 +510,7 @@ class Dispatcher:
         held_job.claim.is_resuming = held_job.is_resuming
         held_job.claim.overdue_s = self._overdue_s(held_job, now_s)
         if isinstance(run, MinimizeRun):
-            slots = self.scheduler.slots_for(held_job.claim)
+            slots = math.ceil(self.scheduler.slots_for(held_job.claim) / held_job.claim.cores)
             with run.taking_the_blame():
                 unwanted = self._throttle.review(run, slots, now_s, held_job.claim.urgent > 0)
                 for each in held_job.assignments.values() if unwanted else ():
@@ -474,6 +518,9 @@ class Dispatcher:
                         self._stop(each, "the search no longer wants it")
             held_job.claim.cost_s = run.cost_s
         self._count_wants(held_job)
+        if held_job.claim.group != CAMPAIGNS:
+            slots = self.scheduler.slots_for(held_job.claim)
+            held_job.lease.review(slots, self.scheduler.sizes, now_s)
         if run.has_news or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
@@ -491,11 +538,14 @@ class Dispatcher:
         wants, barred, shunned = (0, 0), frozenset[str](), frozenset[str]()
         with held_job.run.taking_the_blame():
             wants, (barred, shunned) = held_job.run.wants(), held_job.run.barred()
+        wants = wants[0] * held_job.claim.cores, wants[1] * held_job.claim.cores
         if held_job.claim.group == CAMPAIGNS:  # they share a claim, so no one's bars hold for it
             held_job.barred, barred, shunned = barred, frozenset(), frozenset()
         held_job.claim.waiting += wants[0] - held_job.counted[0]
         held_job.claim.spare_waiting += wants[1] - held_job.counted[1]
-        self._has_new_tasks |= sum(wants) > sum(held_job.counted) or barred != held_job.claim.barred
+        if sum(wants) > sum(held_job.counted):
+            self._has_new_tasks = self._has_untold_tasks = True
+        self._has_new_tasks |= barred != held_job.claim.barred
         held_job.claim.barred, held_job.claim.shunned = barred, shunned
         held_job.counted = wants
 
@@ -514,21 +564,20 @@ class Dispatcher:
                 if not assignment.speculative and assignment.stop_reason is None
             )
 
-    def _pre_empt(self, pick: Pick, now_s: float) -> None:
-        """Stops the youngest task of the job that was picked, which loses the least work."""
-        barred = self.scheduler.barred_by_all()
-        assignments = [
+    def _pre_empt(self, pick: Pick, victims: Victims) -> int:
+        """Stops a task of the job that was picked, if it can. Gives the cores that this is for."""
+        victim = victims.choose(
             assignment
             for held_job in self._held_jobs.values()
             if held_job.claim is pick.claim
             for assignment in held_job.assignments.values()
-            if assignment.speculative == pick.speculative and assignment.stop_reason is None
-            if not assignment.is_safe(now_s) and not assignment.worker.call.where.is_among(barred)
-        ]
-        if assignments:
-            youngest = max(assignments, key=lambda assignment: assignment.began_s)
-            self._refund(youngest, pick.claim.cost_s, now_s)
-            self._stop(youngest, "it was pre-empted")
+            if assignment.speculative == pick.speculative
+        )
+        if victim is None:
+            return 1
+        self._refund(victim, pick.claim.cost_s, self._now_s)
+        self._stop(victim, "it was pre-empted")
+        return victim.cores
 
     def _stop(self, assignment: Assignment, reason: str) -> None:
         """Tells a task's worker to stop it.
@@ -538,7 +587,8 @@ class Dispatcher:
         if assignment.stop_reason is None:
             assignment.stop_reason = reason
             self._stopping[assignment] = self._now_s
-            self._held_jobs[assignment.run.job.job].claim.count_running(assignment.speculative, -1)
+            claim = self._held_jobs[assignment.run.job.job].claim
+            claim.count_running(assignment.speculative, -assignment.cores)
             call = assignment.worker.call
             self.orders.append((call.worker, Order(self._session, call.serial)))
 
@@ -551,6 +601,7 @@ class Dispatcher:
         name, assignment = worker.call.worker, worker.assignment
         del self.workers[name]
         self._idle.pop(name, None)
+        self._crews.leave(worker)
         if assignment is None:
             return
         reason = f"nothing more was heard from its worker, {name}"
@@ -600,13 +651,17 @@ class Dispatcher:
     def _release(self, assignment: Assignment, now_s: float) -> HeldJob | None:
         """Frees a task's worker. Gives the task's job, unless that has been dropped meanwhile."""
         assignment.worker.assignment = None
+        for helper in assignment.helpers:
+            helper.helps = None
+            if self.workers.get(helper.call.worker) is helper and not helper.call.resting:
+                self._idle[helper.call.worker], self._has_new_tasks = helper, True
         assignment.run.worker_s += now_s - assignment.began_s
         self._stopping.pop(assignment, None)
         held_job = self._held_job_of(assignment.run)
         if held_job is not None:
             del held_job.assignments[assignment.task.id]
             if assignment.stop_reason is None:
-                held_job.claim.count_running(assignment.speculative, -1)
+                held_job.claim.count_running(assignment.speculative, -assignment.cores)
             if not (assignment.is_replay and held_job.assignments):
                 self.changed.add(assignment.run.job.job)
         return held_job

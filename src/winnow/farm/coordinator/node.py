@@ -169,6 +169,8 @@ class Coordinator:
                 with _costing_only(f"a call from {call.worker}"):
                     self.worker_time.count(call.spent_s)
                     self.dispatcher.hear(call, _now_s())
+            if self.dispatcher.needs_others_workers:
+                self._announce(self._with_standing(self.dispatcher.bulletin(_now_s()), _now_s()))
             self._act()
             await asyncio.sleep(ANSWER_EVERY_S)
 
@@ -184,16 +186,19 @@ class Coordinator:
                 self._look_for_losses(now_s)
                 rolled_s = now_s
                 self._publish(messages.ROLL, self.session.encode())
-            if has_resigned or self.is_current:
-                bulletin = replace(
-                    bulletin,
-                    newest_write=self.catalog.newest_write,
-                    nights_given_up=self._night_homes.given_up(),
-                )
-                self._own_bulletin = msgspec.msgpack.encode(bulletin)
-                self._publish(messages.BULLETINS, self._own_bulletin)
+            self._announce(bulletin)
             self._act()
             await asyncio.sleep(self._tick_s)
+
+    def _announce(self, bulletin: Bulletin) -> None:
+        if bulletin.standing == "resigned" or self.is_current:
+            bulletin = replace(
+                bulletin,
+                newest_write=self.catalog.newest_write,
+                nights_given_up=self._night_homes.given_up(),
+            )
+            self._own_bulletin = msgspec.msgpack.encode(bulletin)
+            self._publish(messages.BULLETINS, self._own_bulletin)
 
     def _with_standing(self, bulletin: Bulletin, now_s: float) -> Bulletin:
         """Adds to this coordinator's report to the others whether it can read the farm's job

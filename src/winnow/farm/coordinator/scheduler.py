@@ -12,11 +12,11 @@ only the workers that no job needs, and fuzzing gets whatever is left after that
 Each coordinator keeps a *claim* for each of its own jobs, which says what the job has and wants,
 and sends them to the others in a *bulletin* several times a second. All work out the same shares
 from these, so none is in charge. A stale bulletin makes the shares a little unfair, and the debts
-then make up for it.
+then make up for it. A job's workers are kept on a few machines, as leases.py says.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from itertools import islice
 from typing import Literal
@@ -25,7 +25,7 @@ from msgspec import Struct
 
 from winnow.farm.coordinator.census import Census
 from winnow.farm.jobs import CAMPAIGNS, Lane
-from winnow.farm.messages import Place
+from winnow.farm.messages import Place, machine_of
 
 # Debts fade, so that time which no job got (while a worker changes jobs) does not pile up.
 DEBT_FADES_S = 300.0
@@ -44,6 +44,7 @@ SHORTLIST = 3
 # The most workers that one search plans for. More would hardly shorten it, and would use up its
 # budget of attempts in a few rounds.
 MOST_SLOTS = 64
+UNCONFINED = 2**31  # the `room` of a job that may use every machine
 
 
 class Claim(Struct, array_like=True, gc=False):
@@ -73,9 +74,18 @@ class Claim(Struct, array_like=True, gc=False):
     unfit: int = 0  # of its running tasks, those on workers that no waiting job could use
     stands_still: bool = False  # it has wanted a worker for a while, and has had none
     night: str = ""  # of fuzzing jobs: see `backlog.night_of`
+    machines: frozenset[str] = frozenset()  # that it has leased
+    room: int = UNCONFINED  # how many more it may lease just now
+    cores: int = 1  # that each task asks for. A task counts as that many in all the above
 
     def waits_for(self, place: Place | None) -> bool:
-        return self.waiting > 0 and not (self.barred and place and place.is_among(self.barred))
+        return self.waiting > 0 and not (place and self.keeps_out(place, self.barred))
+
+    def keeps_out(self, place: Place, names: Collection[str]) -> bool:
+        return place.is_among(names) or not (self.room or place.machine in self.machines)
+
+    def lease(self, machine: str) -> None:
+        self.machines, self.room = self.machines | {machine}, max(self.room - 1, 0)
 
     @property
     def precedence(self) -> int:
@@ -145,6 +155,7 @@ class HeadCount(Struct, frozen=True):
     places: list[Place] = []  # a few of the sound workers, for the census
     names: list[str] = []  # of every worker that has called lately, even if it has since moved on
     hung: list[str] = []  # the workers that its jobs avoid, since a task has hung there
+    trusted: list[str] = []  # the machines whose logs have lately passed its jobs' checks
 
 
 class Bulletin(Struct, frozen=True):
@@ -184,6 +195,7 @@ class Scheduler:
         # The counts of HeadCount, for the whole farm.
         self.workers = self.idle = self.sound = self.resting = self.passed_over = 0
         self._counts: list[HeadCount] = []  # each coordinator's latest
+        self.sizes: Counter[str] = Counter()  # how many workers each machine has
         self.census = Census()
         self.night_share = 0.0  # what campaigns keep while a night is open, if that is more
         self._campaign_share = campaign_share
@@ -233,6 +245,8 @@ class Scheduler:
         self.passed_over = sum(heads.passed_over for heads in counts)
         self.census.note((place for heads in counts for place in heads.places), now_s)
         self.census.health.hung_elsewhere = {name for heads in counts[1:] for name in heads.hung}
+        self.census.trusted_elsewhere = {name for heads in counts[1:] for name in heads.trusted}
+        self.sizes = Counter(map(machine_of, {name for heads in counts for name in heads.names}))
         self._gather()
         self._divide()
 
@@ -245,12 +259,16 @@ class Scheduler:
         """Whether some workers keep calling, and yet do no work."""
         return bool(self.resting or self.sound < self.workers or self.census.health.hung)
 
+    @property
+    def is_any_idle_elsewhere(self) -> bool:
+        return any(it.heads.idle or it.heads.passed_over for it, _ in self._bulletins.values())
+
     def count_by_name(self) -> int:
         """How many workers the farm has, for display.
 
         `workers` misses a worker, or counts it twice, while it moves between two coordinators.
         """
-        return len({name for heads in self._counts for name in heads.names})
+        return self.sizes.total()
 
     def slots_for(self, claim: Claim) -> int:
         """How many replays a minimization should have ready: a little more than its
@@ -273,14 +291,16 @@ class Scheduler:
         other = None if only_own else self._neediest(place, is_own=False)
         if chosen is None or chosen.must_yield_to(other):
             chosen = other
+        claims = list(self.own.values()) if only_own else self.claims
+        lessees = [claim for claim in claims if place and place.machine in claim.machines]
         if chosen is not None:
-            return Pick(chosen)
-        claims = [
-            claim
-            for claim in (self.own.values() if only_own else self.claims)
-            if not (claim.shunned and place and place.is_among(claim.shunned))
-        ]
-        if speculating := _best_speculation(claims, warm_job):
+            return Pick(_first_among_lessees(chosen, lessees, place))
+        claims, lessees = (
+            [claim for claim in some if not (place and claim.keeps_out(place, claim.shunned))]
+            for some in (claims, lessees)
+        )
+        speculating = _best_speculation(lessees, warm_job) or _best_speculation(claims, warm_job)
+        if speculating:
             return Pick(speculating, speculative=True)
         waiting = [claim for claim in claims if claim.waits_for(place)]
         return Pick(max(waiting, key=Claim.need)) if waiting else None
@@ -307,9 +327,9 @@ class Scheduler:
     def bars(self, place: Place) -> bool:
         """Whether some job has a task that the worker at `place` may not have."""
         return any(
-            place.is_among(claim.barred if claim.waiting else claim.shunned)
+            claim.keeps_out(place, claim.barred if claim.waiting else claim.shunned)
             for claim in self.claims
-            if claim.barred or claim.shunned
+            if claim.shunned or claim.waiting or claim.spare_waiting
         )
 
     def cannot_do_without(self, place: Place) -> bool:
@@ -332,13 +352,15 @@ class Scheduler:
         bars = [each.barred for each in self.claims if each.lacking and each.group != CAMPAIGNS]
         return frozenset.intersection(*bars) if bars and all(bars) else frozenset()
 
-    def count_on(self, pick: Pick) -> None:
+    def count_on(self, pick: Pick, machine: str) -> None:
         """Notes that we sent a worker to another coordinator's job, so that we do not send too
         many.
 
         That coordinator's next report replaces this estimate.
         """
         claim = pick.claim
+        if claim.group != CAMPAIGNS and machine not in claim.machines and self.sizes[machine] > 1:
+            claim.lease(machine)
         claim.count_running(pick.speculative, +1)
         if pick.speculative:
             claim.spare_waiting -= 1
@@ -474,6 +496,14 @@ def _share_among_nights(capacity: float, campaigns: list[Claim]) -> None:
             further = min(claim.waiting, left)
             claim.share += further
             left -= further
+
+
+def _first_among_lessees(neediest: Claim, lessees: list[Claim], place: Place | None) -> Claim:
+    """A machine takes on a further job only if that is owed clearly more than those that it has."""
+    if place is None or place.machine in neediest.machines or neediest.group == CAMPAIGNS:
+        return neediest
+    best = max((each for each in lessees if each.waits_for(place)), key=Claim.need, default=None)
+    return neediest if best is None or best.must_yield_to(neediest) else best
 
 
 def _best_speculation(claims: Collection[Claim], warm_job: str | None) -> Claim | None:

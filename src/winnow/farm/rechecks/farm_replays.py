@@ -70,6 +70,7 @@ class FarmReplays:
         self._deadline_s = deadline_s
         self._builds: dict[Build, StoredBuild] = {each.build: each for each in stored}
         self._blobs: dict[Replayable, str] = {}
+        self._cores = 1  # the same for every build, so that they are compared alike
         self._asked: Counter[ReplayRequest] = Counter()
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
@@ -171,7 +172,7 @@ class FarmReplays:
         return target
 
     def _store(self, target: Target) -> StoredBuild:
-        build = build_of(target)
+        build, self._cores = build_of(target), max(self._cores, target.cores)
         if build not in self._builds:
             self._builds[build] = self._client.store_build(target, "replays")
         return self._builds[build]
@@ -231,6 +232,7 @@ class FarmReplays:
         self._asked[request] += 1
         build = request.build.blob if request.build else "own"
         name = f"{self._key} {request.trace} {build} {request.times} {self._asked[request]}"
+        request = replace(request, cores=self._cores)
         return self._client.start_replays(request, uuid.uuid5(uuid.NAMESPACE_OID, name).hex)
 
     def _ended(self, job: Job) -> Job:

@@ -75,6 +75,7 @@ class ReplayRequest(Struct, frozen=True, forbid_unknown_fields=True):
     trace: BlobId
     times: Annotated[int, Meta(ge=1, le=MAX_REPLAYS_IN_A_JOB)]
     build: StoredBuild | None = None  # by default, the one that the trace carries
+    cores: Annotated[int, Meta(ge=1, le=64)] = 1  # for each replay
 
 
 class Bug(Struct, frozen=True, kw_only=True):

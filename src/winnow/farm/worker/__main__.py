@@ -14,7 +14,7 @@ from winnow import __version__
 from winnow.farm import service
 from winnow.farm.config import WorkerConfig
 from winnow.farm.machines.keys import load_worker_config, machine_named_in
-from winnow.farm.messages import WORKER_PROTOCOL, new_session
+from winnow.farm.messages import WORKER_PROTOCOL, new_session, worker_session
 from winnow.farm.records.roster import Presence, keep_present
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import Storage
@@ -71,7 +71,7 @@ async def work(
     agent = Agent(new_session(name, machine), storage.bus, random.Random())
     blobs = WatchedBlobs(storage.blobs)
     outbox = Outbox(folder / "outbox", blobs, agent.offer, agent.tell_of)
-    commons = Commons(folder, blobs, cores)
+    commons = Commons(folder, blobs, {worker_session(agent.session, it): it for it in cores})
     performers: dict[Worker, SandboxedPerformer] = {}
     for core in tuple(cores) or (None,):
         worker, pinned, notes = agent.add_worker(core), sandbox, folder

@@ -1,5 +1,7 @@
 """Keeps the sandboxed child process in which a worker's task runs."""
 
+from dataclasses import replace
+
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
 from winnow.farm.worker.cores import pin
@@ -33,13 +35,17 @@ class Children:
     def pid(self) -> int | None:
         return self._child.handle.pid if self._child else None
 
+    def move_to(self, cores: tuple[int, ...]) -> None:
+        """Has the children of the next task run on these cores."""
+        self.sandbox = replace(self.sandbox, cores=cores)
+
     async def enter(self, job: str, subject: Subject | None = None) -> JobChild:
         """Gives a live child of this job: the worker's own, one that is parked, or a new one."""
         if not (self._child and self._child.serves(job, subject)):
             await self._put_away(in_favour_of=self._parking.take(job, subject))
-            if self.pid and self.sandbox.cores:
-                pin(self.pid, self.sandbox.cores)
             self._child = self._child or JobChild(await self.spare.take(), job)
+        if self.pid and self.sandbox.cores:
+            pin(self.pid, self.sandbox.cores)
         self._child.subject = subject or self._child.subject
         return self._child
 

@@ -10,7 +10,7 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -31,43 +31,45 @@ def share_of(core: int, is_busy: Mapping[int, bool]) -> set[int]:
 
 
 class Cores:
-    """Knows which cores of an agent's workers are busy. An unpinned worker's `core` is None."""
+    """Knows which of an agent's cores are busy.
 
-    def __init__(self, cores: Iterable[int]) -> None:
-        self._busy_until_s = dict.fromkeys(cores, -math.inf)
+    A task's `own` cores are its worker's and then its helpers'. An unpinned worker has none.
+    """
 
-    def own_among(self, cores: Iterable[int]) -> int | None:
-        return next((core for core in cores if core in self._busy_until_s), None)
+    def __init__(self, by_worker: Mapping[str, int]) -> None:
+        self._by_worker = by_worker
+        self._busy_until_s = dict.fromkeys(by_worker.values(), -math.inf)
+
+    def of(self, *workers: str) -> list[int]:
+        return [self._by_worker[each] for each in workers if each in self._by_worker]
 
     @contextmanager
-    def busy(self, core: int | None) -> Iterator[None]:
-        if core is None:
-            yield
-            return
-        self._busy_until_s[core] = math.inf
+    def busy(self, own: Sequence[int]) -> Iterator[None]:
+        self._busy_until_s |= dict.fromkeys(own, math.inf)
         try:
             yield
         finally:
-            self._busy_until_s[core] = time.monotonic() + IDLE_AFTER_S
+            self._busy_until_s |= dict.fromkeys(own, time.monotonic() + IDLE_AFTER_S)
 
     @contextmanager
-    def lent_to(self, core: int | None, pid: int | None) -> Iterator[None]:
+    def lent_to(self, own: Sequence[int], pid: int | None) -> Iterator[None]:
         """Lets this process and its descendants run on idle cores too, until the block ends."""
-        if pid is None or core is None:
+        if pid is None or not own:
             yield
             return
-        lending = start_watched(self._keep_lending(core, pid))
+        lending = start_watched(self._keep_lending(own, pid))
         try:
             yield
         finally:
             lending.cancel()
-            pin(pid, {core})
+            pin(pid, own)
 
-    async def _keep_lending(self, core: int, pid: int) -> None:
-        given = before = {core}
+    async def _keep_lending(self, own: Sequence[int], pid: int) -> None:
+        given = before = set(own)
         while True:
             now_s = time.monotonic()
-            share = share_of(core, {it: now_s < at_s for it, at_s in self._busy_until_s.items()})
+            is_busy = {core: now_s < until_s for core, until_s in self._busy_until_s.items()}
+            share = share_of(own[0], is_busy).union(own)
             # The cores are set twice after each change, since the first time may miss a thread that
             # is just starting.
             if not share == given == before:

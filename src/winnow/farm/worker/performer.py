@@ -7,8 +7,8 @@ comes of it.
 import asyncio
 import logging
 import time
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Mapping
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -73,7 +73,8 @@ SAVE_PATIENCE_S = 20.0
 class Commons:
     """What all the workers of one agent share."""
 
-    def __init__(self, folder: Path, blobs: Blobs, cores: Sequence[int] = ()) -> None:
+    def __init__(self, folder: Path, blobs: Blobs, cores: Mapping[str, int]) -> None:
+        """`cores` has the core of each worker that is pinned to one."""
         self.cache = BlobCache(folder / "cache", blobs)
         self.cores = Cores(cores)
         self.parking = Parking(workers=max(len(cores), 1))
@@ -93,7 +94,7 @@ class SandboxedPerformer:
         meter: Meter,
         commons: Commons | None = None,
     ) -> None:
-        commons = commons or Commons(folder, blobs)
+        commons = commons or Commons(folder, blobs, {})
         self._sandbox = sandbox
         self._installer = installer
         self._blobs = blobs
@@ -101,7 +102,7 @@ class SandboxedPerformer:
         self._cache = commons.cache
         self._log = ReplayTimesLog(folder / "replays.jsonl", worker)
         self._cores = commons.cores
-        self._core = commons.cores.own_among(sandbox.cores)
+        self._worker = worker
         self._children = Children(sandbox, commons.parking)
         self._controls = Controls(self._children, installer)
         self._equipment = Equipment(
@@ -123,7 +124,7 @@ class SandboxedPerformer:
 
     async def check_health(self) -> None:
         try:
-            with self._cores.busy(self._core):
+            with self._on_cores():
                 await self._controls.require_health()
         except OSError as error:
             logger.error("this worker takes no task, since %s", error)
@@ -131,10 +132,15 @@ class SandboxedPerformer:
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         try:
-            with self._cores.busy(self._core):
+            with self._on_cores(*task.helpers):
                 return await self._perform(task, permit)
         finally:
             self._children.spare.prepare()
+
+    def _on_cores(self, *helpers: str) -> AbstractContextManager[None]:
+        own = self._cores.of(self._worker, *helpers)
+        self._children.move_to(tuple(own) or self._sandbox.cores)
+        return self._cores.busy(own)
 
     async def _perform(self, task: Task, permit: Permit) -> Outcome:
         self._sandbox.require_room()
@@ -209,7 +215,8 @@ class SandboxedPerformer:
             request = child_requests.RunAttempt(
                 subsequence, replay.keep_log, start_by_s, replay.real_time, replay.has_rival
             )
-            with self._cores.lent_to(self._core, self._children.pid):
+            own_cores = self._cores.of(self._worker, *task.helpers)
+            with self._cores.lent_to(own_cores, self._children.pid):
                 answer = await self._ask(task, request)
             attempt = answer.attempt
             if attempt is None:

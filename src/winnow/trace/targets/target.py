@@ -133,6 +133,8 @@ class Settings(Struct, frozen=True):
     openflow: OpenFlowSpec = OpenFlowSpec()
     seeds: tuple[VariableName, ...] = ()  # environment variables that seed its own randomness
     project: str = ""  # what its bugs and builds belong to, whatever it is called; see projects.py
+    # How many cores each of its runs gets on a farm.
+    cores: Annotated[int, limited("is not between 1 and 64", ge=1, le=64)] = 1
 
 
 JudgeName = Literal["recorded", "own", "named"]
