@@ -8,7 +8,7 @@ from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.leases import MachineLease
 from winnow.farm.coordinator.scheduler import Claim
 from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import Call, Replay, Task
+from winnow.farm.messages import CALL_EVERY_S, Call, Replay, Task
 
 # A job that went before the others must get as far as starting a replay, even if more jobs are in
 # a hurry than there are workers. So its task cannot be pre-empted for the first of these times, nor
@@ -22,6 +22,8 @@ LONG_OVERDUE_S, CROWDED_ROUND_S = 18.0, 12.0
 # A task's own limit covers one request to the worker's sandbox, of which it may need two. This is
 # for all else, such as fetching and installing a build. After that the task is taken to hang.
 PREPARATION_S = 1200.0
+# A worker that has not called for this long is probably lost, though its permit may still hold.
+SILENT_AFTER_S = 2.5 * CALL_EVERY_S
 
 
 @dataclass(eq=False)

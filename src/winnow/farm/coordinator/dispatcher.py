@@ -29,6 +29,7 @@ from winnow.farm.coordinator.assignments import (
     CROWDED_ROUND_S,
     LONG_OVERDUE_S,
     OVERDUE_S,
+    SILENT_AFTER_S,
     Assignment,
     HeldJob,
     KnownWorker,
@@ -205,7 +206,7 @@ class Dispatcher:
         for worker in list(self.workers.values()):
             patience_s = messages.WRITE_OFF_S if worker.assignment else IDLE_TRUSTED_S
             is_at_work = worker.assignment is not None
-            if is_at_work and now_s - worker.heard_s > 2.5 * messages.CALL_EVERY_S:
+            if is_at_work and now_s - worker.heard_s > SILENT_AFTER_S:
                 self.note_loss(now_s)  # of its machine, or of the store that carries its calls
             if now_s - worker.heard_s > patience_s:
                 self._write_off(worker, now_s)
@@ -231,8 +232,8 @@ class Dispatcher:
                 self.changed.add(held_job.run.job.job)
         self._reckon(now_s)
         self.place_idle(now_s)
-        self._count_unfit()
         victims, freed = Victims(self.scheduler, now_s), Counter[str]()
+        self._count_unfit(victims)
         for pick in self.scheduler.victims(now_s):  # one for each core, and a task may free several
             freed[pick.claim.key] = (freed[pick.claim.key] or self._pre_empt(pick, victims)) - 1
         return self.bulletin(now_s)
@@ -549,20 +550,14 @@ class Dispatcher:
         held_job.claim.barred, held_job.claim.shunned = barred, shunned
         held_job.counted = wants
 
-    def _count_unfit(self) -> None:
-        """Counts each job's tasks that run on workers which no waiting job may use.
-
-        To stop such a task would help nobody, so the scheduler leaves it alone.
-        """
+    def _count_unfit(self, victims: Victims) -> None:
+        """Counts each job's tasks that it would not help to stop, so that others are picked."""
         for claim in self.scheduler.own.values():
             claim.unfit = 0
-        barred = self.scheduler.barred_by_all()
-        for held_job in self._held_jobs.values() if barred else ():
-            held_job.claim.unfit += sum(
-                assignment.worker.call.where.is_among(barred)
-                for assignment in held_job.assignments.values()
-                if not assignment.speculative and assignment.stop_reason is None
-            )
+        for held_job in self._held_jobs.values():
+            for task in held_job.assignments.values():
+                if not (task.speculative or task.stop_reason):
+                    held_job.claim.unfit += victims.is_of_no_use(task)
 
     def _pre_empt(self, pick: Pick, victims: Victims) -> int:
         """Stops a task of the job that was picked, if it can. Gives the cores that this is for."""

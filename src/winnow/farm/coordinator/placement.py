@@ -5,7 +5,7 @@ first, and whose task is stopped. Both choices keep each job on the machines of 
 from collections import Counter
 from collections.abc import Collection, Iterable
 
-from winnow.farm.coordinator.assignments import Assignment, KnownWorker
+from winnow.farm.coordinator.assignments import SILENT_AFTER_S, Assignment, KnownWorker
 from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY
 from winnow.farm.coordinator.scheduler import Scheduler
 from winnow.farm.messages import machine_of
@@ -23,9 +23,9 @@ def in_order_of_offer(
     """The idle workers, in the order in which waiting jobs get them. None if no job is waiting.
 
     A worker that has already loaded a waiting job's trace goes first, and then one whose machine
-    has such a trace. The others follow machine by machine, the least leased first. A worker that
-    keeps failing goes last all the same. Its failures are not held against a job, so a job that is
-    itself at fault would otherwise go back to it for ever.
+    has such a trace. The others follow machine by machine: the least leased, and then the largest,
+    first. A worker that keeps failing goes last all the same. Its failures are not held against a
+    job, so a job that is itself at fault would otherwise go back to it for ever.
     """
     waiting = {each.key: each for each in scheduler.claims if each.waiting or each.spare_waiting}
     if not waiting:
@@ -33,10 +33,11 @@ def in_order_of_offer(
     leases = Counter(machine for claim in scheduler.claims for machine in claim.machines)
     wanted = {machine for claim in waiting.values() for machine in claim.machines}
 
-    def cost(worker: KnownWorker) -> tuple[bool, bool, bool, int, str, bool]:
+    def cost(worker: KnownWorker) -> tuple[bool, bool, bool, int, int, str, bool]:
         call, machine = worker.call, _shared_machine_of(worker, scheduler)
         is_cold = call.warm_job not in waiting, machine not in wanted
-        return call.is_suspect, *is_cold, leases[machine], machine, call.warm_job in own_jobs
+        rank = leases[machine], -scheduler.sizes[machine], machine
+        return call.is_suspect, *is_cold, *rank, call.warm_job in own_jobs
 
     return sorted(idle, key=cost)
 
@@ -57,18 +58,19 @@ class Victims:
         self._wanted = {machine for claim in short for machine in claim.machines - claim.barred}
         self._used: set[str] = set()
 
+    def is_of_no_use(self, task: Assignment) -> bool:
+        """Whether this task may not be stopped yet, or would free no worker that a job can use."""
+        is_silent = self._now_s - task.worker.heard_s > SILENT_AFTER_S
+        is_barred = bool(self._barred) and task.worker.call.where.is_among(self._barred)
+        return is_silent or is_barred or task.is_safe(self._now_s)
+
     def choose(self, tasks: Iterable[Assignment]) -> Assignment | None:
         def fitness(assignment: Assignment) -> tuple[bool, bool, str, float]:
             machine = _shared_machine_of(assignment.worker, self._scheduler)
             spreads = len(self._used) >= MACHINES_TO_CERTIFY or machine not in self._used - {""}
             return machine in self._wanted, spreads, machine, assignment.began_s
 
-        stoppable = (
-            each
-            for each in tasks
-            if each.stop_reason is None and not each.is_safe(self._now_s)
-            if not each.worker.call.where.is_among(self._barred)
-        )
+        stoppable = (each for each in tasks if not (each.stop_reason or self.is_of_no_use(each)))
         if victim := max(stoppable, key=fitness, default=None):
             self._used.add(_shared_machine_of(victim.worker, self._scheduler))
         return victim

@@ -71,7 +71,7 @@ class Claim(Struct, array_like=True, gc=False):
     # have no speculative task either. audits.py says why.
     barred: frozenset[str] = frozenset()
     shunned: frozenset[str] = frozenset()
-    unfit: int = 0  # of its running tasks, those on workers that no waiting job could use
+    unfit: int = 0  # of its running tasks, those that it would help no waiting job to stop
     stands_still: bool = False  # it has wanted a worker for a while, and has had none
     night: str = ""  # of fuzzing jobs: see `backlog.night_of`
     machines: frozenset[str] = frozenset()  # that it has leased
