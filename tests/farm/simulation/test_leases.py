@@ -1,7 +1,7 @@
 """Machines with an agent each: what they send, where jobs run, and what a wide controller gets."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace

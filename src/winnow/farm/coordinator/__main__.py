@@ -38,6 +38,8 @@ ARCHIVE_EVERY_S = 20
 # Python's garbage collector runs after this many new objects. At its default of 700, it would go
 # through the objects of each replay several times before they are dropped anyway.
 COLLECT_EVERY = 20_000
+# The event loop waits this long for the interpreter after each system call, while a thread plans.
+SWITCH_THREADS_EVERY_S = 0.0005
 
 
 class _Server(uvicorn.Server):
@@ -67,6 +69,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine
         )
         coordinator.configured_names = tuple(each.name for each in config.coordinators)
+        coordinator.plan_in_threads()
+        sys.setswitchinterval(SWITCH_THREADS_EVERY_S)
         pem = _write_identity(config.identity, folder) if config.identity else None
         app = make_app(
             coordinator,

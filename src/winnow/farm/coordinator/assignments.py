@@ -1,6 +1,8 @@
 """What a coordinator knows of its workers, and of the tasks that they hold."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -107,6 +109,15 @@ class HeldJob:
     is_blocked: bool = False  # its status says that no worker that is there may do its tasks
     barred: frozenset[str] = frozenset()  # from a campaign's next task
     served_s: float = 0.0  # when it last had a task out, or wanted none
+    # What has become of its tasks. The run cannot be told of that while it is planning.
+    untold: list[Callable[[], None]] = field(default_factory=list)
+
+    def tell_the_run(self, now_s: float) -> None:
+        self.untold.append(partial(self.run.tell_time, now_s))
+        untold, self.untold = self.untold, []
+        for tell in untold:
+            with self.run.taking_the_blame():
+                tell()
 
     def interrupt(self, now_s: float) -> None:
         if self.interrupted_s is None and self.claim.group != CAMPAIGNS:

@@ -21,6 +21,7 @@ So no replay of a trace starts after that trace has been judged.
 import math
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from itertools import islice
 from statistics import median_high
 
@@ -100,7 +101,7 @@ class Dispatcher:
         self._now_s = self._woken_s = -math.inf
         self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
         self._crews = Crews()
-        self._throttle = PlanThrottle(stopwatch)
+        self.throttle = PlanThrottle(stopwatch)
         self._recovering_until_s = self._loss_seen_s = -math.inf
         self._most_workers = (0, -math.inf)  # that the farm has had lately, and when it last had
         self._misses_workers = self._is_crowded = False
@@ -141,7 +142,8 @@ class Dispatcher:
         for assignment in list(held_job.assignments.values()):
             self._stop(assignment, "its job has ended")
         del self._held_jobs[run.job.job]
-        self._throttle.late.pop(run, None)
+        self.throttle.late.pop(run, None)
+        self.throttle.under_way.pop(run, None)
         held_job.claim.waiting -= held_job.counted[0]
         if not any(other.claim is held_job.claim for other in self._held_jobs.values()):
             self.scheduler.close_claim(held_job.claim.key)
@@ -358,8 +360,8 @@ class Dispatcher:
             if held_job is not None:
                 if isinstance(outcome, Failed) and outcome.blame == "worker":
                     self._interrupt(held_job, assignment, now_s)
-                with held_job.run.taking_the_blame():
-                    assignment.run.finish(assignment.task, outcome, assignment.began_s, now_s)
+                answer = assignment.task, outcome, assignment.began_s, now_s
+                held_job.untold.append(partial(assignment.run.finish, *answer))
                 if held_job.is_first_of_group and isinstance(call.outcome, Surveyed):
                     held_job.claim.urgent = 1  # it has not really started before its first replay
                 self._review(held_job, now_s)
@@ -368,7 +370,8 @@ class Dispatcher:
             is_fuzzing = isinstance(assignment.task.work, messages.Fuzz)
             if is_fuzzing and call.runs and assignment.run.take_report(call.runs, now_s):
                 self.changed.add(assignment.task.job)
-            if call.wants_permit and assignment.stop_reason is None and assignment.is_saved:
+            may_start = assignment.stop_reason is None and assignment.is_saved
+            if call.wants_permit and may_start and not self.is_planning(assignment.run):
                 self._ask_permit(assignment)
 
     def _ask_permit(self, assignment: Assignment) -> None:
@@ -502,22 +505,26 @@ class Dispatcher:
         return True
 
     def _review(self, held_job: HeldJob, now_s: float) -> None:
-        """Lets a minimization job choose more replays if it is due to, and tells the scheduler how
-        many workers the job now wants.
+        """Tells a job what has become of its tasks, lets a minimization choose more replays if it
+        is due to, and tells the scheduler how many workers the job now wants.
         """
         run = held_job.run
-        with run.taking_the_blame():
-            run.tell_time(now_s)
+        was_planning = self.is_planning(run)
+        if not was_planning:
+            held_job.tell_the_run(now_s)
         held_job.claim.is_resuming = held_job.is_resuming
         held_job.claim.overdue_s = self._overdue_s(held_job, now_s)
         if isinstance(run, MinimizeRun):
             slots = math.ceil(self.scheduler.slots_for(held_job.claim) / held_job.claim.cores)
             with run.taking_the_blame():
-                unwanted = self._throttle.review(run, slots, now_s, held_job.claim.urgent > 0)
+                unwanted = self.throttle.review(run, slots, now_s, held_job.claim.urgent > 0)
                 for each in held_job.assignments.values() if unwanted else ():
                     if isinstance(each.task.work, Replay) and each.task.work.number in unwanted:
                         self._stop(each, "the search no longer wants it")
             held_job.claim.cost_s = run.cost_s
+            if was_planning and not self.is_planning(run):
+                self.changed.add(run.job.job)
+                held_job.tell_the_run(now_s)
         self._count_wants(held_job)
         if held_job.claim.group != CAMPAIGNS:
             slots = self.scheduler.slots_for(held_job.claim)
@@ -525,20 +532,31 @@ class Dispatcher:
         if run.has_news or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
+    def is_planning(self, run: JobRun) -> bool:
+        return run in self.throttle.under_way
+
+    def take_late_plans(self, now_s: float) -> None:
+        """Carries on with the jobs whose plans have been finished in the background."""
+        for run in list(self.throttle.under_way):
+            self._review(self._held_jobs[run.job.job], now_s)
+        if self._has_new_tasks:
+            self.place_idle(now_s)
+
     def _plan_the_late(self, now_s: float) -> None:
         """Lets minimization jobs choose their next replays, if they had to wait for CPU time to do
         so.
         """
-        self._throttle.earn(now_s)
-        while self._throttle.late and self._throttle.has_time:
-            self._review(self._held_jobs[next(iter(self._throttle.late)).job.job], now_s)
+        self.throttle.earn(now_s)
+        while self.throttle.late and self.throttle.has_time:
+            self._review(self._held_jobs[next(iter(self.throttle.late)).job.job], now_s)
 
     def _count_wants(self, held_job: HeldJob) -> None:
         """Tells the scheduler how many more tasks this job has, and which workers may not do
         them."""
         wants, barred, shunned = (0, 0), frozenset[str](), frozenset[str]()
-        with held_job.run.taking_the_blame():
-            wants, (barred, shunned) = held_job.run.wants(), held_job.run.barred()
+        if not self.is_planning(held_job.run):
+            with held_job.run.taking_the_blame():
+                wants, (barred, shunned) = held_job.run.wants(), held_job.run.barred()
         wants = wants[0] * held_job.claim.cores, wants[1] * held_job.claim.cores
         if held_job.claim.group == CAMPAIGNS:  # they share a claim, so no one's bars hold for it
             held_job.barred, barred, shunned = barred, frozenset(), frozenset()
@@ -630,11 +648,10 @@ class Dispatcher:
         self._refund(assignment, 0, now_s)
         if held_job := self._release(assignment, now_s):
             self._interrupt(held_job, assignment, now_s)
-            with assignment.run.taking_the_blame():
-                was_declined = assignment.worker.call.resting and not assignment.is_held
-                if assignment.stop_reason is None and not was_declined:
-                    assignment.run.note_vanished(assignment.task, reason)
-                assignment.run.lose(assignment.task, reason)
+            was_declined = assignment.worker.call.resting and not assignment.is_held
+            if assignment.stop_reason is None and not was_declined:
+                held_job.untold.append(partial(held_job.run.note_vanished, assignment.task, reason))
+            held_job.untold.append(partial(held_job.run.lose, assignment.task, reason))
             self._review(held_job, now_s)
 
     @staticmethod

@@ -13,6 +13,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Coroutine, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -30,6 +31,7 @@ from winnow.farm.coordinator.admission import (
 from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.night_homes import NightHomes
+from winnow.farm.coordinator.plan_throttle import PlanningThreads
 from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.coordinator.tenure import RETRY_S, Tenure
 from winnow.farm.coordinator.worker_time import WorkerTime
@@ -129,6 +131,11 @@ class Coordinator:
         """The coordinators that have been heard lately."""
         return self.peers.present(_now_s())
 
+    def plan_in_threads(self) -> None:
+        """Keeps a search that is slow to choose its replays from holding up everything else."""
+        wake = partial(asyncio.get_running_loop().call_soon_threadsafe, self._has_calls.set)
+        self.dispatcher.throttle.threads = PlanningThreads(wake)
+
     async def serve(self) -> None:
         """Runs the coordinator until it is cancelled."""
         bus = self.storage.bus
@@ -169,6 +176,7 @@ class Coordinator:
                 with _costing_only(f"a call from {call.worker}"):
                     self.worker_time.count(call.spent_s)
                     self.dispatcher.hear(call, _now_s())
+            self.dispatcher.take_late_plans(_now_s())
             if self.dispatcher.needs_others_workers:
                 self._announce(self._with_standing(self.dispatcher.bulletin(_now_s()), _now_s()))
             self._act()

@@ -5,10 +5,15 @@ CPU. It normally plans as soon as it has no replay left to ask for, since a work
 would go to another job and load another trace. When planning takes too much of the time, jobs
 choose more replays in advance, and so plan less often. Only if that is not enough do they have to
 wait for their turn.
+
+One plan can also take seconds. So plans are made in other threads, and the event loop waits for one
+only briefly. If it takes longer, that job alone stands still until its plan is ready.
 """
 
 import math
 from collections.abc import Callable
+from concurrent import futures
+from functools import partial
 
 from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
@@ -18,12 +23,33 @@ from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 EASY_PART, MOST_PART = 0.15, 0.4
 # How many seconds of planning can be saved up, or borrowed.
 LEEWAY_S = 0.1
+# Most plans are ready within this time, and their job then keeps the worker that has just answered.
+WAIT_FOR_A_PLAN_S = 0.02
+
+# It gives the numbers of the running replays that the job no longer wants.
+Planning = Callable[[], list[int]]
+
+
+class PlanningThreads:
+    def __init__(self, on_late_plan: Callable[[], object]) -> None:
+        """`on_late_plan` is called in any thread, once a plan that was not waited for is ready."""
+        self._threads = futures.ThreadPoolExecutor(max_workers=2)
+        self._on_late_plan = on_late_plan
+
+    def start(self, planning: Planning) -> futures.Future[list[int]]:
+        plan = self._threads.submit(planning)
+        if futures.wait([plan], WAIT_FOR_A_PLAN_S).not_done:
+            plan.add_done_callback(lambda _: self._on_late_plan())
+        return plan
 
 
 class PlanThrottle:
     def __init__(self, stopwatch: Callable[[], float]) -> None:
         """`stopwatch` is a clock in seconds. It measures the time spent on choosing replays."""
         self.late: dict[JobRun, None] = {}  # the runs that wait to plan, the longest wait first
+        self.threads: PlanningThreads | None = None  # without them, it plans in the caller's thread
+        # Nothing else may use a run until `review` has taken it out of this.
+        self.under_way: dict[JobRun, futures.Future[list[int]]] = {}
         self._stopwatch = stopwatch
         self._credit_s = {EASY_PART: LEEWAY_S, MOST_PART: LEEWAY_S}  # what is left of each part
         self._earned_until_s = -math.inf
@@ -50,6 +76,8 @@ class PlanThrottle:
 
         Returns the numbers of the running replays that it no longer wants.
         """
+        if run in self.under_way:
+            return self._take_if_ready(run)
         strain = min(max(-self._credit_s[EASY_PART] / LEEWAY_S, 0.0), 1.0)
         if not run.should_plan(slots, now_s, strain):
             self.late.pop(run, None)
@@ -60,7 +88,14 @@ class PlanThrottle:
             return []
         self.late.pop(run, None)
         began_s = self._stopwatch()
-        unwanted = run.plan(slots, now_s, strain)
+        if self.threads is None:
+            unwanted = run.plan(slots, now_s, strain)
+        else:
+            self.under_way[run] = self.threads.start(partial(run.plan, slots, now_s, strain))
+            unwanted = self._take_if_ready(run)
         spent_s = self._stopwatch() - began_s
         self._credit_s = {part: left_s - spent_s for part, left_s in self._credit_s.items()}
         return unwanted
+
+    def _take_if_ready(self, run: JobRun) -> list[int]:
+        return self.under_way.pop(run).result() if self.under_way[run].done() else []

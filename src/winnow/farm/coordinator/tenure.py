@@ -218,6 +218,9 @@ class Tenure:
         shown: JobProgress | None = None
         while True:
             self.wake.clear()
+            if self._dispatcher.is_planning(run):
+                await self.wake.wait()
+                continue
             # The progress is read before the save, so that it shows nothing which is still unsaved.
             progress, is_over = run.progress(), run.is_over
             if run.is_standing_back and progress.state in OPEN_STATES:
