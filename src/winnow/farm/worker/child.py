@@ -60,6 +60,7 @@ class Child:
         self._file = folder / "out"
         self._trace: Trace | None = None
         self._replayer: Replayer | None = None
+        self._build: Target | None = None  # that replaces the trace's own
         self._shift: Iterator[ChildAnswer] = iter(())
         self._is_abortable = False
         self._abort = threading.Event()
@@ -123,11 +124,9 @@ class Child:
                 check_clean_run(packed_plan, audit.clean, file)
             case child_requests.CheckFile(audit, _, file) if audit.first_guess:
                 check_first_guess(audit.first_guess, file)
-            case child_requests.CheckFile(audit, original, file, target, study) if audit.replayed:
-                if self._replayer is None:
-                    self._load(original, study, target)
+            case child_requests.CheckFile(audit, _, file) if audit.replayed:
                 assert self._trace is not None and self._replayer is not None
-                check_log(audit, self._trace, self._replayer, target, file)
+                check_log(audit, self._trace, self._replayer, self._build, file)
             case child_requests.CheckFile(audit, original, file, logs=logs):
                 expected = check_result(audit, original, logs, file)
                 if audit.shape or audit.explanation:
@@ -173,7 +172,7 @@ class Child:
     def _load(self, data: bytes, packed_study: bytes | None, target: Target | None) -> None:
         study = unpack_study(packed_study) if packed_study else None
         self._trace = skim_trace(data) if study else parse_trace(data)
-        self._replayer = Replayer(self._trace, target, study=study)
+        self._replayer, self._build = Replayer(self._trace, target, study=study), target
 
     def _work_shift(self, request: child_requests.WorkShift) -> Iterator[ChildAnswer]:
         plan, campaign = request.plan, request.campaign

@@ -72,14 +72,12 @@ class CheckFile(ChildRequest, frozen=True):
     """Asks the child to check a file that another worker made.
 
     The child answers with a complaint unless the file shows what that worker claimed, which is in
-    `audit`.
+    `audit`. For a replay's log, it must have loaded the trace.
     """
 
     audit: Audit
     trace: bytes
     file: bytes
-    target: Target | None = None  # the build that a log must be of, if not the trace's own
-    study: bytes | None = None
     logs: dict[int, bytes] = {}  # that a result must be made of
 
 

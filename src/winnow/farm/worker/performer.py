@@ -61,7 +61,6 @@ from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import OutcomeTally, Reason
 from winnow.trace.targets.build import decode_build
-from winnow.trace.targets.target import Target
 
 logger = logging.getLogger(__name__)
 
@@ -240,9 +239,10 @@ class SandboxedPerformer:
         if answer.file is None:
             raise ChildFailedError("it gave no result")
         has_explanation = 0 < len(answer.explanation) <= MAX_EXPLANATION_BYTES
-        explanation = await self._save(answer.explanation) if has_explanation else ""
-        shape = answer.shape[:MAX_ROAD_LENGTH]
-        return Assembled(await self._save(answer.file), shape, explanation)
+        files = [answer.file, answer.explanation] if has_explanation else [answer.file]
+        with self._meter.during("save"):
+            result, *explanation = await asyncio.gather(*map(self._put, files))
+        return Assembled(result, answer.shape[:MAX_ROAD_LENGTH], "".join(explanation))
 
     async def _fetch_logs(self, logs: Mapping[int, str]) -> dict[int, bytes]:
         with self._meter.during("fetch"):
@@ -251,8 +251,9 @@ class SandboxedPerformer:
 
     async def _audit(self, task: Task, audit: Audit) -> Outcome:
         with self._meter.during("fetch"):
-            # A trace whose diagnosis is checked is the file itself, and is not worth caching.
-            trace = b"" if audit.first_guess else await self._cache.get(audit.trace)
+            # A trace whose diagnosis is checked is the file itself, and a log's is loaded below.
+            needs_trace = not (audit.first_guess or audit.replayed)
+            trace = await self._cache.get(audit.trace) if needs_trace else b""
             try:
                 if await self._blobs.size_bytes(audit.file) > MAX_FILE_BYTES:
                     return Audited("its file is larger than any trace")
@@ -262,13 +263,13 @@ class SandboxedPerformer:
             except (DamagedError, NoSuchBlobError) as error:
                 # The file can be made again, and the other worker may never have saved it.
                 return Audited(str(error))
-            target = await self._build_for(trace, audit.build) if audit.build else None
-            study = await self._fetch_study(audit.study)
         logs = await self._fetch_logs(audit.logs)
-        await self._children.enter(task.job, (audit.trace, audit.build) if audit.replayed else None)
+        if audit.replayed:
+            await self._load(task, audit.trace, audit.study, audit.build, is_to_run=False)
+        else:
+            await self._children.enter(task.job)
         try:
-            request = child_requests.CheckFile(audit, trace, file, target, study, logs)
-            answer = await self._ask(task, request)
+            answer = await self._ask(task, child_requests.CheckFile(audit, trace, file, logs))
         except ChildKilledError:
             raise  # that says nothing about the file, so it is checked again
         except ChildFailedError as error:
@@ -278,10 +279,6 @@ class SandboxedPerformer:
         is_same_shape = audit.shape in ("", answer.shape[:MAX_ROAD_LENGTH])
         return Audited(doubts_explanation=not (is_same_page and is_same_shape))
 
-    async def _build_for(self, trace: bytes, build: str) -> Target:
-        recorded = (await asyncio.to_thread(parse_cover, trace)).header.target
-        return comparable_build(recorded, decode_build(await self._cache.get(build)))
-
     async def _fuzz(self, task: Task, work: Fuzz) -> Outcome:
         self._fuzzing = Fuzzing(task, work, self._equipment)
         try:
@@ -290,34 +287,41 @@ class SandboxedPerformer:
             self._fuzzing = None
 
     async def _save(self, data: bytes) -> str:
+        with self._meter.during("save"):
+            return await self._put(data)
+
+    async def _put(self, data: bytes) -> str:
         """Saves these bytes on the stores, and returns their id.
 
         It keeps trying through a short outage, since to make them again would cost a new replay.
         """
         give_up_s = time.monotonic() + SAVE_PATIENCE_S
-        with self._meter.during("save"):
-            while time.monotonic() < give_up_s:
-                with suppress(StoreError):
-                    return await self._blobs.put(data)
-                await asyncio.sleep(0.5)
-            return await self._blobs.put(data)
+        while time.monotonic() < give_up_s:
+            with suppress(StoreError):
+                return await self._blobs.put(data)
+            await asyncio.sleep(0.5)
+        return await self._blobs.put(data)
 
     async def _load(
-        self, task: Task, trace: str, study: str | None, build: str | None = None
+        self,
+        task: Task,
+        trace: str,
+        study: str | None,
+        build: str | None = None,
+        is_to_run: bool = True,
     ) -> None:
         child = await self._children.enter(task.job, (trace, build))
-        if child.loaded:
-            # Only a run holds its bundle, and a sandbox cannot mark one as lately used.
+        if not child.loaded:
+            with self._meter.during("fetch"):
+                files = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
+            with self._meter.during("load"):
+                recorded = (await asyncio.to_thread(parse_cover, files[0])).header.target
+                other = decode_build(await self._cache.get(build)) if build else None
+                target = comparable_build(recorded, other) if other else None
+                await self._ask(task, child_requests.Load(*files, target))
+                child.loaded = target or recorded
+        if is_to_run:  # each time, since a sandbox cannot mark its bundle as lately used
             await self._installer.provide(child.loaded)
-            return
-        with self._meter.during("fetch"):
-            data, packed = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
-        with self._meter.during("load"):
-            recorded = (await asyncio.to_thread(parse_cover, data)).header.target
-            target = await self._build_for(data, build) if build else None
-            await self._installer.provide(target or recorded)
-            await self._ask(task, child_requests.Load(data, packed, target))
-            child.loaded = target or recorded
 
     async def _fetch_study(self, study: str | None) -> bytes | None:
         """Fetches the saved analysis of the job's trace, or gives None if that cannot be had.
