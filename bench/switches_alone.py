@@ -7,6 +7,7 @@ The work is the same each time, so two builds can be compared on a busy machine.
 least of three tries.
 """
 
+import gc
 import sys
 import time
 from pathlib import Path
@@ -53,6 +54,7 @@ def costs_s(trace: Trace) -> tuple[float, float, float]:
 
 
 def main() -> None:
+    gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)  # a run makes no full collection either
     for path in map(Path, sys.argv[1:]):
         trace = read_trace(path)
         tries = [costs_s(trace) for _ in range(3)]

@@ -4,6 +4,7 @@ its parsed fields, and it is turned back into bytes only to be sent to a control
 
 import zlib
 from collections.abc import Iterator
+from functools import cache
 from struct import pack
 
 from msgspec import Struct
@@ -18,6 +19,7 @@ MAX_VLAN_TAGS = 8
 _MIN_FRAME_BYTES = 60
 _MARK_AT = 54  # where the payload of a TCP segment begins
 _TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_DEI.mask | VLAN_TPID.mask
+_ADDRESSES = (fields.ETH_SRC, fields.IPV4_SRC, fields.ETH_DST, fields.IPV4_DST)
 _SOURCE_PORT = 49152
 _TCP_SYN = 2
 _ECHO_REQUEST = 8
@@ -174,10 +176,23 @@ def ipv4_frame(
     source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes, traffic: str = PLAIN_TRAFFIC
 ) -> Frame:
     """Builds the frame that one host sends another: a minimal UDP datagram, TCP SYN or ping."""
+    # The checker needs one for each pair of hosts, and to parse each would take longer than this.
+    headers = _headers_without_addresses(traffic)
+    for field, address in zip(_ADDRESSES, (source_mac, source_ip, mac, ip), strict=True):
+        headers |= int.from_bytes(address) << field.shift
+    return Frame(headers, b"", _ipv4_bytes(source_mac, source_ip, mac, ip, traffic))
+
+
+@cache
+def _headers_without_addresses(traffic: str) -> int:
+    return parse_frame(_ipv4_bytes(bytes(6), bytes(4), bytes(6), bytes(4), traffic)).headers
+
+
+def _ipv4_bytes(source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes, traffic: str) -> bytes:
     protocol, segment = _segment(traffic, source_ip + ip)
     start = pack("!BBHIBB", 0x45, 0, 20 + len(segment), 0, 64, protocol)
     packet = start + _checksum(start + source_ip + ip) + source_ip + ip + segment
-    return parse_frame(mac + source_mac + fields.ETHERTYPE_IPV4.to_bytes(2) + packet)
+    return mac + source_mac + fields.ETHERTYPE_IPV4.to_bytes(2) + packet
 
 
 def _segment(traffic: str, addresses: bytes) -> tuple[int, bytes]:
