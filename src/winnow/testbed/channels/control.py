@@ -255,6 +255,8 @@ class _Connection:
         self.is_open = True
         self.has_spoken = False
         self._marked_bytes = 0
+        self._unanswered_probes = 0
+        self._probed_bytes = 0  # all that was written up to the end of the latest probe
         self._wire = port.open_wire(connection, self._read, lambda: port.hang_up(switch))
         self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
         to_controller = Channel(switch, ~port.replica, self._wire.write)
@@ -262,6 +264,8 @@ class _Connection:
 
     def write_probe(self) -> None:
         self._wire.write(_PROBE)
+        self._unanswered_probes += 1
+        self._probed_bytes = self._wire.written_bytes
 
     @property
     def is_unread(self) -> bool:
@@ -289,6 +293,10 @@ class _Connection:
             port.has_spoken |= message[0] == VERSION
             if message != _PROBE_REPLY:
                 port.exchange.send(self._to_switch, message)
+            elif self._unanswered_probes:
+                self._unanswered_probes -= 1
+                if not self._unanswered_probes:
+                    self._wire.note_read(self._probed_bytes)
         if rest is None:
             port.exchange.recording.warn(
                 f"replica {port.replica} sent bytes that are no OpenFlow message (their length "

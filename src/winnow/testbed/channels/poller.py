@@ -196,6 +196,7 @@ class Wire:
         self._on_end = on_end
         self._unsent = bytearray()
         self.sent_bytes = self.received_bytes = 0
+        self._read_bytes = 0  # the other end is known to have read so many
         self._waits_for_room = False
         self._is_reading = True
         self._is_held_back = False
@@ -324,15 +325,28 @@ class Wire:
     @property
     def is_unread(self) -> bool:
         """Whether the other end has yet to read some of what was written."""
-        return self.has_unsent or far_end(self._socket).unread_bytes > 0
+        return self.has_left_unread(self.sent_bytes)
 
     def has_left_unread(self, first_bytes: int) -> bool:
         """Whether the other end has yet to read some of the first bytes, up to that number."""
-        return self.has_unsent or self.sent_bytes - far_end(self._socket).unread_bytes < first_bytes
+        return self.has_unsent or not self._has_read(first_bytes)
 
     @property
     def was_never_read(self) -> bool:
-        return 0 < self.sent_bytes <= far_end(self._socket).unread_bytes
+        return self.sent_bytes > 0 and not self._has_read(1)
+
+    def _has_read(self, first_bytes: int) -> bool:
+        if self._read_bytes < first_bytes:  # to ask the kernel costs as much as a message does
+            self.note_read(self.sent_bytes - far_end(self._socket).unread_bytes)
+        return self._read_bytes >= first_bytes
+
+    def note_read(self, first_bytes: int) -> None:
+        """Notes that the other end has read so many bytes, as an answer to them shows."""
+        self._read_bytes = max(self._read_bytes, first_bytes)
+
+    @property
+    def written_bytes(self) -> int:
+        return self.sent_bytes + len(self._unsent)
 
     def end_writing(self, *, is_whole: bool = True) -> None:
         with suppress(OSError):
