@@ -70,7 +70,9 @@ class Proxy:
     def __post_init__(self) -> None:
         self._poller, self._warn = self.exchange.poller, self.exchange.recording.warn
         self._endpoints = self.wiring.addresses.endpoints
-        self._relays: list[Relay] = []
+        # These are sets that keep their order. A relay puts itself into the second.
+        self._relays: dict[Relay, None] = {}
+        self._in_need: dict[Relay, None] = {}
         self._hang_ups: list[HangUp] = []
         self.guesses: set[str] = set()  # about how a dead process's connections would have ended
         self.is_starting_up = True
@@ -136,26 +138,30 @@ class Proxy:
     @property
     def awaits_a_death(self) -> bool:
         """Whether a killed process has yet to let go of a socket, so that its peer is not told."""
-        return any(each.awaits_a_death for each in self._hang_ups)
+        return bool(self._hang_ups) and any(each.awaits_a_death for each in self._hang_ups)
 
     def tend(self) -> None:
-        self._hang_ups = [each for each in self._hang_ups if each.tend(self._poller.real_s)]
+        """This runs twice in each iteration of the loop, so it must cost little when all is calm."""
+        if self._hang_ups:
+            self._hang_ups = [each for each in self._hang_ups if each.tend(self._poller.real_s)]
         self.wiring.tend()
-        for process in [each for each in self._starting if self.has_started(each)]:
+        for process in list(filter(self.has_started, self._starting)) if self._starting else ():
             self._note_ready(process)
-        for relay in self._waiting_calls():
-            self._give_up_in_time(relay)
-        if not all([relay.tend() for relay in self._relays]):  # noqa: C419 (each must be tended)
-            self._relays = [relay for relay in self._relays if relay.is_open]
+        for relay in list(self._in_need):
+            if self._is_waiting(relay):
+                self._give_up_in_time(relay)
+            if not relay.tend():
+                self._relays.pop(relay, None)
+            if not relay.needs_tending:
+                del self._in_need[relay]
 
-    def _waiting_calls(self) -> list[Relay]:
-        refused = (relay for relay in self._relays if relay.is_refused and relay.is_open)
-        return [relay for relay in refused if self.has_started(relay.called.owner)]
+    def _is_waiting(self, relay: Relay) -> bool:
+        return relay.is_refused and relay.is_open and self.has_started(relay.called.owner)
 
     @property
     def has_waiting_calls(self) -> bool:
         """Whether a call waits at a process that has started, where it should have been refused."""
-        return bool(self._waiting_calls())
+        return any(map(self._is_waiting, self._in_need))
 
     def _give_up_in_time(self, relay: Relay) -> None:
         idle_s = self.exchange.quiet.idle_clock_s
@@ -199,8 +205,9 @@ class Proxy:
             endpoint = replace(endpoint, spec=ChannelSpec())
             openers = (partial(Wire, self._poller, is_urgent=True),) * 2
         number = next(self.wiring.numbers) if exchange.records else 0
-        relay = Relay(number, caller, endpoint, call.connection, openers, exchange, dial, may_wait)
-        self._relays.append(relay)
+        ends, on_need = (caller, endpoint, call.connection), self._in_need.setdefault
+        relay = Relay(number, *ends, openers, exchange, dial, may_wait, on_need)
+        self._relays[relay] = self._in_need[relay] = None
         for channel in (relay.request, relay.reply) if exchange.records else ():
             self.wiring.note_use(channel)
         relay.tend()

@@ -12,6 +12,7 @@ import re
 import socket
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from functools import partial
 
 from winnow.testbed.channels.addresses import Endpoint, ProcessId
 from winnow.testbed.channels.dialing import Dial
@@ -124,6 +125,7 @@ class Relay:
     exchange: Exchange
     _dial: Dial
     may_wait: bool  # for the called process to listen, if it does not yet
+    on_need: Callable[["Relay"], None]  # is called when `tend` has work to do again
     is_open: bool = True
 
     def __post_init__(self) -> None:
@@ -143,10 +145,27 @@ class Relay:
         return Channel(
             ~sender.machine,
             ~receiver.machine,
-            deliver=lambda data: self._wires[0 if is_reply else 1].write(data),
+            deliver=partial(self._write, 0 if is_reply else 1),
             route=route,
             reset=None if self.called.spec.is_lossy else self.reset,
         )
+
+    def _write(self, side: int, data: bytes) -> None:
+        wire = self._wires[side]
+        wire.write(data)
+        if wire.is_backed_up:
+            self.on_need(self)
+
+    def _end(self, flow: _Flow) -> None:
+        flow.end()
+        self.on_need(self)
+
+    @property
+    def needs_tending(self) -> bool:
+        """Whether it has yet to connect, to pass a close on, or to let a writer go on again."""
+        is_ending = any(flow.sender_is_done for flow in self._flows)
+        is_backed_up = any(wire.is_backed_up for wire in self._wires)
+        return self.is_open and (is_ending or is_backed_up or not self._wires)
 
     def _stop_framing(self, reason: str) -> None:
         self.exchange.recording.warn(
@@ -230,7 +249,10 @@ class Relay:
             return
         if dialed := self._dial.attempt(self.exchange.now_us / 1e6):
             sides = zip(self.wire_openers, (self.accepted, dialed), self._flows, strict=True)
-            self._wires = [open_wire(end, flow.read, flow.end) for open_wire, end, flow in sides]
+            self._wires = [
+                open_wire(end, flow.read, partial(self._end, flow))
+                for open_wire, end, flow in sides
+            ]
 
     def close_after(
         self, process: ProcessId, until_s: float, on_guess: Callable[[str], None]
@@ -246,6 +268,7 @@ class Relay:
 
     def _stop_relaying(self) -> None:
         self.is_open = False
+        self.on_need(self)
         self._dial.cancel()
         for flow in self._flows:
             self.exchange.close(flow.channel)
