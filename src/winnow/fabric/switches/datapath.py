@@ -47,6 +47,7 @@ class Datapath:
         """Starts with empty tables and no connections. `ports` says which links are up."""
         self.booted_s = self.now_s = now_s
         self.ports = {port: Port(self.number, port, ports[port]) for port in sorted(ports)}
+        self.port_descriptions: list[bytes] | None = None  # kept, since controllers poll for them
         self.tables = Tables(self.limits.tables, self.limits.table_size)
         self.groups = Groups(self.number, self.ports)
         self.meters = Meters()
@@ -58,6 +59,7 @@ class Datapath:
         return pack("!II", age_ns // 10**9, age_ns % 10**9)
 
     def report_port(self, port: Port, reason: int) -> None:
+        self.port_descriptions = None
         self.announce("PORT_STATUS", reason, PORT_STATUS.pack(reason) + port.encode())
 
     def remove_entry(self, entry: FlowEntry, reason: int | None) -> None:

@@ -161,7 +161,9 @@ def table_features(switch: Datapath, request: bytes) -> Iterator[bytes]:
 
 
 def port_desc(switch: Datapath, request: bytes) -> Iterable[bytes]:
-    return [port.encode() for port in switch.ports.values()]
+    if switch.port_descriptions is None:
+        switch.port_descriptions = [port.encode() for port in switch.ports.values()]
+    return switch.port_descriptions
 
 
 PARTS: dict[int, Callable[[Datapath, bytes], Iterable[bytes]]] = {

@@ -61,7 +61,7 @@ def address_of(switch: int, number: int) -> bytes:
     return (0x0A << 40 | (switch & 0xFFFFFF) << 16 | number & 0xFFFF).to_bytes(6)
 
 
-# Controllers poll every switch for its ports, which seldom change.
+# Each replay of a search describes the same ports.
 @lru_cache(maxsize=32768)
 def _encode(switch: int, number: int, link_up: bool, config: int) -> bytes:
     state = STATE_LINK_DOWN if not link_up else 0 if config & CONFIG_PORT_DOWN else STATE_LIVE

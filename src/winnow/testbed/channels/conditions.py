@@ -150,7 +150,7 @@ class Conditions:
         """Whether a slow channel or a partition would delay a message that is sent on this channel
         now.
         """
-        return channel in self._backlogs or self.is_stalled(channel) or self._delay_s(channel) > 0
+        return self.is_in_transit(channel) or (self.is_slow and self._delay_s(channel) > 0)
 
     def detain(self, channel: Channel, message: InTransit) -> None:
         """Keeps a message that a slow channel or a partition delays, until `arrivals` gives it

@@ -115,7 +115,7 @@ class Poller:
 
         Call it between the parts of a long job, at points where a message can safely be handled.
         """
-        if self.real_s < self._kept_up_at_s + _URGENT_EVERY_S:
+        if time.monotonic() - self._started_s < self._kept_up_at_s + _URGENT_EVERY_S:
             return
         self._note_keeping_up()
         for job in self.urgent_jobs:
@@ -227,6 +227,8 @@ class Wire:
             self._unsent.clear()
             self._note_error(error.errno)
         self._poller.unacknowledged.discard(self)
+        if not (self._unsent or self._waits_for_room):
+            return
         # Whoever writes to an urgent wire is held back instead. A switch cannot be.
         if self.is_backed_up and not self._is_urgent:
             self._end()
