@@ -18,6 +18,7 @@ from winnow.fabric.frame import Frame
 from winnow.fabric.network import Network
 from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.switches.switch import Switch
+from winnow.trace.topologies.topology import Host
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation
 
@@ -120,10 +121,16 @@ def violated_by_definition(network: Network) -> set[str]:
     live.remove_edges_from(wiring.down_links)
     live.remove_nodes_from(wiring.down_switches)
     violated = set()
-    for sender, addressee in permutations(wiring.hosts.values(), 2):
+    frames: list[tuple[Host, Host | None, Frame]] = [
+        (sender, addressee, wiring.frame_between(sender.name, addressee.name))
+        for sender, addressee in permutations(wiring.hosts.values(), 2)
+    ]
+    for name in network.real_frames.stray_arps:
+        frames.append((wiring.hosts[name], None, wiring.announcement_of(name)))
+    for sender, addressee, sent in frames:
         if sender.switch not in live:
             continue
-        arrivals = [(sender.switch, sender.port, wiring.frame_between(sender.name, addressee.name))]
+        arrivals = [(sender.switch, sender.port, sent)]
         ways: networkx.DiGraph[tuple[int, int, Frame]] = networkx.DiGraph()
         reached, to_controller = [], False
         for arrival in arrivals:
@@ -138,10 +145,12 @@ def violated_by_definition(network: Network) -> set[str]:
                     ways.add_edge(arrival, (port, switch, copy))
                     if (port, switch, copy) not in arrivals:
                         arrivals.append((port, switch, copy))
-        if not networkx.is_directed_acyclic_graph(ways):
-            violated.add("loop")
         if any(host.tenant != sender.tenant for host in reached):
             violated.add("isolation")
+        if addressee is None:  # only `isolation` judges an ARP frame
+            continue
+        if not networkx.is_directed_acyclic_graph(ways):
+            violated.add("loop")
         joined = addressee.switch in networkx.node_connected_component(live, sender.switch)
         arrived = addressee in reached or to_controller
         if sender.tenant == addressee.tenant and joined and not arrived:

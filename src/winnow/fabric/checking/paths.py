@@ -14,8 +14,7 @@ and have no steps of their own.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import chain
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 
 from msgspec import Struct
 
@@ -82,53 +81,6 @@ class _Step(Struct, eq=False):
     forwarding: Forwarding
     # The destinations whose frames would match other entries here. None until that is needed.
     unlike: set[int] | None = None
-    filed_under: int | None = None
-
-
-class _StepsAtSwitch:
-    """The remembered steps of one switch, filed by their frames' destinations. Most entries name a
-    destination, so an edit need be tested against only a few steps.
-    """
-
-    def __init__(self) -> None:
-        # A step that depends on other destinations too is filed under None.
-        self._filed: defaultdict[int | None, set[_Step]] = defaultdict(set)
-
-    def __bool__(self) -> bool:
-        return bool(self._filed)
-
-    def add(self, step: _Step) -> None:
-        is_plain = step.unlike is None and not step.forwarding.hashes_or_readdresses
-        step.filed_under = step.arrival[2].headers & DESTINATION_MASK if is_plain else None
-        self._filed[step.filed_under].add(step)
-
-    def remove(self, step: _Step) -> None:
-        steps = self._filed[step.filed_under]
-        steps.remove(step)
-        if not steps:
-            del self._filed[step.filed_under]
-
-    def altered_by(self, edits: _Edits) -> set[_Step]:
-        """Finds the steps which these changes to the switch could have altered."""
-        everyone = chain.from_iterable(self._filed.values())
-        if edits.everything:
-            return set(everyone)
-        altered: set[_Step] = set()
-        for (table, mask), values in _values_by_mask(edits.rules, ignoring=0).items():
-            named = {value & DESTINATION_MASK for value in values}
-            for destination, steps in self._filed.items():
-                if destination is None or destination & mask in named:
-                    altered |= _matched(steps, table, mask, values)
-        if shared := [step for step in self._filed.get(None, ()) if step.unlike is not None]:
-            for (table, mask), values in _values_by_mask(edits.rules, DESTINATION_MASK).items():
-                altered |= _matched(shared, table, mask, values)
-        for step in everyone if edits.ports else ():
-            if step.forwarding.floods_or_groups:
-                altered.add(step)
-            for port, _ in step.forwarding.exits:
-                if port in edits.ports:
-                    altered.add(step)
-        return altered
 
 
 class _Lead(Struct, frozen=True):
@@ -150,7 +102,7 @@ class Paths:
         self._wiring = wiring
         self._switches = switches
         self._journeys: dict[str, list[_Journey]] = {}  # by sender; made at the first refresh
-        self._steps_at = {switch: _StepsAtSwitch() for switch in switches}
+        self._steps_at: dict[int, set[_Step]] = {switch: set() for switch in switches}
         self._edits: defaultdict[int, _Edits] = defaultdict(_Edits)
         self._restarted_hosts = set(wiring.hosts)
         self._cut_short: set[_Journey] = set()  # whose latest walk stopped at a loop
@@ -275,7 +227,7 @@ class Paths:
         stale = set()
         for switch, edits in self._edits.items():
             steps = self._steps_at[switch]
-            for step in steps.altered_by(edits):
+            for step in _altered(steps, edits):
                 steps.remove(step)
                 del step.journey.steps[step.arrival]
                 stale.add(step.journey)
@@ -347,10 +299,8 @@ class Paths:
         alike = set(destinations) - {journey.destination}
         for step in steps:
             if step.unlike is None:
-                switch, filed = self._switches[step.arrival[0]], self._steps_at[step.arrival[0]]
-                filed.remove(step)
+                switch = self._switches[step.arrival[0]]
                 step.unlike = switch.tell_apart(step.forwarding.lookups, destinations)
-                filed.add(step)
             alike -= step.unlike
             if not alike:
                 break
@@ -361,20 +311,35 @@ def _misdelivery(journey: _Journey, addressee: str, ending: Ending) -> Misdelive
     return Misdelivery(journey.source.sender, addressee, journey.source.traffic, ending)
 
 
-def _values_by_mask(rules: Iterable[Rule], ignoring: int) -> dict[tuple[int, int], set[int]]:
-    """Sorts the entries' matches by table and mask, without the header bits in `ignoring`."""
+def _altered(steps: set[_Step], edits: _Edits) -> set[_Step]:
+    """Of the remembered decisions that one switch made about frames, finds those which these
+    changes to the switch could have altered.
+    """
+    if edits.everything:
+        return set(steps)
+    altered = _matched(steps, edits.rules, ignoring=0)
+    if shared := [step for step in steps if step.unlike is not None]:
+        altered |= _matched(shared, edits.rules, ignoring=DESTINATION_MASK)
+    if edits.ports:
+        altered.update(step for step in steps if step.forwarding.floods_or_groups)
+        altered.update(
+            step for step in steps for port, _ in step.forwarding.exits if port in edits.ports
+        )
+    return altered
+
+
+def _matched(steps: Collection[_Step], rules: Iterable[Rule], ignoring: int) -> set[_Step]:
+    """Of the remembered decisions that a switch made about frames, finds those in which one of
+    these flow entries would have matched. The header bits in `ignoring` are not compared.
+    """
     values_by_mask: dict[tuple[int, int], set[int]] = {}
     for rule in rules:
         mask = rule.match.mask & ~ignoring
         values_by_mask.setdefault((rule.table, mask), set()).add(rule.match.value & mask)
-    return values_by_mask
-
-
-def _matched(steps: Iterable[_Step], table: int, mask: int, values: set[int]) -> set[_Step]:
-    """Finds the steps whose frames had one of these values when looked up in this table."""
     return {
         step
+        for (edited_table, mask), values in values_by_mask.items()
         for step in steps
-        for visited, headers in step.forwarding.lookups
-        if visited == table and headers & mask in values
+        for table, headers in step.forwarding.lookups
+        if table == edited_table and headers & mask in values
     }
