@@ -141,7 +141,7 @@ class Proxy:
         return bool(self._hang_ups) and any(each.awaits_a_death for each in self._hang_ups)
 
     def tend(self) -> None:
-        """This runs twice in each iteration of the loop, so it must cost little when all is calm."""
+        """This runs twice in each iteration of the loop, so it must be cheap when all is calm."""
         if self._hang_ups:
             self._hang_ups = [each for each in self._hang_ups if each.tend(self._poller.real_s)]
         self.wiring.tend()
