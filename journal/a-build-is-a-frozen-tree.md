@@ -15,7 +15,7 @@ Four known issues had one root: a run shared its build's folders with the rest o
 A bundle and the output of `install` are both *layers*: a folder, its archive and a list of hashes. A run gets each under an overlay
 of its own, so any change to a layer is damage. One piece of code provides, checks and repairs them, on a laptop as on a worker.
 A worker's `writable` folders get an overlay too, in the job's measured scratch folder.
-The first of the four issues is still open, since [its cure was worse](#hiding-the-working-tree-failed).
+The first of the four issues needed [another cure](#noting-what-a-run-reads), since [the first was worse than the bug](#hiding-the-working-tree-failed).
 
 | Choice | Options | Why |
 |---|---|---|
@@ -78,6 +78,22 @@ The code is in commit `53758c77`.
 The overlays make one such difference too, which we found by looking for more of the kind. `rename` fails with `EXDEV` across an overlay's edge, and for a folder of its lower layer, since an unprivileged overlay has no `redirect_dir`.
 They stay: the manual had always said to treat `{bundle}` as read-only, and without them one run's writes can change the next run's verdict.
 It is a known issue, and `test_a_controller_can_rename_in_its_build_as_in_any_folder` shows it.
+
+## Noting what a run reads
+
+The timekeeper already stops at each `open`, in static programs too. So a recording now lists the files that it opens. If it fails, its target keeps the hash of each one that lies in a git repository and that the run never wrote.
+A replay of such a target lists its files too. If it has read one that differs, or that is newer than the recording, it warns, and ends as `later-code` where it would have passed. A violation still counts, since it happened.
+The controller sees the same machine as before, so the four layouts above keep their answers. Replays of a build that read nothing of the kind pay nothing.
+
+| Option | Why not |
+|---|---|
+| Keep the files' contents, and mount them in a replay | A trace goes to a farm, and would take along any secret that the controller has read. |
+| Refuse a replay before it starts, if a noted file differs or is missing | A worker rightly lacks a laptop's `~/.nvm`, which is a git repository. Only what the replay really reads matters. |
+| Search the build for the working tree's path | Every virtual environment and every program with debugging symbols holds it, and a compiled-in path may be put together at run time. |
+
+This tells of later code, and does not run the old. It misses a recording made with `--real-time`, which is never traced, and code outside any git repository.
+
+For `EXDEV` we weighed two more cures, and built neither. To answer a failed `rename` by copying and deleting would part a file from its open descriptors, which is a new false answer. A whole copy of the layer for each run costs 157 MB for Faucet, and up to 32 GiB.
 
 ## Wrong guesses
 

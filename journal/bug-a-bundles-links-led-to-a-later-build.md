@@ -11,6 +11,6 @@ A target is also refused if a `.pth`, `.egg-link` or `direct_url.json` file of i
 
 **Still open.** A bundle can still reach code outside it: by a path in one of its scripts or programs, by a link to a build tool's cache outside the tree, or by any link if the target's folder is the home folder. Such a path cannot be told from one to installed software, nor from the harmless ones that every virtual environment and every program with debugging symbols holds. Bundles that were packed earlier keep their links. To hide the working tree from a run [was tried, and gave wrong verdicts](a-build-is-a-frozen-tree.md#hiding-the-working-tree-failed).
 
-**Test.** `tests/builds/test_bundles.py::test_an_absolute_link_within_a_bundle_leads_to_the_copy_and_not_to_a_later_build`, the two after it, and `test_an_editable_install_of_the_working_tree_is_refused`. `test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files` is expected to fail.
+**Test.** `tests/builds/test_bundles.py::test_an_absolute_link_within_a_bundle_leads_to_the_copy_and_not_to_a_later_build`, the two after it, and `test_an_editable_install_of_the_working_tree_is_refused`. Later, replays learned to [notice such code](a-build-is-a-frozen-tree.md#noting-what-a-run-reads).
 
 **Cost.** A bundle with such links gets another hash, or is refused. Reading a target walks its bundle twice more.

@@ -17,6 +17,8 @@ from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedErro
 from winnow.testbed.processes.installs import install, tree_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import StateChange, Trace
+from winnow.trace.outcome import Reason
+from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.targets.target_file import load_target
 
@@ -71,17 +73,32 @@ def test_a_trace_keeps_its_build_when_the_working_tree_changes(project: Path, pa
     assert _said(recorded) == _said(again) == ["old"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-a-bundles-links-led-to-a-later-build.md"
-)
+@pytest.mark.parametrize("changed", ["lib/word", "dist/word", "lib/another-word"])
 @pytest.mark.parametrize("part", ["bundle", "files", "install"])
-def test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files(project: Path, part: str) -> None:
-    target = _target(project, f"echo said $(cat $OWN/word {project}/*/word)", part)
-    recorded = run(project.parent, target, LINK_DOWN)
-    for name in ("lib", "dist"):
-        (project / name / "word").write_text("new\n")
-    again = run(project.parent, recorded.header.target, LINK_DOWN)
-    assert _said(recorded) == _said(again) == ["old old old"]
+def test_a_trace_never_passes_on_later_code_that_it_reaches_by_an_absolute_path(
+    project: Path, part: str, changed: str
+) -> None:
+    # It crashes unless some word is new.
+    script = f"""echo started >> {project}/lib/log; cat {project}/lib/log
+        grep -q new $OWN/word {project}/*/*word || set -- timeout 3 "$@" """
+    recorded = run(project.parent, _target(project, script, part), LINK_DOWN | {"wait": 4})
+    assert recorded.summary.violation
+    (project / changed).write_text("new\n")
+    again = run(project.parent, recorded.header.target, LINK_DOWN | {"wait": 4})
+    assert again.summary.outcome.reason is Reason.LATER_CODE
+    assert f"read {project / changed}, which has changed" in again.summary.unjudged
+
+
+def test_an_edit_that_no_run_reads_takes_no_verdict_from_a_trace(project: Path) -> None:
+    script = f"""echo started >> {project}/lib/log; cat {project}/lib/log {project}/lib/word
+        [ -z "$BUG" ] || set -- timeout 3 "$@" """
+    target = _target(project, script, BUG="on")
+    recorded = run(project.parent, target, LINK_DOWN | {"wait": 4}).header.target
+    assert recorded.unfrozen and build_of(recorded) == build_of(target)
+    (project / "lib/notes").write_text("new\n")
+    (project / "lib/word").write_text("old\n")
+    again = run(project.parent, replace(recorded, env={}), LINK_DOWN)
+    assert again.summary.outcome.ending == "clean"
 
 
 @pytest.mark.parametrize("part", ["bundle", "files", "install"])

@@ -27,6 +27,13 @@ class Bundle(Struct, frozen=True):
     unpacked_bytes: _BundleBytes
 
 
+class UnfrozenFiles(Struct, frozen=True):
+    """The files of working trees that a run has read, and that are no part of its build."""
+
+    at_unix_s: float
+    hashes: dict[bytes, str]  # by absolute path
+
+
 def write_files(files: Iterable[TargetFile], folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for file in files:

@@ -3,6 +3,7 @@ in and when: that is a scenario, the fuzzer or a replay.
 """
 
 import gc
+import os
 import secrets
 import time
 import traceback
@@ -15,9 +16,11 @@ from msgspec.structs import replace
 
 from winnow.builds.layers import Reading
 from winnow.builds.trees import ProvidedTree
+from winnow.builds.working_trees import first_change, unfrozen_among
 from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
 from winnow.testbed.channels.control import ControlPort
+from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
@@ -68,6 +71,10 @@ _ENDED_UNJUDGED = (
 _IS_EMPTY = 'the scenario is empty (to judge the start alone, give it the line {"do": "settle"})'
 _HEALED_AT_THE_END = (
     "a partition was healed at the end, since a restarted process was not yet ready"
+)
+_LATER_CODE = (
+    "this was not the recorded build: the controller read {}, which has changed since (undo the "
+    "change, or test today's code with --target; a trace keeps only `files` and the bundle)"
 )
 _SHORT_OF_MEMORY = Trouble(
     Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
@@ -459,6 +466,7 @@ class Run:
             summary = replace(summary, obstacle=self._explained(summary.obstacle))
         if summary.violation or summary.obstacle:
             self.require_undamaged_build()
+        summary = self._with_unfrozen_files(summary)
         on_verdict(summary)
         if recording.loss:
             raise recording.loss
@@ -466,6 +474,20 @@ class Run:
             output = pack_output(recording.output)
             self._writer.finish(summary, {OUTPUT: output, **(attachments or {})})
         return summary
+
+    def _with_unfrozen_files(self, summary: Summary) -> Summary:
+        """Notes what the run has read outside its build, and whether that is as it was recorded."""
+        testbed, recorded = self.testbed, self.header.target.unfrozen
+        if not (testbed.options.notes_opened_files and (recorded or summary.violation)):
+            return summary
+        self.stop()
+        read = unfrozen_among(testbed.clock.opened_files(), testbed.workspace.folder)
+        if changed := recorded and first_change(recorded, read):
+            why = _LATER_CODE.format(changed)
+            summary = replace(summary, warnings=(*summary.warnings, why))
+            if summary.outcome.ending == "clean":
+                summary = replace(summary, obstacle=RunOutcome(Reason.LATER_CODE, why))
+        return replace(summary, unfrozen=read if read.hashes and not recorded else None)
 
     def require_undamaged_build(self) -> None:
         """Loses the run if this machine had damaged its copy of the build."""
@@ -523,6 +545,7 @@ def open_run(
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
         options = replace(options, follows_real_frames=header.follows_real_frames)
+        options = replace(options, notes_opened_files=_notes_opened_files(header, options))
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())
@@ -539,6 +562,12 @@ def open_run(
         else:
             return
     raise explained  # only now, since the trace is put in its place as `resources` are closed
+
+
+def _notes_opened_files(header: Header, options: Options) -> bool:
+    """A recording in real time does not, since that is the way to run what cannot be traced."""
+    is_real_time = options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
+    return bool(header.target.unfrozen) or not (header.made_by == "replay" or is_real_time)
 
 
 def _slept_through_its_start(testbed: Testbed) -> bool:
@@ -601,13 +630,18 @@ def _writing(out: Path, header: Header) -> Iterator[TraceWriter]:
 
 
 def _diagnosed(recording: bytes) -> bytes:
-    """Returns a failing trace with a first guess at the controller's mistake attached.
+    """Returns a failing trace with a first guess at the controller's mistake attached, and with
+    its unfrozen files in its target, from where they reach every replay and result.
 
     That guess only saves a farm some work. So if making it raises an error, the trace is returned
     as it was, and is not lost.
     """
     try:
-        return encode_trace(with_diagnosis(parse_trace(recording)))
+        trace = parse_trace(recording)
+        if trace.summary.unfrozen:
+            target = replace(trace.header.target, unfrozen=trace.summary.unfrozen)
+            trace = replace(trace, header=replace(trace.header, target=target))
+        return encode_trace(with_diagnosis(trace))
     except Exception:
         traceback.print_exc()
         return recording

@@ -11,6 +11,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.builds.records import UnfrozenFiles
 from winnow.trace.commands import CommandFate
 from winnow.trace.outcome import CLEAN, Reason, RunOutcome, Trouble
 from winnow.trace.scenarios.lines import Line
@@ -164,6 +165,7 @@ class Summary(Struct, frozen=True):
     # In the second case, the number of the first input of that fault's group, which followed it.
     probed_before: int | None = None
     commands: tuple[tuple[str, CommandFate], ...] = ()  # by the name of the input
+    unfrozen: UnfrozenFiles | None = None  # a failing recording's target gets these, once saved
 
     @property
     def outcome(self) -> RunOutcome:

@@ -63,6 +63,10 @@ class Reason(StrEnum):
     UNCONFIRMED = "unconfirmed", "unknown"
     # A replay on another build showed the bug, but gave its inputs otherwise than that build asks.
     UNFIT_JUDGE = "unfit-judge", "unknown"
+    LATER_CODE = (
+        "later-code",
+        "unknown",
+    )  # it read a file that has changed since the recording
     UNEXPLAINED = "unexplained", "unknown"  # as in the records of earlier releases
 
     OVERLOADED = "overloaded", "lost"  # other programs took the cores

@@ -44,7 +44,9 @@ def build_of(target: Target) -> Build:
     content = {
         name: value
         for name, value in msgspec.structs.asdict(target).items()
-        if name != "label" and not name.startswith("fuzz") and value != getattr(blank, name)
+        if name not in ("label", "unfrozen")
+        and not name.startswith("fuzz")
+        and value != getattr(blank, name)
     }
     digest = hashlib.sha256(msgspec.msgpack.encode(content, order="sorted")).hexdigest()
     return Build(digest, target.label[:MAX_LABEL_LENGTH])

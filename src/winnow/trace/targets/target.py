@@ -9,6 +9,7 @@ from msgspec.structs import force_setattr
 
 from winnow.builds.records import Bundle as Bundle
 from winnow.builds.records import TargetFile as TargetFile
+from winnow.builds.records import UnfrozenFiles
 from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
@@ -178,6 +179,7 @@ class Target(Settings, frozen=True):
     # code of the invariants gets, unless it gets this one's.
     judge: "Target | None" = field(default=None, name="recorded")
     judging: Judging | UnsetType = UNSET
+    unfrozen: UnfrozenFiles | UnsetType = UNSET  # what a failing recording of it has read
 
     @property
     def filed_under(self) -> str:

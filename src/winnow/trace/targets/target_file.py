@@ -12,6 +12,7 @@ from msgspec import Struct, field, structs
 
 from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.builds.records import MAX_BUNDLE_BYTES, write_files
+from winnow.builds.working_trees import working_tree_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
 from winnow.trace.positions import toml_line
@@ -228,21 +229,11 @@ def _process_of(table: _WrittenProcess, index: int) -> ProcessSpec:
     return structs.replace(ProcessSpec(**_fields(table, ProcessSpec)), ports=ports)
 
 
-def _working_tree(folder: Path) -> Path | None:
-    """The git repository that a target's folder is in, or else that folder.
-
-    The home folder and those above it do not count, since installed software lives there too.
-    """
-    home = Path(os.path.realpath(os.path.expanduser("~")))  # noqa: PTH111 (there may be none)
-    places = [each for each in (folder, *folder.parents) if not home.is_relative_to(each)]
-    return next((each for each in places if (each / ".git").exists()), folder if places else None)
-
-
 def _packed(folder: Path, targets_folder: Path) -> Bundle:
     if not folder.is_dir():
         raise FlawError(("bundle",), f"there is no folder {folder} (build or unpack it first)")
     try:
-        tree = _working_tree(targets_folder.resolve())
+        tree = working_tree_of(targets_folder.resolve())
         if link := tree and next(links_into(tree, folder.resolve()), None):
             raise FlawError(
                 ("bundle",),

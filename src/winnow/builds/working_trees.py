@@ -1,0 +1,68 @@
+"""Notices when a frozen build reads code from a working tree, and that code has changed.
+
+Say that a start script runs /home/ann/project/lib/routes.py, which is in neither `files` nor the
+bundle. The recording notes that file's hash. A week later Ann has edited it, and a replay passes.
+That replay has not run the recorded build, so it is no evidence about that build.
+
+Only files that a run really opens count, so the controller sees its machine as it always does.
+Files that it also writes are its logs and its data. See journal/a-build-is-a-frozen-tree.md.
+"""
+
+import os
+import sys
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+from winnow.builds.archive import real_path
+from winnow.builds.records import UnfrozenFiles
+from winnow.builds.store import installs_folder
+from winnow.trace.hashing import blob_id
+
+
+def working_tree_of(folder: Path) -> Path | None:
+    """The git repository that a target's folder is in, or else that folder."""
+    return _repository_of(folder) or next(iter(_places_below_home(folder)), None)
+
+
+def _repository_of(folder: Path) -> Path | None:
+    return next((it for it in _places_below_home(folder) if os.path.lexists(it / ".git")), None)
+
+
+def _places_below_home(folder: Path) -> list[Path]:
+    """The home folder and those above it do not count, since installed software lives there too."""
+    home = real_path(Path(os.path.expanduser("~")))  # noqa: PTH111 (there may be none)
+    return [each for each in (folder, *folder.parents) if not home.is_relative_to(each)]
+
+
+def unfrozen_among(opened: Mapping[Path, bool], runs_folder: Path) -> UnfrozenFiles:
+    """`opened` has each path that a run has opened, and whether it did so for writing."""
+    winnows = sys.prefix, sys.base_prefix, Path(__file__).parents[2], installs_folder(), runs_folder
+    ignored = ("/proc/", "/sys/", "/dev/", *(f"{real_path(Path(each))}/" for each in winnows))
+    read: set[Path] = set()
+    written: set[Path] = set()
+    for path, is_written in opened.items():
+        if ".." in path.parts or not str(path).startswith(ignored):  # to resolve all would be slow
+            (written if is_written else read).add(real_path(path))
+    repository_of, hashes = cache(_repository_of), {}
+    for path in sorted(read - written):
+        if not str(path).startswith(ignored) and ".git" not in path.parts:
+            with suppress(OSError):
+                if path.is_file() and repository_of(path.parent):
+                    hashes[os.fsencode(path)] = blob_id(path)
+    return UnfrozenFiles(time.time(), hashes)
+
+
+def first_change(recorded: UnfrozenFiles, read: UnfrozenFiles) -> str:
+    """Names a file that a replay has read, and that the recording cannot have met as it is now."""
+    for path, hashed in read.hashes.items():
+        with suppress(OSError):
+            if path in recorded.hashes:
+                is_changed = hashed != recorded.hashes[path]
+            else:
+                is_changed = Path(os.fsdecode(path)).stat().st_mtime > recorded.at_unix_s
+            if is_changed:
+                return path.decode(errors="replace")
+    return ""
