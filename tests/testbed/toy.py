@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 HELLO, ECHO_REQUEST, PORT_STATUS, FLOW_MOD, ROLE_REQUEST = 0, 2, 12, 14, 24
+PACKET_IN, PACKET_OUT = 10, 13
 MASTER, SLAVE = 2, 3
 TO_CONTROLLER = struct.pack("!HH4xHHIH6x", 4, 24, 0, 16, 2**32 - 3, 0xFFFF)
 
@@ -33,6 +34,11 @@ def message(kind: int, body: bytes = b"") -> bytes:
 def flow_mod(priority: int, instructions: bytes = b"", timeout_s: int = 0) -> bytes:
     head = struct.pack("!QQBBHHHIIIH2x", 0, 0, 0, 0, 0, timeout_s, priority, *[2**32 - 1] * 3, 0)
     return message(FLOW_MOD, head + struct.pack("!HH4x", 1, 4) + instructions)
+
+
+def flooded(packet_in: bytes) -> bytes:
+    head = struct.pack("!I4sH6x", 2**32 - 1, packet_in[24:28], 16)
+    return message(PACKET_OUT, head + struct.pack("!HHIH6x", 0, 16, 2**32 - 5, 0) + packet_in[34:])
 
 
 async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -54,13 +60,16 @@ async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWrite
         writer.write(message(ROLE_REQUEST, struct.pack("!I4xQ", MASTER, 1)))
     if mode in ("drop-briefly", "ask-briefly"):
         writer.write(flow_mod(0, TO_CONTROLLER))
-    changes = 0
+    changes, passed_on = 0, set()
     while True:
         try:
             _, kind, length, _ = struct.unpack("!BBHI", await reader.readexactly(8))
-            await reader.readexactly(length - 8)
+            body = await reader.readexactly(length - 8)
         except (asyncio.IncompleteReadError, ConnectionError):
             return
+        if kind == PACKET_IN and body[34:] not in passed_on:
+            passed_on.add(body[34:])
+            writer.write(flooded(body))
         if kind == PORT_STATUS and replica == 0:
             changes += 1
             await react(writer, changes)
