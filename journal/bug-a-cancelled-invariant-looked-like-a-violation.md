@@ -8,4 +8,4 @@
 
 **Fix.** It is bad input like the others, and so are `GeneratorExit` and a group of such errors. A class that a user derives from `BaseException` itself still passes through, since Winnow's own interruptions are of that kind.
 
-**Test.** `test_so_is_one_whose_task_is_cancelled` in `tests/fabric/checking/test_invariants.py`.
+**Test.** `test_a_users_invariant_whose_task_is_cancelled_is_bad_input` in `tests/fabric/checking/test_invariants.py`.

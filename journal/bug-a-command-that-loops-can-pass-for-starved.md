@@ -9,6 +9,6 @@
 **Fix.** Once a command has run for an eighth of `grace`, Winnow reads the CPU clock of each of its processes at every iteration, and remembers those that have gone. That can only be less than what they used, so no starved command is blamed for it.
 And the time in which a command waits for a core no longer brings the end of the settle nearer, up to three times the settle's length. So a loop is reported if it gets about a thirtieth of a core. With less than that it is truly starved, and the run rightly has no verdict.
 
-**Test.** `test_so_is_one_that_loops_over_children_that_it_does_not_wait_for` and `test_one_that_loops_for_ever_on_a_crowded_core_still_hangs`, in `tests/testbed/test_declared.py`.
+**Test.** `test_a_command_that_loops_over_children_that_it_never_awaits_is_a_violation` and `test_one_that_loops_for_ever_on_a_crowded_core_still_hangs`, in `tests/testbed/test_declared.py`.
 
 **Cost.** A settle whose command is starved may last four times as long before it gives up.

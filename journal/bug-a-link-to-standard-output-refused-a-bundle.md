@@ -8,4 +8,4 @@
 
 **Fix.** Links to the standard streams, and into `/dev/fd` or `/proc`, are packed as they are written.
 
-**Test.** `test_nor_one_to_an_open_stream_wherever_that_leads_just_now`.
+**Test.** `test_a_link_to_an_open_stream_is_kept_wherever_that_leads_just_now`.

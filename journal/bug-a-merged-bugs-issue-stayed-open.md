@@ -8,4 +8,4 @@
 
 **Fix.** A bug names the tickets of those that were merged into it. The issues of the bugs that were merged into one in another tracker are closed as duplicates of its ticket. At first a person's issue was given the label instead. An independent check showed that this closed an issue which had only been linked by mistake.
 
-**Test.** `test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept`, `test_nor_one_that_was_only_linked_by_mistake`.
+**Test.** `test_a_merged_bugs_issue_that_a_person_wrote_is_closed_as_a_duplicate`, `test_an_issue_that_was_only_linked_by_mistake_stays_open`.

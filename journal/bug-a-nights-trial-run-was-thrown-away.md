@@ -8,6 +8,6 @@
 
 **Fix.** The run is recorded. If it fails, its trace becomes the night's first failure. If the controller keeps it from a verdict, the night complains of that.
 
-**Test.** `test_nor_does_a_crash_that_comes_only_in_the_very_first_start` and `test_nor_a_hang_there` in `tests/cli/local/test_keep_going.py`.
+**Test.** `test_a_crash_in_only_the_very_first_start_does_not_vanish_from_a_night` and `test_a_hang_in_only_the_very_first_start_does_not_vanish_from_a_night` in `tests/cli/local/test_keep_going.py`.
 
 **Cost.** That run now waits out `grace`, as the night's other runs do.

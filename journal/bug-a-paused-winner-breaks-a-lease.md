@@ -9,6 +9,6 @@
 **Fix.** Every clock's lost time is written off for as long as anyone may hear the leader: until its own process is paused, or cut from all other machines.
 That mends two more cases. A winner that had been down made up for that time after its restart. And a leader counted as unheard if only another process of its machine was out.
 
-**Test.** `test_nor_by_the_time_that_it_lost_while_it_was_paused` and `test_nor_by_the_time_that_it_lost_while_the_leaders_heartbeats_still_passed`, in `tests/replay/test_leases.py`.
+**Test.** `test_no_lease_is_broken_by_time_lost_during_a_pause` and `test_no_lease_is_broken_by_time_lost_while_heartbeats_still_passed`, in `tests/replay/test_leases.py`.
 
 **Cost.** While a partition cuts only one of the leader's channels, or only what it receives, or leaves it a minority of its peers, the winner is not hurried, and only its rivals are slowed. Such an election may come later than it was recorded, by up to a third of the ordering's `wait`.

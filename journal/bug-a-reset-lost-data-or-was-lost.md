@@ -15,7 +15,7 @@ Now the heartbeats pass during that wait, and during a restart's wait for the ol
 **Still open.** A process that only writes, and leaves more unread than its socket holds, does not learn that its peer has hung up. It looks just like the slow reader. A time limit was weighed, but one within `grace` would rob that reader again.
 And if a killed process that has set `SO_LINGER` to 0 takes over a quarter of `grace` (and over 0.2 seconds) to let go of its sockets, its peers see a clean end. A slow reader that writes after the kill loses what the dead process had sent, since it looks like one that only writes. A longer wait for a death would use up the time that they get to mend a violation.
 
-**Test.** `test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived` and `test_and_so_it_does` in `tests/testbed/channels/test_plain_tcp.py`. The kills are in `test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent` and `test_the_peer_of_a_process_that_is_slow_to_die_sees_the_true_end_or_the_run_says_so`. `test_the_next_input_and_a_restart_wait_for_a_death_while_the_heartbeats_pass` has the waits.
+**Test.** `test_a_reset_loses_nothing_that_the_sender_was_told_had_arrived` and `test_a_peer_sees_a_connection_end_as_plain_tcp_would_end_it` in `tests/testbed/channels/test_plain_tcp.py`. The kills are in `test_the_reset_of_a_killed_sender_waits_for_what_it_had_sent` and `test_the_peer_of_a_process_that_is_slow_to_die_sees_the_true_end_or_the_run_says_so`. `test_the_next_input_and_a_restart_wait_for_a_death_while_the_heartbeats_pass` has the waits.
 
 **What remains is a [limit](../docs/limits.md#the-end-of-a-connection-that-has-much-unread).** A sender that waits for its acknowledgements and one that does not need different ends, and send the same packets. One more fix was thought through and not built:
 to borrow the reader's socket and enlarge its buffer until all fits, and then reset it. That changes the controller's socket, and needs rights that a container lacks. A violation now gives no verdict while a reset is withheld.

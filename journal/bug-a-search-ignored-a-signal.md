@@ -8,4 +8,4 @@
 
 **Fix.** Every command raises a dropped `KeyboardInterrupt` again, 10 ms later. The hang was a wait at exit for a process that was not yet on any list, so each is now listed before it starts.
 
-**Test.** `tests/cli/local/test_exit_statuses.py::test_a_search_ends_on_a_signal_that_comes_while_it_forks`, and `test_or_just_after_it_has_forked`.
+**Test.** `tests/cli/local/test_exit_statuses.py::test_a_search_ends_on_a_signal_that_comes_while_it_forks`, and `test_a_search_ends_on_a_signal_that_comes_just_after_it_has_forked`.

@@ -9,6 +9,6 @@
 
 **Fix.** Both signals are put off while the pool forks and while it closes. Its processes are daemons, which Python ends as it exits. `fixed` and `regress` take SIGTERM as they take Ctrl-C.
 
-**Test.** `test_even_if_a_second_signal_comes_while_it_waits_for_that_process`, `test_or_while_the_first_is_being_raised_again` and `test_a_replay_or_search_that_is_terminated_leaves_no_folder`, in `tests/cli/local/test_exit_statuses.py`.
+**Test.** `test_a_search_ends_though_a_second_signal_comes_while_it_waits_for_a_child`, `test_a_search_ends_though_a_second_signal_comes_while_the_first_is_raised_again` and `test_a_replay_or_search_that_is_terminated_leaves_no_folder`, in `tests/cli/local/test_exit_statuses.py`.
 
 **Cost.** A second Ctrl-C no longer cuts short the 3 s that replays get to tidy up. SIGTERM now cancels the jobs that `fixed` has on a farm, as Ctrl-C does.

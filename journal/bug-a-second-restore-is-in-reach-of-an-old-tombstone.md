@@ -8,6 +8,6 @@
 
 **Fix.** A restore draws one of 9 × 10¹¹ bases at random, saves every blob under it, and records it in the ledger that it puts in place. Later submissions count from that base. The retention deletes only under the bases that its own ledger has, so no earlier ledger can name the new one, even while it is still running under `--replace`. No clock is involved. Once a blob is saved anew, the restore drops the farm's earlier copies of it, with tombstones that have no date and so remove nothing elsewhere.
 
-**Test.** `test_nor_on_a_farm_that_has_been_restored_before` and `test_nor_is_a_trace_that_is_submitted_again_after_a_restore` in `tests/farm/operate/test_backup_faults.py`.
+**Test.** `test_no_old_tombstone_reaches_a_trace_on_a_farm_that_is_restored_twice` and `test_no_old_tombstone_reaches_a_trace_that_is_submitted_again_after_a_restore` in `tests/farm/operate/test_backup_faults.py`.
 
 **Cost.** Stores of an earlier release neither take nor see files with such long generations. Each blob that the farm had already costs one more call and a tombstone. Some room is never freed: the books and counts of a night that was open in the backup, and copies under a base that the restored ledger does not know, unless the restore has replaced them. A store that was away at first [doubled its blobs](bug-a-store-that-missed-a-restore-doubles-its-blobs.md).

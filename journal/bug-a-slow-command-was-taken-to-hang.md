@@ -14,7 +14,7 @@ And `grace` left out the time in which the controller waited for a core, but not
 
 The fix at first knew a hung command by its witness, "no answer", so one that printed those very words was not tried again. An independent check of the fix found that. `test_a_command_that_says_no_answer_is_tried_again_like_any_other` shows it.
 
-The test suite then found that only an eighth of `grace` was left out at each look, though on a busy machine the looks are further apart. The rest added up, and a starved command was blamed in 3 of 3 runs on overloaded cores. All of a command's wait since the last look is now left out, and 3 of 3 pass. `test_nor_if_winnow_looks_at_it_seldom` shows it.
+The test suite then found that only an eighth of `grace` was left out at each look, though on a busy machine the looks are further apart. The rest added up, and a starved command was blamed in 3 of 3 runs on overloaded cores. All of a command's wait since the last look is now left out, and 3 of 3 pass. `test_a_starved_command_is_not_taken_to_hang_though_winnow_seldom_looks` shows it.
 
 The test suite, on one core, showed one more gap. Until its reaper has started it, a command has no process, and so was not awake. That time now counts as a wait too, and so does the time before the look that first finds it asleep or gone. `test_nor_while_its_wrapper_is_still_starting_it` shows it.
 

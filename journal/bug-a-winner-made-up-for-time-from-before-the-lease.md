@@ -11,6 +11,6 @@ A written ordering did the same in a recording, if the partition healed for a wh
 
 That went by machines, and left [other cases](bug-a-paused-winner-breaks-a-lease.md), which were mended later.
 
-**Test.** `test_nor_in_the_replay_of_a_leader_that_was_cut_off_in_two_steps` and `test_nor_by_the_time_that_it_lost_while_a_partition_had_healed` in `tests/replay/test_leases.py`.
+**Test.** `test_no_lease_is_broken_in_the_replay_of_a_leader_cut_off_in_two_steps` and `test_no_lease_is_broken_by_time_lost_while_a_partition_had_healed` in `tests/replay/test_leases.py`.
 
 **Cost.** While the leader is cut from only some of its peers, the winner is not hurried at all, and only its rivals are slowed. Such an election may come later than it was recorded, by up to a third of the ordering's `wait`. What that does to the rate of replays was not measured.

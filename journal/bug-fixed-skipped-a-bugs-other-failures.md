@@ -24,6 +24,6 @@
 
 **What is left.** A failure whose every replay is cut short earlier, by another bug, is passed over and counted. A bug may have thousands of long traces, so to wait for those would keep it open until every other bug was fixed.
 
-**Test.** `tests/farm/test_leftovers.py`, whose last test is expected to fail, and `test_nor_is_a_build_passed_if_the_farm_has_gone_before_they_were_replayed`.
+**Test.** `tests/farm/test_leftovers.py`, whose last test is expected to fail, and `test_no_build_passes_if_the_farm_goes_before_the_other_failures_are_replayed`.
 
 **Cost.** If a true fix lays bare another bug at the same input of some failure, the check is inconclusive until `winnow split` has taken that failure out. With the farm out of reach, even a bug with one failure is inconclusive.

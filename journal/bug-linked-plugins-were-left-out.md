@@ -8,6 +8,6 @@
 
 **Fix.** `**` goes into linked folders, as a named folder already did. It passes over hidden ones, such as a linked `.venv`, and over a virtual environment of any name, and searches each folder for further links only once. An independent check found that it otherwise never ended among packages that link to each other. A link that climbs out of a bundle is treated like an absolute one: it is rewritten if it comes back in, and refused if it leads to the rest of the working tree.
 
-**Test.** `test_and_a_glob_with_two_stars_goes_into_it` and the two tests after it, `test_so_is_a_relative_one_unless_it_comes_back_in`.
+**Test.** `test_a_glob_with_two_stars_goes_into_a_linked_folder` and the two tests after it, `test_a_relative_link_out_of_a_bundle_is_refused_unless_it_comes_back_in`.
 
 **Cost.** Such a glob may carry more files than before, such as those behind Bazel's links, which may well be plugins. If they are too many the target is refused, and the glob must be narrowed. And such a bundle needs a copy in place of its link.

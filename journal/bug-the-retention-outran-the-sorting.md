@@ -8,4 +8,4 @@
 
 **Fix.** A job keeps its trace until its latest record has been read back.
 
-**Test.** `test_nor_before_that_end_has_been_sorted_into_a_bug`.
+**Test.** `test_an_old_trace_stays_until_its_jobs_end_has_been_sorted_into_a_bug`.

@@ -81,7 +81,7 @@ def test_a_link_to_the_rest_of_the_working_tree_is_refused(tmp_path: Path, folde
         _bundle_of(dist.parent)
 
 
-def test_so_is_a_relative_one_unless_it_comes_back_in(tmp_path: Path) -> None:
+def test_a_relative_link_out_of_a_bundle_is_refused_unless_it_comes_back_in(tmp_path: Path) -> None:
     (dist := tmp_path / "project/dist").mkdir(parents=True)
     (dist / "program").write_text("own")
     (dist / "start").symlink_to("../dist/program")
@@ -94,7 +94,7 @@ def test_so_is_a_relative_one_unless_it_comes_back_in(tmp_path: Path) -> None:
         _bundle_of(dist.parent)
 
 
-def test_but_not_one_to_the_system_nor_one_that_a_root_file_system_means_for_itself(
+def test_a_link_to_the_system_or_within_a_root_file_system_is_kept(
     tmp_path: Path,
 ) -> None:
     (dist := tmp_path / "project/dist").mkdir(parents=True)
@@ -111,7 +111,9 @@ def test_but_not_one_to_the_system_nor_one_that_a_root_file_system_means_for_its
 
 
 @pytest.mark.parametrize("log", ["out.log", "dist/out.log"])
-def test_nor_one_to_an_open_stream_wherever_that_leads_just_now(tmp_path: Path, log: str) -> None:
+def test_a_link_to_an_open_stream_is_kept_wherever_that_leads_just_now(
+    tmp_path: Path, log: str
+) -> None:
     (dist := tmp_path / "project/dist").mkdir(parents=True)
     with (dist.parent / log).open("w") as stream:
         (dist / "access.log").symlink_to(written := Path(f"/dev/fd/{stream.fileno()}"))

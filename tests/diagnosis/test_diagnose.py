@@ -87,7 +87,7 @@ def test_harm_that_lay_hidden_says_nothing_of_when_it_was_done() -> None:
     assert not any(difference(hidden(), seen) for seen in (timer(), race()))
 
 
-def test_but_the_controllers_own_state_changes_do() -> None:
+def test_the_controllers_own_state_changes_tell_when_hidden_harm_was_done() -> None:
     run = after_a_failure().do(UP).say("damped").do(DOWN).wait(1).say("up")
     seen = run.write(OVER_THE_LINK).on_the_dead_link()
     assert seen.said == ("link damped", "link up")

@@ -99,7 +99,7 @@ def test_each_commit_has_the_target_file_that_its_own_build_makes(trace: Path) -
     assert as_json("bisect", trace, *words)["first_bad"] == culprit
 
 
-def test_and_one_whose_build_fails_to_make_it_is_not_judged_by_todays(trace: Path) -> None:
+def test_a_commit_whose_build_makes_no_target_file_is_not_judged_by_todays(trace: Path) -> None:
     good = generate_the_target_file()
     suspects = [commit("does-not-build", ""), commit("has-the-bug", BAD)]
     subprocess.run("make", check=True)
@@ -130,7 +130,7 @@ def test_the_path_of_the_target_file_follows_each_commits_own_links(trace: Path)
 
 
 @pytest.mark.parametrize("is_tracked", [False, True])
-def test_and_todays_if_a_commit_has_none_that_stays_in_its_clone(
+def test_the_target_files_path_follows_todays_links_if_a_commits_leave_its_clone(
     trace: Path, is_tracked: bool
 ) -> None:
     Path(".gitignore").write_text("" if is_tracked else "current\n")

@@ -78,12 +78,12 @@ def test_another_bug_in_the_neighbourhood_is_told_of_and_not_taken_for_this_one(
     assert all(each.old.reproduced for each in found.comparisons), "skipping replays count too"
 
 
-def test_nor_does_it_hide_this_one() -> None:
+def test_another_bug_in_the_neighbourhood_does_not_hide_the_one_that_is_checked() -> None:
     found = _check([DOWN], {"MODE": "crash"}, {"MODE": "resign", "DELAY": "2", "THEN_CRASH": "3"})
     assert (found.verdict, "more at its end" in found.reason) == ("still-there", True)
 
 
-def test_nor_does_one_that_breaks_an_invariant_which_is_reported_first() -> None:
+def test_a_bug_whose_invariant_is_reported_first_does_not_hide_the_checked_one() -> None:
     rule = b"def bare(net): return 'No.' if net.tables(1) or net.master_of(1) is None else None"
     old = toy(grace_s=0.4)
     check = replace(old.check, invariants=("one-master", "rules.py:bare"))

@@ -16,5 +16,5 @@ def test_only_a_possible_new_bug_lowers_the_share_of_the_fuzzing() -> None:
     assert fuzzing_share(True, 0, 0, NIGHT_S) < usual == fuzzing_share(True, 0.5, 0, NIGHT_S)
 
 
-def test_not_even_a_new_bug_lowers_it_in_the_first_minutes_of_the_workers_time() -> None:
+def test_no_new_bug_lowers_the_share_of_the_fuzzing_in_the_first_minutes() -> None:
     assert fuzzing_share(True, 0, 0, spent_s=300) == fuzzing_share(False, 0, 0, spent_s=300)

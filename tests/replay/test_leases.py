@@ -89,7 +89,7 @@ def test_a_chosen_winner_never_takes_over_while_the_lease_lasts(
     assert [each.replica for each in all_of(trace, StateChange)] == leaders
 
 
-def test_nor_while_a_lease_lasts_that_the_leader_times_by_the_time_of_day(tmp_path: Path) -> None:
+def test_no_winner_takes_over_during_a_lease_that_goes_by_the_time_of_day(tmp_path: Path) -> None:
     code = CONTROLLER.replace(b"time.monotonic()", b"(time.monotonic if replica else time.time)()")
     target = replace(LEASES, files=(TargetFile("leases.py", code),))
     partition = {"do": "partition", "replica": 0, "order": [WON_BY_1 | {"wait": 13}]}
@@ -98,7 +98,7 @@ def test_nor_while_a_lease_lasts_that_the_leader_times_by_the_time_of_day(tmp_pa
     assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
 
 
-def test_nor_by_the_time_that_it_lost_while_a_partition_had_healed(tmp_path: Path) -> None:
+def test_no_lease_is_broken_by_time_lost_while_a_partition_had_healed(tmp_path: Path) -> None:
     partition = {"do": "partition", "replica": 0}
     flap = [
         partition | {"order": [WON_BY_1 | {"wait": 25}]},
@@ -109,7 +109,7 @@ def test_nor_by_the_time_that_it_lost_while_a_partition_had_healed(tmp_path: Pat
     assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
 
 
-def test_nor_in_the_replay_of_a_leader_that_was_cut_off_in_two_steps(tmp_path: Path) -> None:
+def test_no_lease_is_broken_in_the_replay_of_a_leader_cut_off_in_two_steps(tmp_path: Path) -> None:
     """Replica 2 only looks on. The replay orders the election from the first partition on."""
     code = CONTROLLER.replace(b"await_silence(20)", b"await_silence(20 if replica == 1 else 10**6)")
     target = replace(LEASES, replicas=3, files=(TargetFile("leases.py", code),))
@@ -139,7 +139,7 @@ def with_an_onlooker() -> Target:
     [("controller-pause", "controller-resume"), ("controller-crash", "controller-start")],
     ids=["paused", "down"],
 )
-def test_nor_by_the_time_that_it_lost_while_it_was_paused(
+def test_no_lease_is_broken_by_time_lost_during_a_pause(
     tmp_path: Path, fault: str, recovery: str
 ) -> None:
     """Replica 1 reads the last heartbeats when it is resumed, or starts its timer anew."""
@@ -153,7 +153,7 @@ def test_nor_by_the_time_that_it_lost_while_it_was_paused(
     assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
 
 
-def test_nor_by_the_time_that_it_lost_while_the_leaders_heartbeats_still_passed(
+def test_no_lease_is_broken_by_time_lost_while_heartbeats_still_passed(
     tmp_path: Path,
 ) -> None:
     """Another process of the leader's machine is down, which the lease does not depend on."""

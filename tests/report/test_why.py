@@ -282,7 +282,7 @@ def test_a_run_that_only_stops_before_the_timer_fires_is_not_shown_as_one_that_p
     assert (comparisons(0.5), comparisons(3.0)) == (0, 1)
 
 
-def test_nor_is_one_that_hurries_past_an_earlier_step_which_set_the_timer() -> None:
+def test_a_run_that_hurries_past_the_step_which_set_a_timer_is_not_shown_as_passing() -> None:
     failing = run_of(UP, 1.5, DOWN, 0.5, "forgetting h3", write(1))
     hurried = run_of(UP, DOWN, violation=None)
     passing = replace(hurried, summary=replace(hurried.summary, seconds=1.0))

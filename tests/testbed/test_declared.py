@@ -152,7 +152,9 @@ def test_a_command_that_hangs_is_a_violation(tmp_path: Path) -> None:
     assert violation and violation.witnesses[0].place == "no answer"
 
 
-def test_so_is_one_that_loops_over_children_that_it_does_not_wait_for(tmp_path: Path) -> None:
+def test_a_command_that_loops_over_children_that_it_never_awaits_is_a_violation(
+    tmp_path: Path,
+) -> None:
     loop = "import os, signal\nsignal.signal(signal.SIGCHLD, signal.SIG_IGN)\nwhile True:\n"
     loop += "  os.fork() or os._exit(sum(range(10**6)) * 0)\n"
     loop += "  try: os.wait()\n  except OSError: pass"
@@ -203,7 +205,9 @@ def test_a_command_that_is_short_of_cpu_is_not_taken_to_hang(tmp_path: Path, wor
         assert run(tmp_path, declaring(MARKING, slow), MARK).summary.violation is None
 
 
-def test_nor_if_winnow_looks_at_it_seldom(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_starved_command_is_not_taken_to_hang_though_winnow_seldom_looks(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """On a busy machine, Winnow's own loop wakes late too."""
     wait = testbed.Testbed._wait
 
@@ -351,7 +355,7 @@ def test_in_a_split_between_pairs_the_majoritys_side_is_judged(
 
 
 @pytest.mark.parametrize("ports", [{"store": ChannelSpec()}, {}], ids=["a store", "a bystander"])
-def test_but_not_while_both_sides_reach_a_store_on_another_machine(
+def test_no_side_of_a_split_is_judged_while_both_reach_a_store_elsewhere(
     tmp_path: Path, ports: dict[str, ChannelSpec]
 ) -> None:
     store = ProcessSpec("store", ("sleep", "3600"), on="store", ports=ports)

@@ -191,11 +191,13 @@ def test_a_search_ends_on_a_signal_that_comes_while_it_forks(name: str, tmp_path
     assert status_of_a_search(tmp_path, program) == 130
 
 
-def test_or_just_after_it_has_forked(tmp_path: Path) -> None:
+def test_a_search_ends_on_a_signal_that_comes_just_after_it_has_forked(tmp_path: Path) -> None:
     assert status_of_a_search(tmp_path, INTERRUPTED_AFTER_A_FORK + "main()", timeout_s=60) == 130
 
 
-def test_even_if_a_second_signal_comes_while_it_waits_for_that_process(tmp_path: Path) -> None:
+def test_a_search_ends_though_a_second_signal_comes_while_it_waits_for_a_child(
+    tmp_path: Path,
+) -> None:
     program = f"""{INTERRUPTED_AFTER_A_FORK}if True:
         def be_interrupted_once(process, timeout=None, join=BaseProcess.join):
             BaseProcess.join = join
@@ -206,7 +208,9 @@ def test_even_if_a_second_signal_comes_while_it_waits_for_that_process(tmp_path:
     assert status_of_a_search(tmp_path, program, timeout_s=10) == 130
 
 
-def test_or_while_the_first_is_being_raised_again(tmp_path: Path) -> None:
+def test_a_search_ends_though_a_second_signal_comes_while_the_first_is_raised_again(
+    tmp_path: Path,
+) -> None:
     """Python drops what its hook for dropped exceptions raises, so both would be lost."""
     program = """if True:
         import os, signal

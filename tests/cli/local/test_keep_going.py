@@ -58,12 +58,14 @@ def test_runs_that_the_controller_flooded_do_not_vanish_from_a_night(tmp_path: P
     assert status == 4 and said["complaints"]
 
 
-def test_nor_does_a_crash_that_comes_only_in_the_very_first_start(tmp_path: Path) -> None:
+def test_a_crash_in_only_the_very_first_start_does_not_vanish_from_a_night(tmp_path: Path) -> None:
     status, said = _night(toy_target(tmp_path / "toy", "cold"), "ring:4", tmp_path / "night", 5)
     assert status == 1 and [Path(each).exists() for each in said["failures"]] == [True]
 
 
-def test_nor_a_hang_there(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_hang_in_only_the_very_first_start_does_not_vanish_from_a_night(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     hung = Summary(0, 0, 0, 0, 0, obstacle=RunOutcome(Reason.HANG, "it hung"))
     monkeypatch.setattr(keep_going, "fuzz", lambda *_: hung)
     monkeypatch.setattr(keep_going, "finish", lambda text, *_: sys.exit(text))

@@ -182,7 +182,7 @@ def test_a_users_invariant_that_raises_is_bad_input(rig: Rig) -> None:
         checker.check()
 
 
-def test_so_is_one_whose_task_is_cancelled(rig: Rig) -> None:
+def test_a_users_invariant_whose_task_is_cancelled_is_bad_input(rig: Rig) -> None:
     def cancelled(_network: NetworkView) -> None:
         raise CancelledError
 

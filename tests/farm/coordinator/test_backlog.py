@@ -82,7 +82,7 @@ def test_a_search_of_a_known_bug_is_given_up_once_it_costs_far_more_than_the_oth
         assert not backlog.is_not_worth_more(job)
 
 
-def test_but_it_first_gets_a_whole_turn_if_its_bug_lacks_a_second_result() -> None:
+def test_a_costly_search_gets_a_whole_turn_if_its_bug_lacks_a_second_result() -> None:
     backlog = backlog_of(result("flood", worker_s=100))
     second = found("second", "takeover", worker_s=400, replays=REPLAYS_IN_A_TURN)
     assert not backlog.is_not_worth_more(second)
@@ -96,12 +96,12 @@ def test_no_failure_of_a_known_bug_waits_for_long() -> None:
     assert _sorted(*jobs, *others, now_s=WAIT_FOR_SAMPLE_S + 1) == ([], ["known"])
 
 
-def test_but_one_waits_on_for_its_search_while_its_bug_lacks_a_second_result() -> None:
+def test_a_failure_waits_for_its_search_while_its_bug_lacks_a_second_result() -> None:
     jobs = result("flood"), found("older", "takeover"), found("newer", "takeover")
     assert _sorted(*jobs, now_s=10**6) == (["newer"], ["older"])
 
 
-def test_unless_the_sample_is_full() -> None:
+def test_a_failure_waits_for_no_search_once_its_bugs_sample_is_full() -> None:
     in_vain = [found(f"{at}", state="duplicate", tenure=1, lane="sample") for at in range(3)]
     assert _sorted(result("flood"), *in_vain, found("late", "takeover")) == ([], ["late"])
 

@@ -467,7 +467,7 @@ async def test_a_restored_trace_is_out_of_reach_of_a_tombstone_on_a_disk_that_re
 
 
 @pytest.mark.parametrize("second", ["first", "later"])
-async def test_nor_on_a_farm_that_has_been_restored_before(
+async def test_no_old_tombstone_reaches_a_trace_on_a_farm_that_is_restored_twice(
     rig: Rig, tmp_path: Path, second: str
 ) -> None:
     """The second restore is of the same backup, or of one that knows of the first restore."""
@@ -484,7 +484,7 @@ async def test_nor_on_a_farm_that_has_been_restored_before(
     assert await read_after_deletions(rig, trace, deleted) == a_trace(0)
 
 
-async def test_nor_is_a_trace_that_is_submitted_again_after_a_restore(
+async def test_no_old_tombstone_reaches_a_trace_that_is_submitted_again_after_a_restore(
     rig: Rig, tmp_path: Path
 ) -> None:
     """The backup is older than the trace, so the restored ledger knows nothing of its deletion."""
@@ -613,7 +613,9 @@ async def test_a_restored_ledger_does_not_take_a_fresh_trace_for_an_old_one(
     await expire(rig, trace)
 
 
-async def test_nor_does_a_ledger_that_went_on_without_its_last_writes(rig: Rig) -> None:
+async def test_a_ledger_that_lost_its_last_writes_takes_no_fresh_trace_for_an_old_one(
+    rig: Rig,
+) -> None:
     """The trace was submitted again, and only three disks that are then lost know of that."""
     trace = (await submit(rig, a_trace(0), "first", minimize=False)).trace
     await rig.whole(*STORES)

@@ -165,7 +165,7 @@ async def test_a_blob_that_was_given_up_is_looked_for_again_once_a_restore_has_p
     assert await find_lost_blobs(access) == []
 
 
-async def test_and_so_is_one_that_the_backup_lacks_but_the_farm_has_again(
+async def test_a_blob_that_was_given_up_is_looked_for_again_once_the_farm_has_it(
     rig: Rig, tmp_path: Path
 ) -> None:
     access, saved = rig.farm.config().store.access, tmp_path / "backup"
@@ -180,7 +180,7 @@ async def test_and_so_is_one_that_the_backup_lacks_but_the_farm_has_again(
     assert await find_lost_blobs(access) == [trace]
 
 
-async def test_but_not_one_of_which_the_farm_has_only_a_damaged_copy(
+async def test_a_blob_stays_given_up_while_the_farm_has_only_a_damaged_copy(
     rig: Rig, tmp_path: Path
 ) -> None:
     """An old disk has brought that copy back."""

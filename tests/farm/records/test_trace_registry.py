@@ -37,7 +37,7 @@ def test_an_old_trace_goes_only_once_its_job_has_ended() -> None:
     asyncio.run(story())
 
 
-def test_nor_before_that_end_has_been_sorted_into_a_bug() -> None:
+def test_an_old_trace_stays_until_its_jobs_end_has_been_sorted_into_a_bug() -> None:
     """The job ends while the sweep is busy with an earlier trace."""
 
     async def story() -> None:

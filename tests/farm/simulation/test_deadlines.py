@@ -193,7 +193,9 @@ def test_a_job_with_costly_replays_starts_one_every_30_s_for_as_long_as_a_loss_l
     assert longest_wait_of_a_slow_job_s(15.0, monkeypatch) <= 30
 
 
-def test_and_for_as_long_as_sick_workers_keep_calling(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_job_starts_a_replay_every_30_s_while_unhealthy_workers_keep_calling(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     assert longest_wait_of_a_slow_job_s(15.0, monkeypatch, keep_calling=True) <= 30
 
 

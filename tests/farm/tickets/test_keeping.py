@@ -178,7 +178,7 @@ def test_the_issue_of_a_merged_bug_is_closed_as_a_duplicate(team: Team) -> None:
 
 
 @pytest.mark.parametrize("ticket", ["", "https://tracker.example/BUG-7"])
-def test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept(
+def test_a_merged_bugs_issue_that_a_person_wrote_is_closed_as_a_duplicate(
     team: Team, ticket: str
 ) -> None:
     issue = team.github.file("Routes are lost", "We saw this in the lab.", labels=["routing"])
@@ -190,7 +190,7 @@ def test_so_is_one_that_a_person_wrote_wherever_the_other_bug_is_kept(
     assert (team.run(), team.run()) == (["closed #1 as its duplicate"], [])
 
 
-def test_but_not_as_a_duplicate_of_one_of_its_own_comments(team: Team) -> None:
+def test_no_issue_is_closed_as_a_duplicate_of_one_of_its_own_comments(team: Team) -> None:
     team.set("a")
     team.run()
     team.set("b", merged=("a",), ticket=f"{team.bugs.pop('a').ticket}#issuecomment-7")
@@ -198,7 +198,7 @@ def test_but_not_as_a_duplicate_of_one_of_its_own_comments(team: Team) -> None:
     assert team.github.issues[0]["state"] == "open"
 
 
-def test_nor_one_that_was_only_linked_by_mistake(team: Team) -> None:
+def test_an_issue_that_was_only_linked_by_mistake_stays_open(team: Team) -> None:
     mistaken, right = (team.github.file(title, "", labels=[]) for title in ("Other", "Routes"))
     for ticket in (mistaken["html_url"], right["html_url"], ""):
         team.set("a", ticket=ticket)

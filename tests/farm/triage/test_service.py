@@ -268,7 +268,7 @@ def test_no_split_takes_a_bugs_last_failure_along(named: tuple[str, ...], with_r
     asyncio.run(story())
 
 
-def test_nor_that_of_another_bug_from_which_a_failure_was_moved() -> None:
+def test_no_split_takes_the_last_failure_of_a_bug_from_which_one_was_moved() -> None:
     async def story() -> None:
         contents = Contents()
         jobs = failure("one", "flap"), failure("moved", "flap"), failure("other", "reboot")

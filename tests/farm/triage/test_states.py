@@ -164,12 +164,12 @@ def test_a_result_that_has_passed_a_check_keeps_that_fix_when_it_is_split_off() 
     [seen(V3, 600), seen(V1, 200, 600), seen(V2, 400), failure("queued", None, 200, build=V1)],
     ids=["of a later build", "submitted later", "of the checked build", "with no result"],
 )
-def test_but_a_failure_that_the_check_has_not_cleared_has_no_fix(job: Job) -> None:
+def test_a_split_off_failure_that_no_check_has_cleared_has_no_fix(job: Job) -> None:
     assert after(job, split_off(job)).bug("made", 0).fixed_build is None
 
 
 @pytest.mark.parametrize(("steps", "fixed_in"), [([], None), ([REBOOT_FIXED], V4)])
-def test_nor_has_one_from_a_merged_bug_of_which_some_part_was_never_fixed(
+def test_a_split_off_failure_has_no_fix_if_a_part_of_its_merged_bug_never_had_one(
     steps: list[Entry], fixed_in: Build | None
 ) -> None:
     sorter = after(REBOOT_SEEN, *steps, at(750, Merged(REBOOT, FLAP)), split_off(REBOOT_SEEN))

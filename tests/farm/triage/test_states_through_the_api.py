@@ -200,7 +200,7 @@ def test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failure
     ("call", "verdict"),
     [("bug", "inconclusive"), ("farm", "inconclusive"), ("note_check", "fixed")],
 )
-def test_nor_is_a_build_passed_if_the_farm_has_gone_before_they_were_replayed(
+def test_no_build_passes_if_the_farm_goes_before_the_other_failures_are_replayed(
     client: Client, contents: Contents, monkeypatch: pytest.MonkeyPatch, call: str, verdict: str
 ) -> None:
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))

@@ -111,7 +111,9 @@ def test_a_reset_comes_as_a_reset_after_what_was_sent_before_it(tmp_path: Path) 
     [(False, 1, "ConnectionResetError"), (True, 1, "ConnectionResetError"), (True, 0, "b''")],
     ids=["to a reader that has stopped writing", "from a killed sender", "but no close does"],
 )
-def test_and_so_it_does(tmp_path: Path, is_killed: bool, aborts: int, end: str) -> None:
+def test_a_peer_sees_a_connection_end_as_plain_tcp_would_end_it(
+    tmp_path: Path, is_killed: bool, aborts: int, end: str
+) -> None:
     code = f"""
         def answer():
             with listen().accept()[0] as connection:
@@ -399,7 +401,7 @@ def test_a_writer_that_was_not_told_of_a_hang_up_is_not_blamed(
     assert ('"told"' in str(raised.value)) == is_by_a_command
 
 
-def test_but_a_peer_that_has_only_stopped_writing_still_reads(tmp_path: Path) -> None:
+def test_a_peer_that_has_only_stopped_writing_still_reads(tmp_path: Path) -> None:
     code = """
         def answer():
             connection = listen().accept()[0]
@@ -554,7 +556,7 @@ def test_a_call_waits_for_a_restarted_process_for_as_long_as_that_may_take_to_st
 
 
 @pytest.mark.parametrize("is_by_a_command", [False, True])
-def test_and_no_violation_is_blamed_on_the_controller_meanwhile(
+def test_no_violation_is_blamed_on_a_controller_whose_call_is_kept_waiting(
     tmp_path: Path, is_by_a_command: bool
 ) -> None:
     """The process may have come back as a standby, and plain TCP would have refused that call."""

@@ -54,12 +54,14 @@ def test_a_controller_that_was_killed_for_lack_of_memory_has_not_crashed(
 
 
 @pytest.mark.parametrize(("kills", "ending"), [(1, KILLED), (2, "os._exit(1)")])
-def test_but_any_other_exit_is_still_a_crash(counters: Path, kills: int, ending: str) -> None:
+def test_any_exit_but_a_kill_for_lack_of_memory_is_a_crash(
+    counters: Path, kills: int, ending: str
+) -> None:
     violation = run(counters, kills, ending).violation
     assert violation and violation.invariant == "crash"
 
 
-def test_and_so_is_a_kill_where_the_kernel_shows_no_counters(counters: Path) -> None:
+def test_a_kill_is_a_crash_where_the_kernel_shows_no_counters(counters: Path) -> None:
     counters.unlink()
     assert run(counters, 2, KILLED).violation
 

@@ -76,7 +76,7 @@ def test_a_controller_that_never_comes_to_rest_on_an_overloaded_machine_is_not_b
     [(FOR_EVER, 0.0), (FOR_EVER, 0.3), (0, 0.7)],
     ids=["on an idle machine", "on a busy one", "if it leaves the violation as it is"],
 )
-def test_but_it_is(
+def test_a_restless_controller_is_blamed_if_no_lack_of_cpu_explains_it(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, steps: int, waiting_share: float
 ) -> None:
     violation = summary_of(tmp_path, monkeypatch, steps, waiting_share).violation

@@ -83,7 +83,7 @@ def test_a_linked_folder_travels_with_the_folder_that_it_is_in(tmp_path: Path) -
 
 
 @pytest.mark.parametrize("pattern", ["**/*.py", "plugins/**/*.py"])
-def test_and_a_glob_with_two_stars_goes_into_it(tmp_path: Path, pattern: str) -> None:
+def test_a_glob_with_two_stars_goes_into_a_linked_folder(tmp_path: Path, pattern: str) -> None:
     for name in ("target/plugins", "acl/more"):
         (tmp_path / name).mkdir(parents=True)
     for name in ("target/plugins/own.py", "acl/rules.py", "acl/more/deep.py", "acl/notes"):
@@ -96,7 +96,7 @@ def test_and_a_glob_with_two_stars_goes_into_it(tmp_path: Path, pattern: str) ->
 
 
 @pytest.mark.timeout(60)
-def test_but_not_into_a_hidden_one_nor_down_every_path_among_packages(tmp_path: Path) -> None:
+def test_a_glob_follows_no_hidden_link_nor_every_path_among_packages(tmp_path: Path) -> None:
     for name in ("target", "venv"):
         (tmp_path / name).mkdir()
         (tmp_path / name / f"{name}.py").touch()
@@ -109,7 +109,7 @@ def test_but_not_into_a_hidden_one_nor_down_every_path_among_packages(tmp_path: 
     assert [file.path for file in load_target(tmp_path / "target").files] == ["target.py"]
 
 
-def test_nor_into_a_virtual_environment_unless_the_glob_names_it(tmp_path: Path) -> None:
+def test_a_glob_enters_a_linked_virtual_environment_only_if_it_names_it(tmp_path: Path) -> None:
     for name in ("target/own.py", "venv/pyvenv.cfg", "venv/lib/installed.py"):
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).touch()
