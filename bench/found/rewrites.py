@@ -3,13 +3,15 @@
     python -m bench.found.rewrites out/found --times 3 --subjects gannet
 
 Each is replayed from a cold start, with nothing but the inputs that it is built on. The notes of
-the controller say which bug it set off. The logs stay in FOLDER/LABEL for `bench.found.sameness`.
+the controller say which bug it set off. A second table says how often a replay counted that was of
+another bug, and how often one of the recorded bug did not.
 """
 
 import argparse
 import tempfile
 from collections import defaultdict
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 
 from msgspec import Struct
@@ -38,6 +40,15 @@ class Tried(Struct, frozen=True):
     events: int
     core_s: float
     difference: str = ""  # why the search would take this hit for one of another bug
+    is_elsewhere: bool = False  # it is a hit only by its mistake
+
+    @property
+    def counts(self) -> bool:
+        return self.outcome == "reproduced" and not self.difference
+
+    @property
+    def counts_by_place(self) -> bool:
+        return self.outcome == "reproduced" and not self.is_elsewhere
 
 
 def main() -> None:
@@ -69,7 +80,9 @@ def main() -> None:
                         (log.stem, partial(_replay, failure, path, rewrite.name, body, log))
                     )
     run_all(work, cores_each=1)
-    _print_figures([each for path in records.glob("*.json") if (each := load(path, Tried))])
+    replays = [each for path in records.glob("*.json") if (each := load(path, Tried))]
+    _print_faults(replays)
+    _print_sameness(replays)
 
 
 def _replay(failure: Fuzzed, trace: Path, name: str, body: Subsequence, log: Path) -> str:
@@ -87,30 +100,56 @@ def _replay(failure: Fuzzed, trace: Path, name: str, body: Subsequence, log: Pat
         events, core_s = len(body.inputs) + attempt.orderings, round(attempt.cpu_s, 1)
         then, now = attempt.diagnosis and diagnose(read_trace(trace)), attempt.diagnosis
         differs = difference(then, now) if then and now else ""
-        tried = Tried(failure, name, attempt.outcome, harm, bug, events, core_s, differs)
+        tried = Tried(
+            failure,
+            name,
+            attempt.outcome,
+            harm,
+            bug,
+            events,
+            core_s,
+            differs,
+            bool(seen and seen.witnesses[0].stands_for),
+        )
         save(log.with_suffix(".json"), tried)
     harm = f"{tried.harm[:50]} ({tried.bug}) {tried.difference}" if tried.harm else ""
     return f"({failure.bug}) {tried.events} events, {tried.outcome} {harm}"
 
 
-def _print_figures(replays: list[Tried]) -> None:
+def _print_faults(replays: list[Tried]) -> None:
     groups = defaultdict(list)
     for each in replays:
-        groups[each.rewrite, each.failure.subject].append(each)
+        for name in (each.rewrite, "(any)"):
+            groups[each.failure.subject, name].append(each)
     lines = []
     for names, group in sorted(groups.items()):
-        hits = [each for each in group if each.outcome == "reproduced"]
+        hits = [each for each in group if each.counts and each.bug == each.failure.bug]
         figures = (
-            len({each.failure for each in group}),
-            len({each.failure for each in hits}),
+            f"{len({each.failure for each in hits})}/{len({each.failure for each in group})}",
             f"{len(hits)}/{len(group)}",
-            sum(each.bug != each.failure.bug for each in hits),
-            sum(it.bug == it.failure.bug != UNKNOWN for it in group if it.outcome == "missed"),
-            max(each.events for each in group),
+            max((each.events for each in hits), default="-"),
         )
         lines.append([*names, *map(str, figures)])
-    heads = ["Offered for", "Brought back", "Hits", "Of another bug", "True hits refused", "Events"]
-    print_table(["Fault", "Controller", *heads], lines)
+    print_table(["Controller", "Fault", "Failures brought back", "Hits", "Most events"], lines)
+
+
+def _print_sameness(replays: list[Tried]) -> None:
+    noted = [each for each in replays if UNKNOWN not in (each.bug, each.failure.bug)]
+    alike = [each for each in noted if each.harm.split()[0] == each.failure.invariant]
+    true = [each for each in alike if each.bug == each.failure.bug]
+    other = [each for each in alike if each.bug != each.failure.bug]
+    lines = [
+        [
+            name,
+            f"{sum(map(counts, other))}/{len(other)}",
+            f"{len(true) - sum(map(counts, true))}/{len(true)}",
+        ]
+        for name, counts in (
+            ("the place", attrgetter("counts_by_place")),
+            ("the mistake", attrgetter("counts")),
+        )
+    ]
+    print_table(["Judged by", "Another bug counted", "The recorded bug refused"], lines)
 
 
 if __name__ == "__main__":

@@ -12,10 +12,10 @@ from winnow.trace.events import Trace
 
 # Those that need the most particular accident come first.
 _RULES = (
+    views.split_view,
     unfinished.unanswered_question,
     unfinished.unfinished_operation,
     unfinished.unfinished_writing,
-    views.split_view,
     calls.broken_calls,
     outages.quick_restart,
     outages.long_outage,
@@ -28,4 +28,5 @@ def rewrites_of(trace: Trace, diagnosis: Diagnosis | None) -> tuple[Rewrite, ...
     if not (recording and recording.steps):
         return ()
     offered = (rewrite for rule in _RULES for rewrite in rule(recording))
-    return tuple(each for each in offered if all(map(recording.allows, each.new_lines)))
+    allowed = (each for each in offered if all(map(recording.allows, each.new_lines)))
+    return tuple(sorted(allowed, key=lambda each: each.inputs[-1] < recording.recent[-1].number))

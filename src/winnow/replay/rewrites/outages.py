@@ -40,8 +40,9 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
 
 def long_outage(recording: FailedRun) -> Iterator[Rewrite]:
     """Has a leader surely lose its office with one change unfinished, if a fault cost it that."""
-    for election, fault in _last_election(recording):
-        pause = Line("controller-pause", replica=fault.leaders[election.name])
+    for election, fault in last_election(recording):
+        process = recording.controller and election.process
+        pause = Line("controller-pause", replica=fault.leaders[election.name], process=process)
         lasted_s = min(fault.until_s - fault.at_s + recording.moment_s, recording.grace_s / 2)
         ending = _ending(recording, pause, election, round(lasted_s, 3))
         changes = [each for each in recording.met_by(fault) if each.is_change]
@@ -55,13 +56,13 @@ def long_outage(recording: FailedRun) -> Iterator[Rewrite]:
 def _ending(recording: FailedRun, pause: Line, won: StateChange, wait_s: float) -> list[Line]:
     """The lines that end a leader's pause, so that the recorded election has the same winner."""
     resume = replace(pause, do="controller-resume")
-    if won.replica != pause.replica:
+    others = [each for each in recording.machines_of(won.process) if each != pause.replica]
+    if won.replica != pause.replica or not others:
         is_timed = any(it.name == won.name and it.is_timed for it in recording.target.states)
         winner = Selector(state=won.name, replica=won.replica)
         favour = Ordering(winner, Selector(timers=won.process), since=0)
         return [replace(resume, wait_s=wait_s, orderings=(favour,) * is_timed)]
     # No clock may be hurried beside a leader. It wins again if it is the only one to campaign.
-    others = (each for each in range(recording.target.replicas) if each != pause.replica)
     first, *pauses = (replace(pause, replica=each) for each in others)
     return [
         replace(first, wait_s=recording.moment_s),
@@ -72,7 +73,7 @@ def _ending(recording: FailedRun, pause: Line, won: StateChange, wait_s: float) 
     ]
 
 
-def _last_election(recording: FailedRun) -> Iterator[tuple[StateChange, PastInput]]:
+def last_election(recording: FailedRun) -> Iterator[tuple[StateChange, PastInput]]:
     """Yields the last election with the fault that brought it about, if that is a recent one."""
     roles = {each.name for each in recording.target.states if each.is_role}
     for election in [each for each in recording.states if each.name in roles][-1:]:
@@ -83,5 +84,5 @@ def _last_election(recording: FailedRun) -> Iterator[tuple[StateChange, PastInpu
             if each.disturbs_calls and each.at_s < at_s and election.name in each.leaders
         ]
         at_leader = (it for it in faults if it.line.replica == it.leaders[election.name])
-        if faults and recording.target.replicas > 1:
+        if faults:
             yield election, next(at_leader, faults[0])

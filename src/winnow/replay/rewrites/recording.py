@@ -74,7 +74,7 @@ class FailedRun:
         habits = Habits(trace.summary.quiet_s, self.grace_s, has_leader=False, is_scripted=False)
         # In this time the controller does all that it can do, and none of its timeouts fires.
         self.moment_s = round(limits.to_finish_s(habits), 3)
-        layout = Layout(self.target)
+        layout = self._layout = Layout(self.target)
         # The process that talks to the switches, if a fault has to name it.
         self.controller = layout.controller if len(layout.processes) > 1 else None
         self.steps: list[PastInput] = []
@@ -149,6 +149,12 @@ class FailedRun:
         """Whether this input acted on the link, switch or host that is hurt."""
         is_named = self.diagnosis.subject in touched_by(step.line) and not step.caught
         return is_named or step.number in self.diagnosis.history
+
+    def machines_of(self, process: str) -> list[int]:
+        layout = self._layout
+        return layout.machines_of(
+            layout.processes.get(process) or layout.processes[layout.controller]
+        )
 
     def messages(self, since: int = 0) -> Iterator[Message]:
         return (each for each in self.trace.records[since:] if type(each) is Message)
