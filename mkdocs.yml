@@ -45,6 +45,7 @@ nav:
       - docs/fuzzing.md
       - docs/replay.md
       - docs/minimization.md
+      - docs/stronger-faults.md
       - docs/diagnosis.md
       - docs/testbed.md
       - docs/farm-design.md

@@ -7,8 +7,11 @@ from msgspec.structs import replace
 
 from tests.fabric.messages import flow_mod, message
 from winnow.diagnosis.diagnose import diagnose
+from winnow.minimize.passes.stronger import each_less_one_extra
+from winnow.replay.attempt import Subsequence
 from winnow.replay.derive.planner import Planner
 from winnow.replay.rewrites.catalogue import rewrites_of
+from winnow.replay.rewrites.rewrite import after
 from winnow.replay.study import study_of
 from winnow.trace import events
 from winnow.trace.events import NO_CAUSE, Fate, MessageRoute, Trace
@@ -148,7 +151,8 @@ def test_a_change_that_met_an_election_comes_inside_a_pause_of_the_leader() -> N
     story = Story().do(SETTLE, DOWN, slow, Line("channel-restore", replica=0, wait_s=2))
     forms = story.log(2, "chief", process="db").ending_in(*DEAD_LINK)
     pause, news, resume = forms["long-outage"]
-    assert (pause, news) == (Line("controller-pause", replica=0), DOWN) and resume.wait_s > 2
+    assert (pause, news) == (Line("controller-pause", replica=0, process="db"), DOWN)
+    assert resume.wait_s > 2
     assert resume.orderings[0].first == Selector(state="chief", replica=2)
 
 
@@ -190,3 +194,15 @@ def test_a_leader_that_won_its_office_back_is_left_to_campaign_alone() -> None:
     lines = story.log(0, "chief", process="db").ending_in(*DEAD_LINK)["long-outage"]
     assert [line.replica for line in lines] == [0, None, 1, 2, 0, 1, 2]
     assert [line.do for line in lines[3:5]] == ["controller-pause", "controller-resume"]
+
+
+def test_each_added_input_can_be_left_out_and_the_others_keep_their_timing() -> None:
+    def resets(*replicas: int) -> Subsequence:
+        first, *middle, last = (replace(RESET, replica=each) for each in replicas)
+        hold = Ordering(then=Selector(channel="sql"), since=len(replicas))
+        lines = replace(first, wait_s=1.0), *middle, replace(last, orderings=(hold,))
+        return Subsequence((7,), extras=after(7, *lines))
+
+    assert [*each_less_one_extra(resets(0, 1, 2))] == [resets(1, 2), resets(0, 2), resets(0, 1)]
+    outage = Subsequence((7,), extras=after(7, KILL, START))
+    assert [each.extras for each in each_less_one_extra(outage)] == [(), after(7, KILL)]

@@ -1,12 +1,15 @@
 """Offers the search the strong faults that replay/rewrites has read from the recording."""
 
 from collections.abc import Iterator
+from functools import reduce
 from itertools import islice
 
 from msgspec.structs import replace
 
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
+from winnow.replay.rewrites.rewrite import without
+from winnow.trace.scenarios.rounds import ends
 
 _MOST_FORMS = 6
 _MOST_OPENINGS = 12
@@ -34,3 +37,16 @@ def stronger(bench: Workbench, candidate: Subsequence) -> Iterator[Subsequence]:
         fitting = (each for each in rewrites if not inputs.isdisjoint(each.inputs))
         for rewrite in islice(fitting, _MOST_FORMS):
             yield bench.candidates.tidied(rewrite.applied_to(candidate))
+
+
+def each_less_one_extra(candidate: Subsequence) -> Iterator[Subsequence]:
+    """Yields a candidate without each input that a strong fault has added, in turn.
+
+    A failure goes together with its recovery. A recovery may also go alone.
+    """
+    lines = [each.line for each in candidate.extras]
+    for at, line in enumerate(lines):
+        if line.do != "settle":
+            recoveries = [later for later in range(at, len(lines)) if ends(lines[later], line)]
+            extras = reduce(without, (*recoveries[:1], at), candidate.extras)
+            yield replace(candidate, extras=extras)

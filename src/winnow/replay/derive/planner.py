@@ -99,8 +99,8 @@ class Planner:
             # Only a scenario's first line can say who wins the first election.
             edges = [edge for edge in edges if edge.line != START]
         cues, placed = with_edges(cues, edges, self._burst_of)
-        if subsequence.extras:
-            cues, placed = with_extras(cues, placed, subsequence.extras, self._first_free_number)
+        if extras := [each for each in subsequence.extras if fits(each.line)]:
+            cues, placed = with_extras(cues, placed, extras, self._first_free_number)
         if not study.has_local_stores:
             cues = list(with_roles(cues, self._trace.header.target))
         return ReplayPlan(

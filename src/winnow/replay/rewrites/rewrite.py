@@ -41,3 +41,25 @@ class Rewrite(Struct, frozen=True):
 def after(number: int, *lines: Line) -> tuple[Extra, ...]:
     """New lines that follow this recorded input."""
     return tuple(Extra(number, line, is_after=True) for line in lines)
+
+
+def without(extras: tuple[Extra, ...], index: int) -> tuple[Extra, ...]:
+    """Leaves one new line out, and keeps the timing of those that follow the same input.
+
+    The next takes over its wait, and the one before it the messages that it held back.
+    """
+    gone, kept = extras[index], list(extras)
+    for at, each in enumerate(extras):
+        if at == index or (each.beside, each.is_after) != (gone.beside, gone.is_after):
+            continue
+        orderings = [
+            replace(it, since=it.since - (at - it.since <= index < at))
+            for it in each.line.orderings
+        ]
+        if at == index - 1:
+            orderings += (
+                replace(it, since=it.since - 1) for it in gone.line.orderings if it.since > 1
+            )
+        wait_s = each.line.wait_s + gone.line.wait_s * (at == index + 1)
+        kept[at] = replace(each, line=replace(each.line, wait_s=wait_s, orderings=tuple(orderings)))
+    return (*kept[:index], *kept[index + 1 :])
