@@ -12,6 +12,7 @@ from winnow.testbed.testbed import Testbed
 
 _LONGEST_LAG = 8  # times the longest that a settle may take otherwise
 _LONGEST_COMMANDS_WAIT = 3  # the same, for the time in which its commands wait for a core
+_NO_STALLS = Stalls()
 
 
 class _Look(NamedTuple):
@@ -67,7 +68,7 @@ class GraceClock:
         self._longest_s = longest_s
         self._began_s = testbed.poller.tick()
         self._stalls_before = testbed.poller.stalls
-        self._waits: dict[str, float] = {}
+        self._waits: dict[int, float] = {}
         self._look_every_s = testbed.target.check.grace_s / 8
         self._next_look_s = self._began_s + self._look_every_s
         self._starved_s = self._looked_s = 0.0
@@ -93,20 +94,19 @@ class GraceClock:
         return has_lagged_on or self._unfrozen_s() - excused_s > self._longest_s
 
     def _stalls(self) -> Stalls:
-        return self._testbed.poller.stalls.since(self._stalls_before)
+        stalls = self._testbed.poller.stalls
+        return _NO_STALLS if stalls is self._stalls_before else stalls.since(self._stalls_before)
 
     def _unfrozen_s(self) -> float:
         testbed, stalls = self._testbed, self._stalls()
         excused_s = testbed.steering.slowed_s + testbed.health.loading_s - self._excused_before_s
         return testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - excused_s
 
-    def _pids(self) -> list[int]:
-        of_machines = (pid for machine in self._testbed.machines for pid in machine.pids())
-        return [os.getpid(), *self._testbed.clock.pids, *of_machines]
-
     def _add_starvation(self) -> None:
-        pids = self._pids()
-        before, self._waits = self._waits, cpu_waits_s(pids)
+        own = [os.getpid(), *self._testbed.clock.pids]
+        probes = [each.process.probe for each in self._testbed.supervisor.members if each.process]
+        pids = [*own, *(pid for probe in probes for pid in probe.descendants())]
+        before, self._waits = self._waits, cpu_waits_s([*own, *probes])
         waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
         # A look comes late if Winnow itself had no core, and the others may have waited as long.
         looked_s, self._looked_s = self._looked_s, self._unfrozen_s()
