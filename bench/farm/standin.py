@@ -24,7 +24,7 @@ from winnow.minimize.outline import Outline
 from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search, SearchPlan
 from winnow.night.book import pack
-from winnow.night.shift import ShiftCounts
+from winnow.night.counts import ShiftCounts
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace, parse_cover

@@ -172,6 +172,12 @@ def test_every_command_has_an_example() -> None:
         assert command.hidden or f"winnow {name}" in (command.epilog or ""), name
 
 
+@pytest.mark.parametrize("module", ["winnow.farm.client", "winnow.report.story"])
+def test_a_command_that_runs_no_controller_loads_no_testbed(module: str) -> None:
+    program = f"import sys, {module}; sys.exit('winnow.testbed.testbed' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", program], check=False).returncode == 0
+
+
 def test_starting_up_imports_nothing_heavy() -> None:
     program = "import sys, winnow.cli.main; print(*sys.modules)"
     imported = subprocess.check_output([sys.executable, "-c", program], text=True).split()

@@ -7,8 +7,8 @@ from winnow.farm.api.shapes import NightReport
 from winnow.farm.jobs import NIGHTS, Job, Night
 from winnow.farm.night_complaints import complaints_about
 from winnow.night.book import Book
+from winnow.night.counts import ShiftCounts
 from winnow.night.coverage import coverage_of
-from winnow.night.shift import ShiftCounts
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
 NIGHT = Night(plans={}, seed=1, events=1000, fuzz_until_unix_s=3600, until_unix_s=4000, book="")

@@ -2,8 +2,8 @@ import pytest
 
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.book import Book, pack, unpack
+from winnow.night.counts import ShiftCounts
 from winnow.night.coverage import coverage_of
-from winnow.night.shift import ShiftCounts
 from winnow.night.topologies import with_smaller
 from winnow.trace.errors import BadInputError
 

@@ -13,7 +13,8 @@ from winnow.farm.night_complaints import complaints_about, remarks_on
 from winnow.farm.worker import child
 from winnow.farm.worker.child_requests import RunFuzzer
 from winnow.fuzz.knowledge import Knowledge
-from winnow.night.shift import Shift, ShiftCounts
+from winnow.night.counts import ShiftCounts
+from winnow.night.shift import Shift
 from winnow.testbed.recorder import record
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput

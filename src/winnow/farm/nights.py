@@ -50,9 +50,9 @@ from winnow.farm.store.interface import DamagedError, NoSuchBlobError, Storage, 
 from winnow.farm.triage.sorting import Sorter
 from winnow.fuzz.drawing import usable_weights
 from winnow.night.book import Book, Settlement, pack, unpack
+from winnow.night.counts import ShiftCounts
 from winnow.night.coverage import coverage_of
 from winnow.night.pace import fuzzing_seconds, fuzzing_share, shift_length_s
-from winnow.night.shift import ShiftCounts
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import build_of

@@ -21,7 +21,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from winnow.fuzz.knowledge import Knowledge
-from winnow.night.shift import ShiftCounts
+from winnow.night.counts import ShiftCounts
 from winnow.trace.errors import BadInputError
 
 # How a failure's job ended. A "repeat" was minimized in full, and proved to be a known bug.

@@ -11,80 +11,25 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Annotated
 
-import msgspec
-from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import first_guess_in
 from winnow.fuzz.campaign import fuzz
 from winnow.fuzz.fuzzer import Fuzzer
-from winnow.fuzz.knowledge import Amount, Count, Knowledge, Name
+from winnow.fuzz.knowledge import Knowledge
+from winnow.night.counts import ShiftCounts
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
-from winnow.trace.commands import CommandFate, add_fates
 from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
-from winnow.trace.outcome import OutcomeTally, Reason
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
 # The shortest and the longest run, in multiples of the time that its start-up took. Short runs make
 # short traces, which are quick to minimize. Long ones let counters and tables fill up.
 _RUN_LENGTHS = (8, 64)
-_LONGEST_REASON = 1000
 _LONGEST_NAME = 200
-
-
-class ShiftCounts(Struct):
-    """What one worker has done and learned in a stretch of fuzzing, or the sum of many of those."""
-
-    name: Name = ""  # of the shift's job
-    knowledge: Knowledge = msgspec.field(default_factory=Knowledge)
-    runs: Count = 0  # that came to a verdict
-    failed_at_start: Count = 0  # of those: the ones that had a violation before their first input
-    events: Count = 0
-    steered_round: Count = 0  # inputs that were left out for the sake of a known mistake
-    seconds: Amount = 0.0
-    unjudged: Count = 0  # runs that ended with no violation, and yet prove nothing
-    why_unjudged: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
-    unfinished: Count = 0  # of those: the ones that were not lost
-    why_unfinished: Annotated[str, Meta(max_length=_LONGEST_REASON)] = ""
-    without_input: Count = 0  # runs that came to a verdict before their first input
-    # The target's own that judged nothing in any of `runs`. None if that is known of no run.
-    idle_invariants: tuple[Name, ...] | None = None
-    commands: dict[Name, CommandFate] = {}  # by the name of the input
-
-    @classmethod
-    def of_unjudged(cls, runs: int, why: str, *, is_unfinished: bool = True) -> "ShiftCounts":
-        why = why[-_LONGEST_REASON:] if runs else ""
-        counts = cls(unjudged=runs, why_unjudged=why)
-        return replace(counts, unfinished=runs, why_unfinished=why) if is_unfinished else counts
-
-    def with_runs(self, runs: OutcomeTally) -> "ShiftCounts":
-        """The same, but with these runs in place of its own counts of them."""
-        counts = ShiftCounts()
-        for reason, times in runs.runs.items():
-            if reason in (Reason.INVARIANTS_HELD, Reason.VIOLATION):
-                counts.runs += times
-            else:
-                why, is_lost = runs.examples.get(reason, reason.value), reason.ending == "lost"
-                counts.add(ShiftCounts.of_unjudged(times, why, is_unfinished=not is_lost))
-        names = ("runs", "unjudged", "why_unjudged", "unfinished", "why_unfinished")
-        return replace(self, **{name: getattr(counts, name) for name in names})
-
-    def add(self, other: "ShiftCounts") -> None:
-        self.knowledge.absorb(other.knowledge)
-        add_fates(self.commands, other.commands.items())
-        self.why_unjudged = other.why_unjudged or self.why_unjudged
-        self.why_unfinished = other.why_unfinished or self.why_unfinished
-        if other.runs and (idle := other.idle_invariants) is not None:
-            before = self.idle_invariants if self.runs else None
-            self.idle_invariants = tuple(it for it in idle if before is None or it in before)
-        for name in self.__struct_fields__:
-            if isinstance(amount := getattr(other, name), int | float):
-                setattr(self, name, getattr(self, name) + amount)
 
 
 @dataclass

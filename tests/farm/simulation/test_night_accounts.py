@@ -23,7 +23,7 @@ from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.book import pack
-from winnow.night.shift import ShiftCounts
+from winnow.night.counts import ShiftCounts
 from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 

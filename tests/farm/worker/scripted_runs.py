@@ -15,7 +15,7 @@ from winnow.farm.messages import Failed, Fuzz, Outcome, Task
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.child_handle import ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, Greet, Load, RunAttempt
-from winnow.night.shift import ShiftCounts
+from winnow.night.counts import ShiftCounts
 from winnow.replay.attempt import Attempt
 from winnow.trace.outcome import CLEAN, Reason, RunOutcome, Trouble
 from winnow.trace.targets.target import Target

@@ -16,7 +16,7 @@ from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Audit
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
-from winnow.night.shift import ShiftCounts
+from winnow.night.counts import ShiftCounts
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.outcome import CLEAN, RunOutcome

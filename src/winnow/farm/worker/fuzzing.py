@@ -31,7 +31,7 @@ from winnow.farm.worker.control import CannotStartError, Controls
 from winnow.farm.worker.disk import BlobCache, Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.night.book import pack
-from winnow.night.shift import ShiftCounts
+from winnow.night.counts import ShiftCounts
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome

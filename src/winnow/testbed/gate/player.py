@@ -6,18 +6,20 @@ the input is due.
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import count
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.testbed.gate.gate import Gate
-from winnow.testbed.run import Run
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, ReplicaName
 from winnow.trace.scenarios.rounds import VARIANTS, undoing_of, with_waits_of
 from winnow.trace.scenarios.selecting import Renaming
 from winnow.trace.words import describe_selector
+
+if TYPE_CHECKING:  # whoever only reads a plan's cues should not have to load the testbed
+    from winnow.testbed.run import Run
 
 # Replicas may still be finding each other again when the network has long been quiet.
 _REST_IN_GRACES = 0.05
@@ -76,7 +78,7 @@ class Cast(Protocol):
 
 
 class Player:
-    def __init__(self, run: Run, gate: Gate, cast: Cast) -> None:
+    def __init__(self, run: "Run", gate: Gate, cast: Cast) -> None:
         self._run = run
         self._testbed = run.testbed
         self._gate = gate
