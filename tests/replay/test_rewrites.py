@@ -206,3 +206,26 @@ def test_each_added_input_can_be_left_out_and_the_others_keep_their_timing() -> 
     assert [*each_less_one_extra(resets(0, 1, 2))] == [resets(1, 2), resets(0, 2), resets(0, 1)]
     outage = Subsequence((7,), extras=after(7, KILL, START))
     assert [each.extras for each in each_less_one_extra(outage)] == [(), after(7, KILL)]
+
+
+def test_an_input_that_reached_a_leader_amid_a_fault_finds_it_cut_off_and_ahead() -> None:
+    write, kick = Line("invoke", name="write", replica=1), Line("apply", name="kick", replica=2)
+    leave, pause = Line("apply", name="leave", replica=0), Line("controller-pause", replica=1)
+    lines = Story().do(SETTLE, kick, pause, write, leave).ending_in(*NO_MASTER)["lone-leader"]
+    assert [line.name or line.do for line in lines] == [
+        "kick",
+        "partition",
+        "write",
+        "leave",
+        "heal",
+    ]
+    assert [line.replica for line in lines] == [2, 0, 0, 0, 0]
+    assert not Story().do(SETTLE, kick, write, leave).ending_in(*NO_MASTER)
+
+
+def test_equal_replicas_get_the_final_network_and_a_rest_before_the_failing_frame() -> None:
+    send, elsewhere = Line("host-send", host="h1", to="h2"), Line("link-down", a=2, b=4)
+    story = Story(ALONE, master=None).do(SETTLE, send, DOWN, elsewhere, UP)
+    lost = Witness("no-entry", "switch 3", "", ("h1", "h3"), (Hop(3, 3),))
+    frame = replace(send, to="h3", wait_s=MOMENT_S)
+    assert story.ending_in("blackhole", lost) == {"common-view": [elsewhere, frame]}

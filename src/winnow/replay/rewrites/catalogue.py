@@ -19,6 +19,8 @@ _RULES = (
     calls.broken_calls,
     outages.quick_restart,
     outages.long_outage,
+    outages.lone_leader,
+    views.common_view,
 )
 
 

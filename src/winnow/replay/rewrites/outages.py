@@ -9,9 +9,10 @@ from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import StateChange
-from winnow.trace.scenarios.lines import ALL_PROCESSES, Line, Ordering, Selector
+from winnow.trace.scenarios.lines import ALL_PROCESSES, SETTLE, Line, Ordering, Selector
 
 _MOST_FORMS = 2
+_MOST_FAULTS = _MOST_CHANGES = 4
 
 
 def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
@@ -19,7 +20,7 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
 
     How long a start takes depends on the machine, so all timers wait until it greets a switch.
     """
-    for step in recording.recent if recording.has_masters else ():
+    for step in recording.recent if recording.has_masters and recording.controller else ():
         line = step.line
         is_start = line.do in ("controller-start", "controller-wipe")
         if is_start and line.process in (None, recording.controller):
@@ -71,6 +72,31 @@ def _ending(recording: FailedRun, pause: Line, won: StateChange, wait_s: float) 
         replace(resume, replica=first.replica, wait_s=wait_s),
         *(replace(resume, replica=each.replica) for each in pauses),
     ]
+
+
+def lone_leader(recording: FailedRun) -> Iterator[Rewrite]:
+    """Applies an input to a leader that is cut off, and has taken a change that no peer knows of.
+
+    In the recording some fault had left a peer behind when that input reached the leader. Nothing
+    shows which of the target's own inputs make such a change, so the last few are tried in turn.
+    """
+    own = [each for each in recording.steps if each.line.name]
+    faults = [each for each in recording.steps if own and each.disturbs_calls][-_MOST_FAULTS:]
+    met = {step for fault in faults for step in recording.met_by(fault)}
+    at_leader = (it for it in reversed(own) if it.line.replica in it.leaders.values())
+    step = next((each for each in at_leader if each.line.do == "apply" and each in met), None)
+    if step is None:
+        return
+    leader, earlier = step.line.replica, [it.plain for it in own if it.number < step.number][::-1]
+    setting = [line for line in earlier if line.do == "apply" and line.replica != leader][:1]
+    changes = {line.name: line for line in earlier if line.do == "invoke"}
+    cut = Line("partition", replica=leader)
+    for change in [*changes.values()][:_MOST_CHANGES]:
+        taken = change if change.replica is None else replace(change, replica=leader)
+        before = (Extra(step.number, line) for line in (*setting, SETTLE, cut, taken))
+        wait = Edge("wait", step.number, seconds=recording.grace_s / 5)
+        extras = (*before, *after(step.number, replace(cut, do="heal")))
+        yield Rewrite("lone-leader", (step.number,), extras, (wait,))
 
 
 def last_election(recording: FailedRun) -> Iterator[tuple[StateChange, PastInput]]:

@@ -55,6 +55,11 @@ class PastInput:
         """Its number, with that of its failure or its recovery."""
         return numbers_of((self.failure, self, self.recovery))
 
+    @property
+    def plain(self) -> Line:
+        """Its line without any of its waiting."""
+        return replace(self.line, wait_s=0.0, after=None, within_s=None, orderings=(), alias=None)
+
     def rewritten(self, line: Line) -> tuple[int, Line]:
         return self.number, replace(line, id=self.line.id)
 
@@ -74,6 +79,8 @@ class FailedRun:
         habits = Habits(trace.summary.quiet_s, self.grace_s, has_leader=False, is_scripted=False)
         # In this time the controller does all that it can do, and none of its timeouts fires.
         self.moment_s = round(limits.to_finish_s(habits), 3)
+        # And in this time its timers have told it which links work.
+        self.rest_s = self.target.check.warmup_s / 2 or self.moment_s
         layout = self._layout = Layout(self.target)
         # The process that talks to the switches, if a fault has to name it.
         self.controller = layout.controller if len(layout.processes) > 1 else None
@@ -149,6 +156,18 @@ class FailedRun:
         """Whether this input acted on the link, switch or host that is hurt."""
         is_named = self.diagnosis.subject in touched_by(step.line) and not step.caught
         return is_named or step.number in self.diagnosis.history
+
+    @cached_property
+    def frame(self) -> Line | None:
+        """An input that sends the failing frame after a rest, if its sender has sent any.
+
+        A controller that learns from traffic has no entries for a frame until then.
+        """
+        hosts = self.witness.hosts
+        senders = {each.line.host for each in self.steps if each.line.do == "host-send"}
+        if len(hosts) < 2 or hosts[0] not in senders:
+            return None
+        return Line("host-send", host=hosts[0], to=hosts[1], wait_s=self.rest_s)
 
     def machines_of(self, process: str) -> list[int]:
         layout = self._layout

@@ -32,7 +32,7 @@ def unanswered_question(recording: FailedRun) -> Iterator[Rewrite]:
     A reboot of that switch has the question asked again, whichever replica is then its master.
     """
     crashed = _crashed_replica(recording)
-    if crashed is None:
+    if crashed is None or not recording.controller:  # with no store, derive/late.py is enough
         return
     sent = (it for it in recording.messages(recording.recent[-1].position) if it.source == ~crashed)
     questions = [it for it in sent if it.dest >= 0 and type_of(it.data) in _QUESTIONS]

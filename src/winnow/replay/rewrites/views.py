@@ -30,6 +30,13 @@ def split_view(recording: FailedRun) -> Iterator[Rewrite]:
         yield from _forms(recording, cause, changes[0].name, hidden)
 
 
+def common_view(recording: FailedRun) -> Iterator[Rewrite]:
+    """Lets equal replicas that did not disagree all see the final network, and then the frame."""
+    down, frame = recording.down_at_the_end(), recording.frame
+    if down and frame and not (recording.has_masters or recording.diagnosis.disputed):
+        yield Rewrite("common-view", down, after(down[-1], frame))
+
+
 def _outages_before(recording: FailedRun, changes: list[StateChange]) -> list[PastInput]:
     """The outages of links and switches that came shortly before a replica left the first value."""
     outages = [it for it in recording.steps if it.until_s > it.at_s and not it.line.port]
@@ -40,16 +47,13 @@ def _outages_before(recording: FailedRun, changes: list[StateChange]) -> list[Pa
 
 def _forms(recording: FailedRun, cause: PastInput, state: str, hidden: int) -> Iterator[Rewrite]:
     """The other replica writes to the switch that was hidden, or to one end of the frame's path."""
-    witness, rest_s = recording.witness, recording.target.check.warmup_s / 2 or recording.moment_s
+    witness, rest_s = recording.witness, recording.rest_s
     outage = cause.rewritten(Line("channel-down", switch=hidden, replica=0))
     back = Line("channel-up", switch=hidden, replica=0, after=Selector(state=state, replica=0))
-    # A controller that learns from traffic has no entries for the frame until it has been sent.
-    sends = [each.line for each in recording.steps if each.line.do == "host-send"]
-    is_sent = any(each.host in witness.hosts[:1] for each in sends) and len(witness.hosts) > 1
-    sender, addressee = (*witness.hosts, None, None)[:2]
     rest = Line("settle", wait_s=rest_s)
-    frame = Line("host-send", host=sender, to=addressee, wait_s=rest_s) if is_sent else rest
-    ends = [(hop.switch, frame) for hop in (*witness.path[-1:], *witness.path[:1])]
+    ends = [
+        (hop.switch, recording.frame or rest) for hop in (*witness.path[-1:], *witness.path[:1])
+    ]
     for switch, last in dict.fromkeys(((hidden, rest), *ends)):
         reset = Line("channel-reset", switch=switch, replica=1, wait_s=rest_s)
         extras = after(cause.number, back, reset, last)
