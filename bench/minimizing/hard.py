@@ -11,7 +11,7 @@ import argparse
 import os
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import cache, partial
@@ -32,16 +32,16 @@ from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.events import Header, Input, Record, Settle, Summary, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF
-from winnow.trace.scenarios.lines import SETTLE
+from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation, Witness
 
 TOPOLOGY = load_topology("fat-tree:400")
-INPUTS, RECORDED_S_FOR_AN_INPUT, GRACE_S = 2000, 0.017, 2.0
+INPUTS, GRACE_S = 2000, 2.0
 # Real seconds on one core with all the switches. On very few, a third of each is left.
-START_S, BURST_S, OTHER_INPUT_S = 2.5, 0.01, 0.004
-INPUT_S = {"link-down": 0.012, "host-move": 0.03, "switch-down": 0.02, "controller-crash": 0.3}
+START_S, BURST_S, OTHER_INPUT_S = 2.0, 0.025, 0.005
+INPUT_S = {"host-move": 0.015, "switch-down": 0.01, "partition": 0.1, "controller-crash": 0.33}
 COST_OF_A_SKIPPED_SECOND = 0.1
 
 Inputs = tuple[OutlinedInput, ...]
@@ -82,6 +82,11 @@ def long_ago(inputs: Inputs, rng: random.Random) -> Cause:
     return Cause([*rng.sample(range(first, first + 6), 3), inputs[-1].number])
 
 
+def after_any_restart(inputs: Inputs, rng: random.Random) -> Cause:
+    crashes = frozenset(_of_kind(inputs, "controller-crash"))
+    return far_apart(inputs, rng, count=2)._replace(counted=crashes, least_count=1)
+
+
 def counter(inputs: Inputs, rng: random.Random) -> Cause:
     kind = rng.choice(["host-move", "switch-down"])
     return Cause([inputs[-1].number], frozenset(_of_kind(inputs[:-1], kind)), 24)
@@ -101,19 +106,25 @@ CASES: dict[str, Callable[[Inputs, random.Random], Cause]] = {
     "all-switches": lambda *given: far_apart(*given)._replace(needs_all_switches=True),
     "timer": lambda *given: far_apart(*given)._replace(timer_s=3.0),
     "eight": partial(far_apart, count=8),
+    "any-restart": after_any_restart,
     "counter": counter,
 }
+
+
+def seconds_of(line: Line) -> float:
+    return INPUT_S.get(FAILURE_OF.get(line.do, line.do), OTHER_INPUT_S)
 
 
 @cache
 def noise(seed: int) -> Inputs:
     rng = random.Random(seed)
     source, records, count = Noise(TOPOLOGY, choose_cast(TOPOLOGY, rng), rng), list[Record](), 0
+    time_us = 0
     while count < INPUTS:
         for line in source.burst(is_heavy=rng.random() < 0.6):
-            time_us = round(1e6 * count * RECORDED_S_FOR_AN_INPUT)
             records.append(Input(time_us, count, line, changed=True, master=0))
-            count += 1
+            count, time_us = count + 1, time_us + round(1e6 * seconds_of(line))
+        time_us += round(1e6 * BURST_S)
         records.append(Settle(time_us, SETTLE, time_us, 0))
     header = Header("model", "record", 0.0, Target(), TOPOLOGY)
     steps = read_steps(Trace(header, records, Summary(count, count, 0.0, 0.0, 0.0)))
@@ -145,16 +156,17 @@ class HardBug(Bug):
         cause, kept = self.cause, set(subsequence.inputs)
         between = range(min(cause.needed) + 1, max(cause.needed) + 1)
         apart_s = sum(it.seconds for it in subsequence.gaps if it.before in between)
-        apart_s += RECORDED_S_FOR_AN_INPUT * sum(number in between for number in kept)
+        apart_s += self._busy_s([number for number in kept if number in between])
         has_inputs = kept >= {*cause.needed} and len(kept & cause.counted) >= cause.least_count
         has_network = not (cause.needs_all_switches and subsequence.switches)
         return cause.rate * (has_inputs and has_network and apart_s >= cause.timer_s)
 
+    def _busy_s(self, numbers: Iterable[int]) -> float:
+        steps = [self.steps[number] for number in numbers]
+        return sum(seconds_of(it.line) for it in steps) + BURST_S * len({it.burst for it in steps})
+
     def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
-        steps = [self.steps[number] for number in subsequence.inputs]
-        kinds = (FAILURE_OF.get(each.line.do, each.line.do) for each in steps)
-        seconds = START_S + sum(INPUT_S.get(kind, OTHER_INPUT_S) for kind in kinds)
-        seconds += BURST_S * len({each.burst for each in steps})
+        seconds = START_S + self._busy_s(subsequence.inputs)
         share = len(subsequence.switches or TOPOLOGY.switches) / len(TOPOLOGY.switches)
         seconds *= (1 + 2 * share) / 3 * chance.uniform(0.8, 1.3)
         gaps_s = sum(gap.seconds for gap in subsequence.gaps)
@@ -174,11 +186,15 @@ class Outcome(NamedTuple):
     is_exact: bool
 
 
-def search_for(case: str, has_guesses: bool, slots: int, seed: int) -> Outcome:
+def hard_bug(case: str, seed: int, has_guesses: bool = True) -> HardBug:
     steps = noise(seed)
-    cause = CASES[case](steps, random.Random(seed))
-    fewest = len(set(cause.needed)) + cause.least_count
-    bug = HardBug(len(steps), (), steps=steps, cause=cause, has_guesses=has_guesses)
+    cause = CASES[case](steps, random.Random(f"{case} {seed}"))
+    return HardBug(len(steps), (), steps=steps, cause=cause, has_guesses=has_guesses)
+
+
+def search_for(case: str, has_guesses: bool, slots: int, seed: int) -> Outcome:
+    bug = hard_bug(case, seed, has_guesses)
+    fewest = len(set(bug.cause.needed)) + bug.cause.least_count
     run, plans_s, sizes = Run(bug, seed, slots, Limits()), list[float](), dict[int, int]()
     plan = run.search.plan
 

@@ -1,9 +1,12 @@
 """Holds what each step of the minimizer works with: the trace's hints and the replays so far."""
 
+from functools import cached_property
+
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.cutting.input_groups import InputGroups
+from winnow.minimize.cutting.peeling import Peeler
 from winnow.minimize.entries import Ended, Entry, Started
 from winnow.minimize.evidence.acceptance import Acceptance
 from winnow.minimize.evidence.rates import DEPENDABLE
@@ -60,6 +63,10 @@ class Workbench:
         Until some replay has reproduced the bug, it is the whole trace.
         """
         return self.acceptance.lead or self.evidence.trial(self.candidates.whole)
+
+    @cached_property
+    def peeler(self) -> Peeler:
+        return Peeler(self.outline, self.pacing.last_timer_s, self.shrinks_topology)
 
     def groups_of(self, lead: Trial) -> InputGroups:
         is_noisy = self.acceptance.has_outdone_any or self.acceptance.rate < DEPENDABLE.bad

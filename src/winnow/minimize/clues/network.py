@@ -19,7 +19,6 @@ from itertools import pairwise, product
 
 from winnow.minimize.clues.guesses import switches_of_place
 from winnow.replay.derive.absent import addresses_of
-from winnow.trace.scenarios.kinds import subject_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import Host, HostStart, Topology
 from winnow.trace.violation import Witness
@@ -114,8 +113,7 @@ class SwitchPicker:
         tenants: dict[str, set[int]] = {}
         for host in self._topology.hosts:
             tenants.setdefault(host.tenant, set()).add(moved_to.get(host.name) or host.switch)
-        faults = (each for each in _in_force(lines) if each.do in ("link-down", "switch-down"))
-        return self._best_route(tuple(map(frozenset, tenants.values())), tuple(faults))
+        return self._best_route(tuple(map(frozenset, tenants.values())), tuple(_in_force(lines)))
 
     def _find_best_route(self, tenants: Tenants, faults: tuple[Line, ...]) -> list[int]:
         routes, at_the_end = self._routes(tenants), self._without_faults(faults)
@@ -191,8 +189,13 @@ def _mentions(selector: Selector, host: Host) -> bool:
 
 
 def _in_force(lines: Sequence[Line]) -> list[Line]:
-    """Keeps only the last input on each link and switch, so that mended failures are left out."""
-    return list({subject_of(line): line for line in lines}.values())
+    """Returns the failures of links and switches that none of the inputs has undone."""
+    last = {
+        (line.switch, frozenset((line.a, line.b))): line
+        for line in lines
+        if line.do in ("link-down", "link-up", "switch-down", "switch-up")
+    }
+    return [line for line in last.values() if line.do.endswith("down")]
 
 
 def _shortest(

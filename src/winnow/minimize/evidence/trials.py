@@ -117,6 +117,7 @@ class Evidence:
         self.leads: list[Trial] = []  # those that have hit, from the simplest up
         self.flaky: list[Trial] = []  # those that failed the five replays of a certificate
         self.running: dict[int, Trial] = {}
+        self.outcomes: list[tuple[Trial, bool]] = []  # each judged replay, and whether it hit
         self.spent_s = 0.0
         self.unsound_switches = 0  # of the largest small network that failed before any input
         self.strayed_after: set[int] = set()  # inputs after which another violation came
@@ -222,6 +223,8 @@ class Evidence:
             self._count(trial, attempt)
             if trial.hits > hits:
                 trial.hit_numbers.append(number)
+            if not attempt.is_spoilt:
+                self.outcomes.append((trial, trial.hits > hits))
         for each in [trial] if self.guard.version == version else list(self.leads):
             self._take_slips_back(each)
 

@@ -1,25 +1,100 @@
 """Leaves inputs out of the smallest failing trace so far, until no single one can go."""
 
+import dataclasses
 import math
 from collections.abc import Collection, Iterator
+from itertools import chain
 
 from msgspec.structs import replace
 
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
+from winnow.minimize.cutting.causes import ImaginedCauses
 from winnow.minimize.cutting.cutter import Cutter, best_cuts
 from winnow.minimize.cutting.input_groups import TIME
+from winnow.minimize.cutting.peeling import WideCut
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Gap, Subsequence
 
+# Imagined causes take about a second of planning in all, which only a long trace repays.
+_LONG_TRACE_S = 8.0
+# If the cuts of the pool have missed against such odds, the pool itself is tried.
+_CHANCE_TO_DOUBT_THE_POOL = 0.25
+_MOST_USELESS_CUTS, _MOST_SPOILT_TRIALS = 4, 12
+
 
 def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes copies of the best trace so far that lack many of its inputs at once.
 
-    They leave out whole failures with their recoveries, all inputs on one object or of one kind,
-    and at last single inputs. `cutting/` chooses which.
+    While few of its inputs are needed, the cuts come from imagined causes (`cutting/peeling.py`).
+    After that they come from a belief in each failure with its recovery, and at last in each input.
     """
+    fresh = chain(_wide_cuts(bench, lead), _fine_cuts(bench, lead))
+    if first := next(fresh, None):
+        for each in bench.evidence.running.values():
+            if each.size.inputs < lead.size.inputs and each.has_setting_of(_on_any_network(lead)):
+                yield Proposal(each.subsequence, chance=0.3, tries=each.tries + 1)
+        yield first
+        yield from fresh
+
+
+def _on_any_network(lead: Trial) -> Trial:
+    return dataclasses.replace(lead, size=lead.size._replace(switches=0))
+
+
+def _imagined_causes(bench: Workbench, lead: Trial) -> ImaginedCauses | None:
+    """They do not serve for an input that only helps, nor if the cuts cannot be judged."""
+    evidence, anywhere = bench.evidence, _on_any_network(lead)
+    if bench.pacing.end_s < _LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
+        return None
+    if bench.acceptance.has_outdone_any:
+        return None
+    if sum(each.charges > 0 for each in evidence.trials.values()) > _MOST_SPOILT_TRIALS:
+        return None
+    # A hit may since have turned out to be of another bug.
+    outcomes = ((trial, was_hit and trial.hits > 0) for trial, was_hit in evidence.outcomes)
+    telling = (each for each in outcomes if each[1] or each[0].has_setting_of(anywhere))
+    return bench.peeler.learn([(trial.subsequence, is_hit) for trial, is_hit in telling])
+
+
+def _wide_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    if (causes := _imagined_causes(bench, lead)) is None:
+        return
+    peeler, evidence, weights = bench.peeler, bench.evidence, causes.weights
+    own = peeler.contents_of(lead.subsequence)
+    if causes.chance_of_no_hit < _CHANCE_TO_DOUBT_THE_POOL:
+        shared = peeler.numbers_of(causes.pool.inputs & own.inputs)
+        yield Proposal(cut_of(bench, lead, [*shared, TIME], causes.pool.graces), chance=0.5)
+    for trial in evidence.running.values():
+        if not trial.hits:
+            weights = peeler.while_running(weights, trial.subsequence)
+    proposed, useless = {lead.subsequence}, 0
+    for seed in range(len(evidence.trials), len(evidence.trials) + peeler.fault_count):
+        if useless >= _MOST_USELESS_CUTS or not (cut := peeler.next_cut(weights, own, seed)):
+            return
+        candidate = _built(bench, lead, cut)
+        # The waits may have come out shorter than the cut had counted on.
+        chance = weights[causes.within(peeler.contents_of(candidate))].sum() / weights.sum()
+        weights = peeler.while_running(weights, candidate)
+        if chance < cut.chance / 2 or candidate in proposed or candidate in evidence.trials:
+            useless += 1
+        else:
+            proposed.add(candidate)
+            yield Proposal(candidate, min(cut.chance, 0.7))
+
+
+def _built(bench: Workbench, lead: Trial, cut: WideCut) -> Subsequence:
+    candidate = cut_of(bench, lead, [*cut.inputs, TIME] if cut.graces else cut.inputs, cut.graces)
+    if cut.has_own_network:
+        small = bench.candidates.on_switches(candidate, SwitchPicker.as_recorded)
+        if bench.evidence.unsound_switches < len(small.switches or ()) < lead.size.switches:
+            return small
+    return candidate
+
+
+def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     groups, acceptance, pacing = bench.groups_of(lead), bench.acceptance, bench.pacing
     trials = [
         each
@@ -41,9 +116,6 @@ def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         cutters += [Cutter(parts, *weighing) for parts in groups.coarse]
     if _has_no_cut(cutters[0]):
         return
-    for each in bench.evidence.running.values():
-        if each.size.inputs < lead.size.inputs and each.has_setting_of(lead):
-            yield Proposal(each.subsequence, chance=0.3, tries=each.tries + 1)
     # Gaps cost something even when they are skipped. So a long candidate's cuts get three graces of
     # them at first, and twice as much whenever six cuts with gaps have missed.
     misses = sum(each.misses for each in missed if each.size.gaps_s)
