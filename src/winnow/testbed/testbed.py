@@ -17,8 +17,8 @@ from collections.abc import Callable
 from math import inf
 
 from winnow.testbed.channels.poller import Stalls
-from winnow.testbed.clock.speeds import LONGEST_HURRIED_STEP_S
 from winnow.testbed.clock.steering import ClockSteering
+from winnow.testbed.clock.strides import SHORTEST_S, Stride, Strides
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
 from winnow.testbed.health.phases import Phase, Sign
@@ -32,14 +32,9 @@ from winnow.testbed.settling.spinning import SpinWatch
 from winnow.trace.commands import CommandFate, add_fates, fate_of
 from winnow.trace.scenarios.lines import Line
 
-# How long to wait before looking whether the controller is idle: at first, and at most.
+# How long to wait before looking whether the controller is idle. It doubles with each look.
 _FIRST_LOOK_S = 0.0002
-_LOOK_EVERY_S = 0.002
 _LONGEST_SLEEP_S = 0.1  # the most real time between two looks that may count as idle
-# Winnow serves its own timers, and reads log files, only between two skips of idle time. So the
-# skips after a piece of work begin short, and grow to this share of the pause so far, up to a
-# limit.
-_SKIP_SHARE, _LONGEST_SKIP_S = 1 / 8, 0.02
 # For how long a process that has logged a violation may rest before it exits, if that is to count
 # as a crash. The JVM waits for 0.3 s.
 _LAST_WORDS_S = 0.5
@@ -68,6 +63,7 @@ class Testbed(Deployment):
         self._asleep_at_s = 0.0  # when the timekeeper last found every thread asleep
         self._seen_cpu_ns: int | None = None  # if the last iteration found the controller idle
         self._changes = 0
+        self._strides, self._stride = Strides(self), Stride(SHORTEST_S, SHORTEST_S)
         self.health = HealthWatch(self)
         self.referee = Referee(self)
         self.steering = ClockSteering(self, self.health)
@@ -118,7 +114,7 @@ class Testbed(Deployment):
         if was_still:
             # On a busy machine a look comes late. That time was idle too if the controller has not
             # run since the last one. Otherwise it may have spent it waiting for a core.
-            most_s = _LONGEST_SLEEP_S if self._seen_cpu_ns == seen_cpu_ns else _LOOK_EVERY_S
+            most_s = _LONGEST_SLEEP_S if self._seen_cpu_ns == seen_cpu_ns else self._stride.real_s
             most_s += poller.skipped_s - skipped_s
             self.quiet.idle_clock_s += min(poller.now_s - began_s, most_s)
         if ready:
@@ -140,12 +136,15 @@ class Testbed(Deployment):
         poller = self.poller
         if self.proxy.awaits_a_death:  # to die is work too
             self.is_still = False
-            return poller.wait(min(_LOOK_EVERY_S, longest_s))
+            return poller.wait(min(SHORTEST_S, longest_s))
         if self.clock.is_keeping_time:
             ready = poller.wait(0)
+        elif self.is_still:
+            self._stride = self._strides.choose(longest_s, is_still=True)
+            ready = poller.wait(min(self._stride))
         else:
-            ready = poller.wait(min(_LOOK_EVERY_S if self.is_still else self._wait_s, longest_s))
-            self._wait_s = min(2 * self._wait_s, _LOOK_EVERY_S)
+            ready = poller.wait(min(self._wait_s, longest_s))
+        self._wait_s = min(2 * self._wait_s, SHORTEST_S)
         if ready or longest_s <= 0:
             return ready
         poller.acknowledge()
@@ -158,14 +157,8 @@ class Testbed(Deployment):
         If the controller is asleep, its clock is moved on, so that takes no real time. Returns
         whether the controller is idle.
         """
-        is_timing_a_message = self.exchange.holds_any or self.exchange.conditions.is_slow
-        skip_s = 0.0 if is_timing_a_message else _SKIP_SHARE * self.quiet.pause_s
-        skip_s = min(max(skip_s, _LOOK_EVERY_S), _LONGEST_SKIP_S, longest_s)
-        if any(speed > 1 for speed in self.clock.speeds.values()):
-            skip_s = min(skip_s, LONGEST_HURRIED_STEP_S)
-        # Flows that are due a moment apart must expire in that order, and not all at once.
-        skip_s = min(skip_s, max(self.network.next_expiry_s - self.now_s, 0.0))
-        if self.clock.pass_time(skip_s, _LOOK_EVERY_S, may_skip=self.is_still):
+        self._stride = self._strides.choose(longest_s, self.is_still)
+        if self.clock.pass_time(*self._stride, may_skip=self.is_still):
             self._asleep_at_s = self.now_s
             self.spin_watch.note_asleep()
             return True

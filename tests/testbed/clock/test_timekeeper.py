@@ -207,3 +207,13 @@ def test_the_timekeepers_death_is_an_error_and_no_crash_of_the_controller(bench:
     with pytest.raises(ControllerError, match="timekeeper has died") as raised:
         bench.finish(sleeper)
     assert raised.value.outcome.ending == "lost"
+
+
+def test_a_port_that_opens_ends_winnows_wait_at_once(bench: Bench) -> None:
+    code = "import socket, time; time.sleep(50); it = socket.create_server(('127.0.0.1', 0))"
+    server = bench.start(sys.executable, "-c", f"{code}; time.sleep(5000)")
+    while not bench.clock.opened_listeners:
+        bench.clock.pass_time(1000, 1000, may_skip=True)
+        bench.poller.serve(bench.poller.wait(0))
+    server.kill()
+    assert bench.poller.skipped_s <= 50

@@ -29,6 +29,7 @@ def idle_gains_s(folder: Path, code: str, is_traced: bool) -> list[float]:
 
     def look_late(testbed: Testbed) -> list[Line]:
         for _ in range(40):
+            testbed.quiet.restart()  # so that Winnow itself chooses the shortest wait
             time.sleep(_LATE_S)
             testbed.run_once()
             readings_s.append(testbed.quiet.idle_clock_s)

@@ -34,7 +34,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 # The layouts of `struct request` and `struct answer` in native/main.c.
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
-_ANSWER = struct.Struct("=qqqqq200s")
+_ANSWER = struct.Struct("=qqqqqq200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
 
@@ -51,6 +51,7 @@ class SkippingClock:
         self._socket, self._far_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.obstacle = ""  # why time is not skipped, though it was asked for
         self.waited_s = 0.0  # by the timekeeper, for a core; known once it is closed
+        self.opened_listeners = 0  # `pass_time` returns as soon as this has grown
         self.closed_listeners = 0  # this grows before any time is skipped after a port has closed
         # Set this after sending a process a signal, which can wake a thread that nothing else can.
         self.has_signalled = False
@@ -220,7 +221,7 @@ class SkippingClock:
         except (OSError, struct.error):
             self._complain()
         self._poller.skipped_s = lead_ns / 1e9
-        self.closed_listeners, self._is_spoilt, self.seen_cpu_ns = news
+        self.opened_listeners, self.closed_listeners, self._is_spoilt, self.seen_cpu_ns = news
         if obstacle[0] and not self.obstacle:
             self._give_up(obstacle.partition(b"\0")[0].decode(errors="replace"))
         return bool(is_yes)

@@ -17,6 +17,7 @@ from math import inf
 from typing import NoReturn
 
 from winnow.testbed.channels.control import ControlPort
+from winnow.testbed.clock.strides import SHORTEST_S
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
 from winnow.testbed.settling.grace import GraceClock
@@ -136,13 +137,15 @@ def settle(
     hosts, age = Hosts(testbed), _ViolationAge(testbed)
     has_commands = any(each.command for each in testbed.target.check.declared)
     looked_at, has_seemed_sound = None, False
-    violated_since_s = sound_since_s = seen_s = next_check_s = 0.0
+    violated_since_s = sound_since_s = seen_s = next_check_s = elapsed_s = 0.0
     while not testbed.crash:
         if clock.is_exhausted():
             stands = violation and hosts.have_given_up(violation, clock.elapsed_s())
             standing = violation if stands and age.has_had_its_chance(clock) else None
             return Settled(standing, was_starved=True, unjudged=_STARVED)
-        testbed.run_once()
+        # Until the time for its verdict has come, only an event can change what a settle does.
+        left_s = (grace_s if violation else least_s if has_seemed_sound else 0.0) - elapsed_s
+        testbed.run_once(left_s + SHORTEST_S if left_s > 0 else inf)
         elapsed_s = clock.elapsed_s()
         work.look(elapsed_s)
         is_still = testbed.is_still and not testbed.exchange.holds_any

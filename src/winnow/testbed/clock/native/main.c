@@ -38,7 +38,7 @@ struct request {
 struct answer {
     int64_t lead_ns;
     int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
-    int64_t closed_listeners, is_spoilt;
+    int64_t opened_listeners, closed_listeners, is_spoilt;
     int64_t asleep_at_cpu_ns; /* the run's CPU time when all were last found asleep */
     char why_not_skipping[sizeof why_not_skipping];
 };
@@ -111,8 +111,9 @@ static bool skip(int64_t next_ns, int64_t until_ns)
     return next_ns <= until_ns;
 }
 
-/* Winnow's wait. It ends early if Winnow has something to read. Returns whether all is still. */
-static bool pass_time(struct request request)
+/* Winnow's wait. It ends early if Winnow has something to read, or a port that it may want to call
+ * has opened. Returns whether all is still. */
+static bool pass_time(struct request request, int64_t known_listeners)
 {
     int64_t until_ns = now_ns() + request.longest_ns;
     int64_t real_until_ns = real_ns(CLOCK_MONOTONIC) + request.longest_real_ns;
@@ -122,7 +123,7 @@ static bool pass_time(struct request request)
     first_pause_ns = FIRST_LOOK_NS;
     for (;;) {
         int64_t end_ns = earlier(until_ns, real_until_ns + *lead_ns);
-        if (serve_threads(winnows, earlier(look_at_ns, end_ns)))
+        if (serve_threads(winnows, earlier(look_at_ns, end_ns)) || opened_listeners > known_listeners)
             return false;
         bool is_over = now_ns() >= end_ns;
         if (now_ns() < look_at_ns && !is_over)
@@ -214,8 +215,9 @@ static int serve(void)
         else if (request.kind == ADOPT)
             answer.is_yes = adopt(request.process, request.pace % PACE_COUNT);
         else
-            answer.is_yes = pass_time(request);
+            answer.is_yes = pass_time(request, answer.opened_listeners);
         answer.lead_ns = *lead_ns;
+        answer.opened_listeners = opened_listeners;
         answer.closed_listeners = closed_listeners;
         answer.is_spoilt = is_spoilt;
         answer.asleep_at_cpu_ns = asleep_at_cpu_ns;
