@@ -229,3 +229,11 @@ def test_equal_replicas_get_the_final_network_and_a_rest_before_the_failing_fram
     lost = Witness("no-entry", "switch 3", "", ("h1", "h3"), (Hop(3, 3),))
     frame = replace(send, to="h3", wait_s=MOMENT_S)
     assert story.ending_in("blackhole", lost) == {"common-view": [elsewhere, frame]}
+
+
+def test_a_replica_that_was_killed_in_its_warmup_is_killed_once_it_has_first_written() -> None:
+    target = replace(ALONE, check=Check(grace_s=8, warmup_s=4))
+    soon, late = (Story(target).do(SETTLE, KILL, START, replace(KILL, wait_s=s)) for s in (2, 6))
+    *_, start, settle, kill = soon.ending_in(*DEAD_LINK)["unfinished-warmup"]
+    assert (start, kill) == (START, KILL) and settle.after and settle.after.type == "FLOW_MOD"
+    assert not late.ending_in(*DEAD_LINK)

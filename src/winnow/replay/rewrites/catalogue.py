@@ -16,6 +16,7 @@ _RULES = (
     unfinished.unanswered_question,
     unfinished.unfinished_operation,
     unfinished.unfinished_writing,
+    unfinished.unfinished_warmup,
     calls.broken_calls,
     outages.quick_restart,
     outages.long_outage,

@@ -17,7 +17,7 @@ from winnow.replay.graph import Edge
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.learn.profile import learn_profile
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
-from winnow.replay.rewrites.rewrite import Rewrite
+from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import Message
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.scenarios.openflow_types import full_type_of, type_of
@@ -105,6 +105,23 @@ def unfinished_writing(recording: FailedRun) -> Iterator[Rewrite]:
             )
             inputs = numbers_of((cause.failure, cause, kill))
             yield Rewrite("unfinished-writing", inputs, edges=edges)
+
+
+def unfinished_warmup(recording: FailedRun) -> Iterator[Rewrite]:
+    """Kills a restarted replica as soon as it has made its first writes, if the recording's was
+    killed before its timers had set the network up.
+    """
+    kill = next((it for it in recording.recent if it.line.do == "controller-crash"), None)
+    if kill is None:
+        return
+    since_s, replica = kill.at_s - recording.target.check.warmup_s, kill.line.replica
+    before = (it for it in recording.recent if since_s < it.at_s < kill.at_s)
+    starts = (it for it in before if (it.line.do, it.line.replica) == ("controller-start", replica))
+    if start := next(starts, None):
+        write = Selector(direction="to-switch", type="FLOW_MOD", replica=replica, subtype="add")
+        frames = [replace(recording.frame, wait_s=0.0)] if recording.frame else []
+        extras = (*after(start.number, replace(SETTLE, after=write)), *after(kill.number, *frames))
+        yield Rewrite("unfinished-warmup", numbers_of((start.failure, start, kill)), extras)
 
 
 def _held_until(
