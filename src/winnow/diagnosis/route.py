@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from winnow.fabric.checking.walk import Arrival, Walk, walk
 from winnow.fabric.network import Network
 from winnow.fabric.switches.pipeline import Forwarding
-from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Record, Trace
+from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Trace
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
@@ -104,26 +104,20 @@ def _turns_of(trace: Trace, follower: "_Follower", since: int) -> list[Turn]:
     turns: list[Turn] = []
     for position, record in enumerate(records):
         may_differ = position == since or record.time_us >= follower.next_expiry_us
-        if isinstance(record, Input):
+        if type(record) is Message or type(record) is Outcome:
+            sent = records[record.message] if type(record) is Outcome else record
+            if type(sent) is Message and sent.dest >= 0 and sent.data[1:2] in _WRITES:
+                is_delivered, at_s = record.fate is Fate.DELIVERED, record.time_us / 1e6
+                may_differ |= is_delivered and follower.deliver(sent.dest, sent, at_s)
+        elif type(record) is Input:
             may_differ |= record.changed and follower.apply(record.line, record.time_us / 1e6)
-        elif isinstance(record, Connection):
+        elif type(record) is Connection:
             follower.deliver(record.switch, record, record.time_us / 1e6)
-        elif sent := _write_delivered_by(record, trace):
-            may_differ |= follower.deliver(sent.dest, sent, record.time_us / 1e6)
         if may_differ and position >= since:
             fate = follower.fate(record.time_us / 1e6)
             if not turns or fate != turns[-1][1:]:
                 turns.append(Turn(position, *fate))
     return turns
-
-
-def _write_delivered_by(record: Record, trace: Trace) -> Message | None:
-    if not isinstance(record, Message | Outcome) or record.fate is not Fate.DELIVERED:
-        return None
-    sent = trace.records[record.message] if isinstance(record, Outcome) else record
-    if isinstance(sent, Message) and sent.dest >= 0 and sent.data[1:2] in _WRITES:
-        return sent
-    return None
 
 
 def _traffic_of(witness: Witness) -> str:

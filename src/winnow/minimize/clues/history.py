@@ -5,7 +5,7 @@ from collections.abc import Hashable
 
 from msgspec import Struct
 
-from winnow.trace.events import Caught, Input, Settle, Trace
+from winnow.trace.events import Caught, Input, Message, Settle, Trace
 from winnow.trace.scenarios.kinds import (
     FAILURE_OF,
     RECOVERY_OF,
@@ -43,15 +43,16 @@ def read_steps(trace: Trace) -> list[OutlinedInput]:
 
     How suspect it is (`suspicion`) is left at 0.
     """
-    caught = {record.input_number for record in trace.records if isinstance(record, Caught)}
+    records = [record for record in trace.records if type(record) is not Message]
+    caught = {record.input_number for record in records if isinstance(record, Caught)}
     port_of = {host.name: (host.switch, host.port) for host in trace.header.topology.hosts}
-    lines = (record.line for record in trace.records if isinstance(record, Input))
+    lines = (record.line for record in records if isinstance(record, Input))
     uses = Counter(name for line in lines for name, _ in line.arguments or ())
     in_force: dict[Hashable, int] = {}
     holds: list[Input] = []
     steps: list[OutlinedInput] = []
     burst = 0
-    for record in trace.records:
+    for record in records:
         if isinstance(record, Settle):
             burst += bool(steps)
             holds.clear()

@@ -26,6 +26,7 @@ from winnow.replay.learn.leadership import is_unsettling
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of
 from winnow.trace.scenarios.lines import ALL_PROCESSES, Selector
+from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.targets.layout import Layout
 
@@ -99,7 +100,13 @@ def _elections_of(victory: Selector, process: str, trace: Trace, habits: Habits)
     leader: int | None = None
     outage: Input | None = None  # the fault of the leader that is in force
     upset: Input | None = None  # the latest input that may have brought an election about
-    for record in trace.records:
+    # Nearly all records are messages, and it is far quicker to sift them first.
+    records = [
+        each
+        for each in trace.records
+        if type(each) is not Message or (victory.type and type_of(each.data) == victory.type)
+    ]
+    for record in records:
         if type(record) is Input and record.changed and is_unsettling(record.line.do):
             line = record.line
             if outage and line.do in FAILURE_OF and subject_of(line) == subject_of(outage.line):
