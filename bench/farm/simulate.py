@@ -7,13 +7,20 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from tests.farm.simulation.schedule import Tally, run_flooded_schedule, run_schedule
+from tests.farm.simulation.schedule import (
+    Tally,
+    run_flooded_schedule,
+    run_leased_schedule,
+    run_schedule,
+)
+
+SCHEDULES = {"plain": run_schedule, "flooded": run_flooded_schedule, "leased": run_leased_schedule}
 
 
-def _try(seed: int, is_flooded: bool) -> Tally | str:
+def _try(seed: int, kind: str) -> Tally | str:
     logging.disable(logging.WARNING)
     try:
-        return run_flooded_schedule(seed) if is_flooded else run_schedule(seed)
+        return SCHEDULES[kind](seed)
     except Exception:
         return f"seed {seed}: {traceback.format_exc(limit=-2)}"
 
@@ -23,11 +30,12 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--schedules", type=int, default=2000)
     parser.add_argument("--processes", type=int, default=4)
-    parser.add_argument("--flooded", action="store_true", help="with too little room")
+    for kind, words in (("flooded", "with too little room"), ("leased", "on larger machines")):
+        parser.add_argument(f"--{kind}", dest="kind", action="store_const", const=kind, help=words)
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
     with ProcessPoolExecutor(arguments.processes) as pool:
-        outcomes = list(pool.map(partial(_try, is_flooded=arguments.flooded), seeds, chunksize=4))
+        outcomes = list(pool.map(partial(_try, kind=arguments.kind or "plain"), seeds, chunksize=4))
     tallies = [outcome for outcome in outcomes if isinstance(outcome, Tally)]
     failures = [outcome for outcome in outcomes if isinstance(outcome, str)]
     print(*failures, sep="\n")

@@ -57,14 +57,16 @@ class Planted(Struct, frozen=True):
         return replace(outline, inputs=tuple(inputs)) if self.suspects else outline
 
 
-def standin_trace(planted: Planted, look: str, run_id: str, padding: bytes = b"") -> bytes:
+def standin_trace(
+    planted: Planted, look: str, run_id: str, padding: bytes = b"", target: Target = TARGET
+) -> bytes:
     """Traces with the same `look` are in one group."""
     violation = Violation("loop", (Witness(look, "link 1-2", "a frame goes round"),))
     summary = Summary(0, 0, 1.0, 0.1, 0.01, violation)
     attachments = {"planted": msgspec.msgpack.encode(planted), "padding": padding}
     attachments[FIRST_GUESS] = msgspec.msgpack.encode(planted.first_guess)
     return encode_trace(
-        Trace(Header(run_id, "fuzz", 0.0, TARGET, TOPOLOGY), [], summary, attachments)
+        Trace(Header(run_id, "fuzz", 0.0, target, TOPOLOGY), [], summary, attachments)
     )
 
 

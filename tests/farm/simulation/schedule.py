@@ -8,6 +8,7 @@ from itertools import pairwise
 from unittest.mock import patch
 
 import msgspec
+from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.simulation.flood import Kind, planted_as
@@ -18,6 +19,7 @@ from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.records import history
 from winnow.farm.store.interface import StoreError
 from winnow.minimize.entries import Certificate, Ended, Lost, Sealed
+from winnow.trace.targets.target import Target
 
 FAULTS_FOR_S = 60.0
 ENDS_WITHIN_S = 900.0
@@ -49,8 +51,15 @@ def run_flooded_schedule(seed: int) -> Tally:
         return schedule.world.run(schedule.play())
 
 
+def run_leased_schedule(seed: int) -> Tally:
+    """With several workers on each machine, and some controllers that ask for several cores."""
+    schedule = _LeasedSchedule(World(seed))
+    return schedule.world.run(schedule.play())
+
+
 class _Schedule:
     jobs = (1, 3)  # the least and the most
+    machines = (2, 6)
     faults_for_s = FAULTS_FOR_S
 
     def __init__(self, world: World) -> None:
@@ -64,9 +73,9 @@ class _Schedule:
 
     async def play(self) -> Tally:
         world, chance = self.world, self._chance
-        coordinators, workers = chance.randint(2, 3), chance.randint(2, 6)
+        coordinators, workers = chance.randint(2, 3), chance.randint(*self.machines)
         world.trusts_one_machine = workers < 3  # as an operator would have it
-        await world.start(coordinators, workers)
+        await world.start(coordinators, workers, self._cores_of_a_machine())
         clients = [asyncio.create_task(self._submit(n)) for n in range(chance.randint(*self.jobs))]
         clients.append(asyncio.create_task(self._campaign()))
         readers = [asyncio.create_task(self._read()) for _ in range(2)]
@@ -92,6 +101,12 @@ class _Schedule:
         ranked = sum(bool(job.set_aside) or job.lane == "front" for job in map(world.job, jobs))
         return Tally(len(self._faults), replays, takeovers, ranked)
 
+    def _cores_of_a_machine(self) -> int:
+        return 0
+
+    def _target(self) -> Target:
+        return TARGET
+
     def _plant(self) -> tuple[Planted, str]:
         """With its look."""
         chance = self._chance
@@ -105,7 +120,7 @@ class _Schedule:
         chance = self._chance
         await asyncio.sleep(chance.uniform(0, 20))
         planted, look = self._plant()
-        trace = standin_trace(planted, look, f"run{number}")
+        trace = standin_trace(planted, look, f"run{number}", target=self._target())
         job = None
         while job is None:
             with suppress(StoreError, TimeoutError):
@@ -119,7 +134,7 @@ class _Schedule:
                 await self.world.ask(lambda each: each.frontend.cancel(job, "test"))
 
     async def _campaign(self) -> None:
-        plan = CampaignPlan(TARGET, TOPOLOGY)
+        plan = CampaignPlan(self._target(), TOPOLOGY)
         while not self._campaigns:
             await asyncio.sleep(self._chance.uniform(0, 10))
             with suppress(StoreError, TimeoutError):
@@ -161,7 +176,9 @@ class _Schedule:
             if kind == "kill" and node in world.coordinators:
                 world.coordinators[world.coordinators.index(node)] = world.new_coordinator()
             elif kind == "kill" and node in world.workers:
-                world.workers[world.workers.index(node)] = world.new_worker()
+                world.workers[world.workers.index(node)] = world.new_worker(
+                    cores=self._cores_of_a_machine()
+                )
 
 
 class _FloodedSchedule(_Schedule):
@@ -171,6 +188,17 @@ class _FloodedSchedule(_Schedule):
     def _plant(self) -> tuple[Planted, str]:
         (kind,) = self._chance.choices([Kind(), Kind((), 2), Kind(("takeover",), 1)], [6, 1, 1])
         return planted_as(kind, self._chance, 12, replay_s=0.5, load_s=0.3), "a"
+
+
+class _LeasedSchedule(_Schedule):
+    jobs = (3, 5)
+    machines = (6, 10)
+
+    def _cores_of_a_machine(self) -> int:
+        return self._chance.randint(2, 4)
+
+    def _target(self) -> Target:
+        return replace(TARGET, cores=self._chance.choice([1, 1, 2, 3]))
 
 
 def _afflict(node: Node, kind: str, is_on: bool) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bench.farm import fairness, standin
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, plan_for_ever
-from tests.farm.simulation.schedule import check_answer, check_starts
+from tests.farm.simulation.schedule import check_answer, check_starts, run_leased_schedule
 from tests.farm.simulation.test_faulty_workers import CAUSE, TRACE, _history
 from tests.farm.simulation.world import World
 from tests.farm.store.memory import MemoryBus
@@ -25,10 +25,8 @@ async def _start(world: World, machines: int, cores: int) -> None:
 
 
 async def _submit(world: World, name: str, cores: int = 1) -> str:
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(standin, "TARGET", replace(TARGET, cores=cores))
-        trace = standin.standin_trace(Planted(Bug(20, (CAUSE,)), 2.0), name, name)
-    return await world.submit(trace, name)
+    planted, target = Planted(Bug(20, (CAUSE,)), 2.0), replace(TARGET, cores=cores)
+    return await world.submit(standin.standin_trace(planted, name, name, target=target), name)
 
 
 def _note_tasks(monkeypatch: pytest.MonkeyPatch) -> list[Task]:
@@ -161,3 +159,8 @@ def test_campaigns_get_the_cores_that_they_ask_for_or_all_of_a_smaller_machine(
 
     world.run(story())
     assert [len(task.helpers) for task in tasks if isinstance(task.work, Fuzz)] == helpers
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_promises_hold_while_machines_of_several_workers_fail(seed: int) -> None:
+    assert run_leased_schedule(seed).replays

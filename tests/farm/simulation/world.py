@@ -97,9 +97,9 @@ class World:
                 self.loop.is_over = True
                 runner.run(self._wake_all())
 
-    async def start(self, coordinators: int, workers: int) -> None:
+    async def start(self, coordinators: int, workers: int, cores: int = 0) -> None:
         self.coordinators += [self.new_coordinator() for _ in range(coordinators)]
-        self.workers += [self.new_worker() for _ in range(workers)]
+        self.workers += [self.new_worker(cores=cores) for _ in range(workers)]
         await asyncio.sleep(3)
 
     def new_coordinator(self) -> Node:
@@ -116,6 +116,7 @@ class World:
             self.sightings.append(Sighting(event, self.now_s, length, worker, job, replay))
 
         blobs = WatchedBlobs(storage.blobs)
+        host = host or (machine.name if cores else None)
         session = f"{host}.{machine.name}.{len(self._machines)}" if host else machine.name
         agent, performers = Agent(session, storage.bus, self.chance), {}
         for core in range(cores) or [None]:

@@ -104,8 +104,11 @@ def fixed(
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
-        client = connect()
-        finding = check_build(traces, judged, FarmReplays(with_workers(client)), assurance)
+        site = FarmReplays(
+            with_workers(connect()),
+            tell=lambda ended, total: note(f"replays: {ended} ended, of {total} asked for so far"),
+        )
+        finding = check_build(traces, judged, site, assurance)
     else:
         options.install_aloud(comparable_build(recorded, judged))
         options.install_aloud(recorded)

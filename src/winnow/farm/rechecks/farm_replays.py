@@ -4,7 +4,7 @@ import math
 import time
 import uuid
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -63,9 +63,15 @@ class FarmReplays:
         key: str | None = None,
         deadline_s: float = math.inf,
         stored: Sequence[StoredBuild] = (),
+        tell: Callable[[int, int], None] = lambda *_: None,
     ) -> None:
-        """Replays that have not ended by `deadline_s`, on the monotonic clock, are inconclusive."""
+        """Replays that have not ended by `deadline_s`, on the monotonic clock, are inconclusive.
+
+        `tell` gets the number of replays that have ended, and of those asked for so far.
+        """
         self._client = client
+        self._tell = tell
+        self._total = 0
         self._key = key or uuid.uuid4().hex
         self._deadline_s = deadline_s
         self._builds: dict[Build, StoredBuild] = {each.build: each for each in stored}
@@ -192,10 +198,13 @@ class FarmReplays:
         if time.monotonic() > self._deadline_s:
             return [[_not_made("there was no time left")] * each.times for each in requests]
         jobs: list[Job] = []
+        ended, self._total = self._total, self._total + sum(each.times for each in requests)
         with self._cancelled_by_ctrl_c(jobs):
             jobs += map(self._start, requests)
             for at, job in enumerate(jobs):
+                self._tell(ended, self._total)
                 jobs[at] = self._ended(job)
+                ended += requests[at].times
         return [
             self._with_second_witness(job, request)
             for job, request in zip(jobs, requests, strict=True)

@@ -4,6 +4,7 @@ It serves one job, and keeps that job's trace parsed from one replay to the next
 """
 
 import faulthandler
+import gc
 import os
 import queue
 import signal
@@ -107,6 +108,7 @@ class Child:
         match request:
             case child_requests.Load(data, packed, target):
                 self._load(data, packed, target)
+                gc.freeze()  # all this lasts as long as the child, so no replay need go through it
             case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
                 check_fuzzed_inputs(self._trace)

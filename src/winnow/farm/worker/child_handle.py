@@ -32,6 +32,8 @@ MEASURE_EVERY_S = 0.25
 # Only one measurement in this many includes the controller's open files, since 400 switches make
 # for thousands of them.
 THOROUGH_EVERY = 8
+# Between its requests, a child is measured only this seldom. An agent has many such children.
+IDLE_EVERY = 4
 # A sandbox may pass the signal on as a shell does.
 _KILLED = {status for it in (signal.SIGKILL, signal.SIGTERM) for status in (-it, 128 + it)}
 _TAIL_BYTES = 1500
@@ -89,6 +91,7 @@ class ChildHandle:
         self._free_bytes = 0  # on the disk of its scratch folder, as its latest request began
         self._most_bytes = LEAST_FREE_BYTES  # with more than this, it is what fills that disk
         self._has_taken_most = False
+        self._is_idle = True
         self._watcher: asyncio.Task[None] | None = None
         self._first_process: int | None = None  # a pidfd; see _find_first_process
 
@@ -217,6 +220,8 @@ class ChildHandle:
             if self.pid is None:
                 break
             await self._look_at_the_disk()
+            if self._is_idle and look % IDLE_EVERY and not self._stopped_for:
+                continue
             is_thorough = self._stopped_for is not None or look % THOROUGH_EVERY == 0
             if limit := await asyncio.to_thread(
                 exceeded_limit, sandbox.limits, self.pid, self._scratch, is_thorough
@@ -280,12 +285,14 @@ class ChildHandle:
 
     async def _exchange(self, request: ChildRequest) -> ChildAnswer:
         assert self._process.stdout is not None
+        self._is_idle = False
         await self._find_first_process()
         self._write(request)
         (size_bytes,) = LENGTH.unpack(await self._process.stdout.readexactly(LENGTH.size))
         if size_bytes > MAX_ANSWER_BYTES:
             raise ChildFailedError(f"an answer of {size_bytes} bytes")
         data = await self._process.stdout.readexactly(size_bytes)
+        self._is_idle = True
         return msgspec.msgpack.decode(data, type=ChildAnswer)
 
     async def _keep_tail(self) -> None:
