@@ -13,12 +13,12 @@ their orders together. Two rules let a coordinator know that a replay will never
 import math
 import re
 import secrets
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 import zstandard
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Raw, Struct, field
 from msgspec.structs import force_setattr
 
 from winnow.diagnosis.record import Diagnosis
@@ -58,7 +58,7 @@ WorkerSession = Annotated[
     str, Meta(pattern=r"^[A-Za-z0-9_-]{1,100}(\.[A-Za-z0-9_-]{1,100}){0,2}\Z")
 ]
 BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
-Item = TypeVar("Item")
+Encoded = TypeVar("Encoded", bytes, Raw)
 
 
 def new_session(name: str, machine: str = "") -> str:
@@ -93,22 +93,24 @@ def agent_subject(session: str) -> str:
     return f"winnow.worker.{machine_of(session)}.{session.rpartition('.')[2]}"
 
 
-def in_batches(items: Iterable[Item], size_of: Callable[[Item], int]) -> Iterator[list[Item]]:
+def in_batches(encoded: Iterable[Encoded]) -> Iterator[list[Encoded]]:
     """Splits these into lists that each fit in one write to the ledger, and so in one message."""
-    batch: list[Item] = []
-    batch_bytes = 0
-    for item in items:
-        size_bytes = size_of(item)
-        if batch and batch_bytes + size_bytes > MAX_APPEND_BYTES:
+    batch: list[Encoded] = []
+    size_bytes = 0
+    for data in encoded:
+        if batch and size_bytes + len(data) > MAX_APPEND_BYTES:
             yield batch
-            batch, batch_bytes = [], 0
-        batch.append(item)
-        batch_bytes += size_bytes
+            batch, size_bytes = [], 0
+        batch.append(data)
+        size_bytes += len(data)
     yield batch
 
 
-def in_messages(items: list[Item]) -> Iterable[list[Item]]:
-    return in_batches(items, lambda it: len(msgspec.msgpack.encode(it))) if items[1:] else [items]
+def as_part(message: object) -> Raw:
+    """Encodes one worker's part of a message. Each is decoded by itself, so that one which cannot
+    be read does not silence the other workers of its machine.
+    """
+    return Raw(msgspec.msgpack.encode(message))
 
 
 def shortened(complaint: str) -> str:
@@ -399,7 +401,7 @@ class Heartbeat(_Tagged, frozen=True):
     """An agent's message to a coordinator, with the calls of the workers that serve it."""
 
     protocol: int
-    calls: list[Call]
+    calls: list[Raw]  # each is a Call
 
 
 class Order(Struct, frozen=True, omit_defaults=True):
@@ -441,4 +443,4 @@ class Taken(_Tagged, frozen=True):
 
 
 ToCoordinator = Heartbeat | Found
-ToAgent = list[tuple[str, Order]] | Taken  # each order comes with its worker's session
+ToAgent = list[Raw] | Taken  # each part is a worker's session and its Order

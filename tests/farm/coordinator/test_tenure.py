@@ -31,4 +31,4 @@ def test_a_log_that_was_cut_short_cannot_make_a_result_grow() -> None:
 
 def test_entries_share_a_write_as_far_as_they_fit() -> None:
     entries = [bytes([number]) * (MAX_APPEND_BYTES // 3) for number in range(5)]
-    assert list(in_batches(entries, len)) == [entries[:3], entries[3:]]
+    assert list(in_batches(entries)) == [entries[:3], entries[3:]]

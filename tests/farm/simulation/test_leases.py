@@ -15,8 +15,9 @@ from tests.farm.store.memory import MemoryBus
 from tests.minimize.planted import Bug
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Audit, Fuzz, Outcome, Replay, Task, machine_of
-from winnow.farm.worker.node import Permit
+from winnow.farm.worker.node import Permit, Worker
 from winnow.minimize.search import Search
+from winnow.trace.outcome import OutcomeTally, Reason
 
 
 async def _start(world: World, machines: int, cores: int) -> None:
@@ -164,3 +165,22 @@ def test_campaigns_get_the_cores_that_they_ask_for_or_all_of_a_smaller_machine(
 @pytest.mark.parametrize("seed", range(6))
 def test_the_promises_hold_while_machines_of_several_workers_fail(seed: int) -> None:
     assert run_leased_schedule(seed).replays
+
+
+def test_one_workers_unreadable_calls_do_not_silence_the_others_of_its_machine(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, serve = World(seed=1), Worker.serve
+
+    async def serve_with_a_flaw(worker: Worker, performer: StandinPerformer) -> None:
+        if "-0." in worker.session:
+            performer.runs_so_far = OutcomeTally({Reason.HANG: -1})
+        await serve(worker, performer)
+
+    async def story() -> None:
+        await _start(world, machines=1, cores=4)
+        for node in world.coordinators:
+            assert node.coordinator and node.coordinator.dispatcher.scheduler.count_by_name() == 3
+
+    monkeypatch.setattr(Worker, "serve", serve_with_a_flaw)
+    world.run(story())

@@ -124,3 +124,19 @@ def test_failing_traces_in_the_outbox_of_a_cores_worker_outlast_the_upgrade(tmp_
         (tmp_path / core / "outbox" / name).write_text(core)
     gather_folders_of_cores(tmp_path)
     assert {path.read_text(): path.name for path in tmp_path.glob("outbox/*")} == names
+
+
+def test_an_offer_that_gets_no_answer_holds_up_no_other_workers_trace(tmp_path: Path) -> None:
+    async def offer(campaign: str, trace: str) -> Taken:
+        if campaign == "a":
+            await asyncio.Event().wait()
+        return Taken(Receipt(trace, "job"))
+
+    async def story() -> None:
+        (tmp_path / "a.1.trace").write_bytes(b"unanswered")
+        outbox = Outbox(tmp_path, MemoryStorage().blobs, offer)
+        delivering = asyncio.create_task(outbox.deliver(at_once=2))
+        assert await outbox.send("b", b"trace")
+        delivering.cancel()
+
+    asyncio.run(story())

@@ -11,7 +11,7 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Collection, Coroutine, Iterator, Sequence
+from collections.abc import Collection, Coroutine, Iterator
 from contextlib import contextmanager
 from functools import partial
 from itertools import islice
@@ -67,7 +67,8 @@ TEND_EVERY_S = 1.0
 MAX_CLAIMS_AT_ONCE = 50
 MAX_FINDINGS_AT_ONCE = 4
 
-_call_decoder: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
+_call_decoder = msgspec.msgpack.Decoder(Call)
+_agent_decoder: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
 _bulletin_decoder = msgspec.msgpack.Decoder(Bulletin)
 
 
@@ -358,22 +359,28 @@ class Coordinator:
 
     def _on_call(self, machine: str, data: bytes) -> None:
         try:
-            message = _call_decoder.decode(data)
+            message = _agent_decoder.decode(data)
         except msgspec.DecodeError as error:
             logger.warning("a worker's message makes no sense (another version?): %s", error)
             return
-        calls: Sequence[Call | Found] = [message] if isinstance(message, Found) else message.calls
-        is_posing = any(messages.machine_of(each.worker) != machine for each in calls)
-        if is_posing or machine in self.roster.revoked:
-            logger.warning("the machine %s is revoked, or poses as another", machine)
-        elif isinstance(message, Heartbeat):
+        if isinstance(message, Heartbeat):
             # The list of workers shows those of another release as missing.
-            if message.protocol == messages.WORKER_PROTOCOL:
-                self._calls += message.calls
-                self._has_calls.set()
+            for part in message.calls if message.protocol == messages.WORKER_PROTOCOL else ():
+                with _costing_only(f"a call from {machine}"):
+                    if self._may_speak_for(machine, (call := _call_decoder.decode(part)).worker):
+                        self._calls.append(call)
+                        self._has_calls.set()
+        elif not self._may_speak_for(machine, message.worker):
+            return
         elif message not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
             self._findings.add(message)
             self._spawn(self._take_finding(message))
+
+    def _may_speak_for(self, machine: str, worker: str) -> bool:
+        may = machine not in self.roster.revoked and messages.machine_of(worker) == machine
+        if not may:
+            logger.warning("the machine %s is revoked, or poses as %s", machine, worker)
+        return may
 
     async def _take_finding(self, found: Found) -> None:
         """Gives a worker's failing trace a job. The worker asks again if it gets no answer."""
@@ -396,11 +403,11 @@ class Coordinator:
         dispatcher = self.dispatcher
         by_agent = defaultdict(list)
         for worker, order in dispatcher.orders:
-            by_agent[messages.agent_subject(worker)].append((worker, order))
+            with _costing_only(f"an order to {worker}"):
+                by_agent[messages.agent_subject(worker)].append(messages.as_part((worker, order)))
         for subject, orders in by_agent.items():
-            with _costing_only(f"the orders on {subject}"):
-                for some in messages.in_messages(orders):
-                    self._publish(subject, msgspec.msgpack.encode(some))
+            for some in messages.in_batches(orders):
+                self._publish(subject, msgspec.msgpack.encode(some))
         dispatcher.orders.clear()
         for job_id in sorted(dispatcher.changed):
             if job_id in self._tenures:

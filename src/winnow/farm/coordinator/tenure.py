@@ -248,7 +248,7 @@ class Tenure:
         if max(map(len, encoded)) > MAX_APPEND_BYTES:
             await self._show(JobProgress("failed", "it has too many inputs to record"), 0.0, True)
             raise ConflictError(f"job {run.job.job} has failed")
-        for batch in in_batches(encoded, len):
+        for batch in in_batches(encoded):
             await self._lease.append(batch)
         self._dispatcher.saved(run, recorded)
         self._act()

@@ -88,7 +88,7 @@ async def work(
     presence = Presence(name[:100], host, __version__, machine, WORKER_PROTOCOL, tuple(cores))
     try:
         await keep_running(
-            outbox.deliver(),
+            outbox.deliver(at_once=len(performers)),
             keep_present(storage.bus, presence),
             watch_disk(folder, agent.note_fitness),
             blobs.watch(agent.note_reach),

@@ -9,6 +9,7 @@ farm/messages.py are the same for a machine of one worker and for a machine of s
 """
 
 import asyncio
+import logging
 import math
 import random
 from collections import defaultdict
@@ -19,17 +20,20 @@ from functools import cache
 import msgspec
 
 from winnow.farm import messages
-from winnow.farm.messages import CALL_EVERY_S, Call, Found, Heartbeat, Taken, ToAgent
+from winnow.farm.messages import CALL_EVERY_S, Found, Heartbeat, Order, Taken, ToAgent
 from winnow.farm.store.interface import Bus
 from winnow.farm.tasks import start_watched, stop
 from winnow.farm.worker.node import Performer, Worker
 from winnow.farm.worker.reach import Reach
+
+logger = logging.getLogger(__name__)
 
 ROLL_LASTS_S = 1.5
 LOOK_FOR_A_COORDINATOR_S = 0.2
 FINDING_PATIENCE_S = 10.0
 
 _decoder: msgspec.msgpack.Decoder[ToAgent] = msgspec.msgpack.Decoder(ToAgent)
+_order_decoder = msgspec.msgpack.Decoder(tuple[str, Order])
 
 
 class Agent:
@@ -80,7 +84,7 @@ class Agent:
         answer = self._findings[trace] = asyncio.get_running_loop().create_future()
         await self._send(coordinator, Found(self.session, campaign, trace))
         await asyncio.wait([answer], timeout=FINDING_PATIENCE_S)
-        del self._findings[trace]
+        self._findings.pop(trace, None)
         return answer.result() if answer.done() else None
 
     async def tell_of(self, campaign: str, trace: str) -> None:
@@ -104,12 +108,12 @@ class Agent:
 
     async def _call(self, workers: Iterable[Worker]) -> None:
         # Those that need a coordinator turn to the same one, which can then lease out all of them.
-        choose, calls = cache(self._any_coordinator), defaultdict[str, list[Call]](list)
+        choose, calls = cache(self._any_coordinator), defaultdict[str, list[msgspec.Raw]](list)
         for worker in workers:
             if (call := worker.next_call(choose)) and worker.coordinator:
-                calls[worker.coordinator].append(call)
+                calls[worker.coordinator].append(messages.as_part(call))
         for coordinator, own in calls.items():
-            for some in messages.in_messages(own):
+            for some in messages.in_batches(own):
                 await self._send(coordinator, Heartbeat(messages.WORKER_PROTOCOL, some))
 
     async def _send(self, coordinator: str, message: Heartbeat | Found) -> None:
@@ -127,11 +131,19 @@ class Agent:
     def _on_message(self, data: bytes) -> None:
         message = _decoder.decode(data)
         if not isinstance(message, Taken):
-            for session, order in message:
-                if worker := self._workers.get(session):
-                    worker.obey(order)
+            for part in message:
+                self._on_order(part)
         elif (answer := self._findings.get(message.receipt.trace)) and not answer.done():
             answer.set_result(message)
+
+    def _on_order(self, part: msgspec.Raw) -> None:
+        try:
+            session, order = _order_decoder.decode(part)
+        except msgspec.DecodeError as error:
+            logger.warning("a coordinator's order makes no sense: %s", error)
+            return
+        if worker := self._workers.get(session):
+            worker.obey(order)
 
 
 def _now_s() -> float:

@@ -168,26 +168,34 @@ class Outbox:
             raise OSError(f"its trace was refused: {taken.complaint}")
         return taken.receipt
 
-    async def deliver(self) -> None:
+    async def deliver(self, at_once: int = 1) -> None:
         """Uploads the outbox's traces and offers them to a coordinator, until it is cancelled."""
-        saved: dict[Path, str] = {}
-        while True:
-            self._has_mail.clear()
-            paths = sorted(self._folder.glob("*.trace"))
-            if not paths:
+        turns, under_way = asyncio.Semaphore(at_once), set[Path]()
+
+        async def deliver_one(path: Path) -> None:
+            await self._deliver(path, turns)
+            under_way.remove(path)
+
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self._has_mail.clear()
+                for path in sorted({*self._folder.glob("*.trace")} - under_way):
+                    under_way.add(path)
+                    tasks.create_task(deliver_one(path))
                 await self._has_mail.wait()
-            for path in paths:
-                campaign = path.name.partition(".")[0]
-                try:
-                    saved[path] = saved.get(path) or await self._upload(campaign, path)
-                    taken = await self._offer(campaign, saved[path])
-                    if taken is not None:
-                        del saved[path]
+
+    async def _deliver(self, path: Path, turns: asyncio.Semaphore) -> None:
+        campaign, trace = path.name.partition(".")[0], ""
+        while path.exists():
+            try:
+                async with turns:
+                    trace = trace or await self._upload(campaign, path)
+                    if taken := await self._offer(campaign, trace):
                         self._settle(path, taken)
-                except (StoreError, OSError) as error:
-                    logger.warning("%s must wait: %s", path, error)
-            if any(path.exists() for path in paths):
-                await asyncio.sleep(RETRY_S)
+                        return
+            except (StoreError, OSError) as error:
+                logger.warning("%s must wait: %s", path, error)
+            await asyncio.sleep(RETRY_S)
 
     async def _upload(self, campaign: str, path: Path) -> str:
         """Tells the farm of the trace if its upload fails, and for as long as that is slow.

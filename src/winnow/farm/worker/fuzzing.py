@@ -16,7 +16,7 @@ from msgspec.structs import astuple, replace
 
 from winnow.farm.jobs import CampaignPlan, doubt_about
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Task, shortened
-from winnow.farm.store.interface import Blobs, StoreError
+from winnow.farm.store.interface import StoreError
 from winnow.farm.vetting import vet
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.child_requests import (
@@ -58,7 +58,6 @@ class Equipment:
     children: Children
     controls: Controls
     installer: Installer
-    blobs: Blobs
     cache: BlobCache
     outbox: Outbox
     save: Callable[[bytes], Awaitable[str]]
@@ -115,7 +114,7 @@ class Fuzzing:
         plan, book = await self._plan_at(work.campaign.plan), None
         await worker.installer.provide(plan.target)
         with suppress(StoreError):  # then it fuzzes without what the night has learned
-            book = await worker.blobs.get(work.book) if work.book else None
+            book = await worker.cache.get(work.book) if work.book else None
         self._end_s = time.monotonic() + work.seconds
         while await self._make_runs_in_one_child(plan, book):
             if work.is_one_run or not self._has_started or time.monotonic() >= self._end_s:

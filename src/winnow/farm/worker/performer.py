@@ -105,7 +105,7 @@ class SandboxedPerformer:
         self._children = Children(sandbox, commons.parking)
         self._controls = Controls(self._children, installer)
         self._equipment = Equipment(
-            self._children, self._controls, installer, blobs, self._cache, outbox, self._save
+            self._children, self._controls, installer, self._cache, outbox, self._save
         )
         self._fuzzing: Fuzzing | None = None
 
