@@ -3,6 +3,7 @@ values are taken out. Two heartbeats with different terms have the same shape.
 """
 
 import re
+from functools import lru_cache
 
 SAMPLE_BYTES = 600
 _LENGTH_BYTES = 4
@@ -10,6 +11,7 @@ _WRITTEN_LENGTH = re.compile(rb"([0-9a-f]{1,6})\r\n")
 _CONTROL = bytes(set(range(32)) - set(b"\t\n\r"))
 _TOKEN = re.compile(rb"[A-Za-z0-9_]+")
 _DIGITS = b"0123456789"
+_DIGITS_TO_ZEROS = bytes.maketrans(_DIGITS, b"0" * len(_DIGITS))
 _VALUES = frozenset((b"true", b"false", b"null", b"True", b"False", b"None"))
 _BINARY_WORD = re.compile(rb"[a-z_]{4,}|[A-Z_]{4,}")
 
@@ -55,5 +57,11 @@ def words_of(body: bytes) -> tuple[list[bytes], int]:
 
 
 def shape_of(data: bytes) -> tuple[frozenset[bytes], int]:
-    words, size = words_of(body_of(data))
+    # Heartbeats differ only in their digits, so without those they are found in the cache.
+    return _shape_of_body(body_of(data).translate(_DIGITS_TO_ZEROS))
+
+
+@lru_cache(maxsize=1024)
+def _shape_of_body(body: bytes) -> tuple[frozenset[bytes], int]:
+    words, size = words_of(body)
     return frozenset(words), size
