@@ -13,6 +13,9 @@
  *   VOTERS      5 or 6
  *   WRITES      at most 2
  *   CRASHES     of any number of stores at once. Without this one, they are not limited
+ *   LATE_CRASHES 1 for any number of crashes more, at a fraction of the states, in a check of safety.
+ *               A crashed store does no more than a slow one until it returns, and at a fence it
+ *               counts for no more. So each crash is put off until the moment of the store's return
  *   BAD_DISKS   empty or old at a time
  *   REVERTS     of a store with its memory, by any length of time, which nobody notices
  *   TRIES       to start an epoch, of which WORDS may be an operator's (`--go-on`)
@@ -21,7 +24,11 @@
  *   SLOW_RETURNS 1 if anything may happen between a store's fresh write and its catching up
  *   SLOW_FENCES 1 if a store may answer a fence, and vote again before the others answer it
  *   GROWTH      1 if a sixth voter is added
- *   REPLACEMENT 1 if a voter is replaced, while its old machine runs on
+ *   REPLACEMENT how many voters are replaced, at most 2. Their old machines run on, with any disks,
+ *               and a new machine's disk counts as bad until it has caught up
+ *   QUICK_TRIES 1 to keep three tries within reach. Each but the last is made with the next list.
+ *               None fails, and disks go bad only just before the last, by being emptied. The
+ *               check ends at that try, and each must take its copy from the last epoch that ran
  *
  * Safety is the assertions and the last lines of this file. With -DPROGRESS, the faults end at some
  * moment, with LOST stores gone for good, and the others must then come to run with one ledger.
@@ -30,23 +37,24 @@
 mtype = { waiting, admitted, running, stuck, gone,  /* what a store is doing */
           idle, fence, reserve, adopt, start };     /* the steps of epochs.start_epoch */
 
-/* There are two lists of members: 0 is that before the growth or the replacement, and 1 that after. */
+/* List 0 has the first members, and the growth or each replacement makes the next list. */
 #define MACHINES (VOTERS + GROWTH + REPLACEMENT)
 #define VOTERS_IN(list) (VOTERS + GROWTH * (list))
 #define QUORUM_OF(list) (VOTERS_IN(list) / 2 + 1)
 #define IS_LISTED(s, list) (store[s].lists >> (list) & 1)
-#define ONLY_OLD 1
-#define ONLY_NEW 2
+#define LISTS_BEFORE(list) ((1 << (list)) - 1)
+#define LISTS_FROM(list) (7 - LISTS_BEFORE(list))
+#define IS_REPLACED(it) (it.lists < LISTS_FROM(2))
 
 /* An epoch goes by the number of the try that started it. 0 is that of an empty disk. */
-#define EPOCHS 7
+#define EPOCHS 8
 byte decree[EPOCHS], list_of[EPOCHS];
-byte number[EPOCHS] = { 0, 1, 0, 0, 0, 0, 0 };
-byte decided[EPOCHS] = { 1, 1, 0, 0, 0, 0, 0 };     /* a bit for each ledger that a disk may hold */
+byte number[EPOCHS] = { 0, 1, 0, 0, 0, 0, 0, 0 };
+byte decided[EPOCHS] = { 1, 1, 0, 0, 0, 0, 0, 0 };  /* a bit for each ledger that a disk may hold */
 byte has_run = 2;                                   /* a bit for each epoch */
 
 typedef Store {
-    byte lists = 3;                                 /* a bit for each list that names this machine */
+    byte lists = 7;                                 /* a bit for each list that names this machine */
     byte epoch = 1, ledger, reserved = 1, list;     /* on its disk */
     mtype state = running;
     byte is_sure = true;        /* it has not restarted or stood still since it last caught up */
@@ -61,6 +69,7 @@ Store store[MACHINES];
 byte fresh_epoch, fresh_ledger;             /* what the fresh write showed to an admitted store */
 mtype step = idle;
 byte try = 1, best_epoch, best_ledger;
+byte known_list;                            /* to whoever makes the try. It may not be admitted */
 byte in_doubt, sound, unheard;              /* how many stores were so at the fence */
 bool is_risky, is_sixth_in_doubt;
 
@@ -82,9 +91,15 @@ byte one, two, i;
 #else
 #define SEVENTH(p) false
 #endif
-#define COUNT(p) (p(0) + p(1) + p(2) + p(3) + p(4) + SIXTH(p) + SEVENTH(p))
+#if MACHINES > 7
+#define EIGHTH(p) p(7)
+#else
+#define EIGHTH(p) false
+#endif
+#define COUNT(p) (p(0) + p(1) + p(2) + p(3) + p(4) + SIXTH(p) + SEVENTH(p) + EIGHTH(p))
 #define CHOOSE(x, p) if :: p(0) -> x = 0 :: p(1) -> x = 1 :: p(2) -> x = 2 :: p(3) -> x = 3 \
-                        :: p(4) -> x = 4 :: SIXTH(p) -> x = 5 :: SEVENTH(p) -> x = 6 fi
+                        :: p(4) -> x = 4 :: SIXTH(p) -> x = 5 :: SEVENTH(p) -> x = 6 \
+                        :: EIGHTH(p) -> x = 7 fi
 #define EACH for (i : 0 .. MACHINES - 1)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
@@ -165,7 +180,8 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #define IS_A_MEMBER(s) IS_LISTED(s, list_of[me.epoch])
 #endif
 /* A fenced store is patient for a while, which is long enough once the faults have ended. */
-#define CAN_RETURN(s) (store[s].state == waiting && RANK(store[s].epoch) <= RANK(me.epoch) && \
+#define MAY_WAIT(s) (store[s].state == waiting || LATE_CRASHES && store[s].state == running)
+#define CAN_RETURN(s) (MAY_WAIT(s) && RANK(store[s].epoch) <= RANK(me.epoch) && \
                        IS_A_MEMBER(s) && !(is_calm && store[s].is_fenced))
 #define IS_ADMITTED(s) (store[s].state == admitted)
 #define IS_SOURCE(s) (store[s].is_sure && store[s].epoch == fresh_epoch && \
@@ -198,18 +214,24 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #ifdef WITHOUT_THE_RECORD_OF_MEMBERS
 #define KNOWS_BETTER(s) false
 #else
-#define KNOWS_BETTER(s) (store[s].list > list_of[try])
+#define KNOWS_BETTER(s) (store[s].list > known_list)
 #endif
 /* If the best copy is from an epoch of five voters, the rule must hold for those five too. */
 #if GROWTH && !defined(WITHOUT_THE_OLD_QUORUM)
 #define SUFFICE_FOR_THE_BEST \
     (list_of[best_epoch] || SUFFICE(0, COUNT(TAKES_PART_OF_OLD), in_doubt - is_sixth_in_doubt))
-/* A replaced machine may still run, so a quorum of the former voters must learn of its successor. */
-#elif REPLACEMENT && !defined(WITHOUT_THE_OLD_QUORUM)
-#define SUFFICE_FOR_THE_BEST (list_of[best_epoch] || COUNT(TAKES_PART_OF_OLD) >= QUORUM_OF(0))
 #else
 #define SUFFICE_FOR_THE_BEST true
 #endif
+/* A new list must be saved by a quorum of the former voters, and of those with no old machine. */
+#define TAKES_PART_OF_FORMER(s) (store[s].takes_part && IS_LISTED(s, list_of[best_epoch]))
+#ifdef WITHOUT_COUNTING_OLD_MACHINES
+#define OUTNUMBER_THE_OLD true
+#else
+#define OUTNUMBER_THE_OLD (GROWTH || COUNT(TAKES_PART_OF_OLD) >= QUORUM_OF(0))
+#endif
+#define ADMIT_THE_LIST (COUNT(TAKES_PART_OF_FORMER) >= QUORUM_OF(0) && OUTNUMBER_THE_OLD)
+#define ARE_FORMER_VOTERS (COUNT(TAKES_PART_OF_FORMER) == COUNT(TAKES_PART))
 
 inline forget_the_answers() {
     best_epoch = 0; in_doubt = 0; sound = 0; unheard = 0; is_sixth_in_doubt = false
@@ -218,7 +240,7 @@ inline forget_the_answers() {
 inline give_up() {
     d_step {
         if :: step == fence -> decree[try] = 0; number[try] = 0; list_of[try] = 0 :: else fi;
-        step = idle; best_ledger = 0; is_risky = false; forget_the_answers();
+        step = idle; known_list = 0; best_ledger = 0; is_risky = false; forget_the_answers();
         EACH { store[i].takes_part = false; store[i].is_fenced = false }
         skip
     }
@@ -232,6 +254,13 @@ inline give_up() {
 #define WAS_HELD(epoch) (decided[epoch] != 0 && (epoch == 0 || IS_LISTED(i, list_of[epoch])))
 #define WAS_HELD_THEN(ledger) (decided[one] >> (ledger) & 1)
 
+#define MAY_GO_BAD(s) (IS_REPLACED(store[s]) || COUNT(IS_BAD) - store[s].is_bad < BAD_DISKS)
+
+inline empty_the_disk(it) {
+    crash(it); it.is_bad = !IS_REPLACED(it);
+    it.epoch = 0; it.reserved = 0; it.ledger = 0; it.list = 0
+}
+
 /* Takes store i back to any ledger that any disk has ever held. */
 inline go_back() {
     CHOOSE(one, WAS_HELD); CHOOSE(two, WAS_HELD_THEN);
@@ -239,9 +268,9 @@ inline go_back() {
     store[i].list = list_of[one]
 }
 
-bool is_set_up;
+bool is_set_up, are_disks_failing;
 
-active [MACHINES] proctype a_store() {
+active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !are_disks_failing) {
     is_set_up;
     do
     /* A write is decided once a quorum holds it. Each store then applies it, and confirms that. */
@@ -306,9 +335,7 @@ active [MACHINES] proctype a_store() {
 #endif
     :: atomic { !is_calm && hangs < HANGS && me.state == running ->
         hangs++; crash(me); me.state = stuck; done() }
-    :: atomic { !is_calm && COUNT(IS_BAD) - me.is_bad < BAD_DISKS ->
-        crash(me); me.is_bad = true;
-        me.epoch = 0; me.reserved = 0; me.ledger = 0; me.list = 0; done() }
+    :: atomic { !is_calm && !QUICK_TRIES && MAY_GO_BAD(_pid) -> empty_the_disk(me); done() }
     :: atomic { !is_calm && reverts < REVERTS ->
         reverts++; me.has_confirmed = first_epoch && (me.ledger & 1);
         stop(me); me.is_sure = true; i = _pid; go_back();
@@ -324,7 +351,7 @@ active [MACHINES] proctype a_store() {
  * at once. An old disk differs from an empty one only at the fence. */
 inline answer_the_fence(it) {
     if
-    :: it.is_bad && it.epoch == 0 -> go_back()
+    :: (it.is_bad || IS_REPLACED(it)) && it.epoch == 0 && !QUICK_TRIES -> go_back()
     :: else
     fi;
 #ifndef WITHOUT_STOPPING_AT_THE_FENCE
@@ -339,18 +366,20 @@ inline answer_the_fence(it) {
     :: else
     fi;
     in_doubt = in_doubt + !it.is_sure; sound = sound + !it.is_bad;
-    is_sixth_in_doubt = is_sixth_in_doubt || (GROWTH && it.lists == ONLY_NEW && !it.is_sure);
+    is_sixth_in_doubt = is_sixth_in_doubt || (GROWTH && it.lists == LISTS_FROM(1) && !it.is_sure);
 }
 
 /* A store or an operator may hold either list, and may hear any of the voters in it. */
-#define MAY_ANSWER(s) (IS_LISTED(s, list_of[try]) && !KNOWS_BETTER(s) && \
+#define MAY_ANSWER(s) (IS_LISTED(s, known_list) && !KNOWS_BETTER(s) && \
                        store[s].state != stuck && store[s].state != gone)
 inline begin(is_word) {
     try++; assert(try < EPOCHS); step = fence; decree[try] = is_word * try;
     if
-    :: GROWTH || REPLACEMENT -> list_of[try] = 1
+    :: GROWTH || REPLACEMENT -> known_list = 1
+    :: REPLACEMENT > 1 -> known_list = 2
     :: true
     fi;
+    known_list = (QUICK_TRIES && try <= TRIES -> try - 1 : known_list);
     EACH {
         if
         :: MAY_ANSWER(i) -> answer_the_fence(store[i])
@@ -360,17 +389,27 @@ inline begin(is_word) {
         :: else
         fi
     }
+    list_of[try] = (ADMIT_THE_LIST -> known_list : list_of[best_epoch]);
     if
-    :: COUNT(TAKES_PART) >= QUORUM_OF(list_of[try]) &&
-       (is_word || SUFFICE(list_of[try], COUNT(TAKES_PART), in_doubt) && SUFFICE_FOR_THE_BEST) ->
+    :: COUNT(TAKES_PART) >= QUORUM_OF(known_list) && (ADMIT_THE_LIST || ARE_FORMER_VOTERS) &&
+       (is_word || SUFFICE(known_list, COUNT(TAKES_PART), in_doubt) && SUFFICE_FOR_THE_BEST) ->
+        assert(!QUICK_TRIES || has_run >> best_epoch == 1);
         /* A word that rests on fewer than three sound disks gives up what only others hold. */
         is_risky = is_word && sound < 3; forget_the_answers(); step = reserve
     :: else -> give_up(); try = try - is_calm
+    fi;
+#if QUICK_TRIES
+    if
+    /* The check ends here. Forgetting the stores makes all such states alike. */
+    :: step == idle || try > TRIES ->
+        acknowledged = 0; c_code { memset(now.store, 0, sizeof now.store); }; step = fence; false
+    :: else
     fi
+#endif
 }
 
 /* A store may miss a later step, which ends the try. That matters only if something follows. */
-#define MAY_BE_MISSED (!is_calm && (try <= TRIES || LOST > 0 || step == start))
+#define MAY_BE_MISSED (!is_calm && !QUICK_TRIES && (try <= TRIES || LOST > 0 || step == start))
 inline take_the_step() {
     EACH {
         if
@@ -380,7 +419,7 @@ inline take_the_step() {
 #ifndef WITHOUT_RESERVING
                 store[i].reserved = try;
 #endif
-                store[i].list = MAX(store[i].list, list_of[try])
+                store[i].list = MAX(store[i].list, known_list)
             :: step == adopt -> stop(store[i]); take(store[i], try, best_ledger)
             :: step == start && store[i].epoch == try ->
                 begin_to_vote(store[i]); has_run = has_run | 1 << try
@@ -406,25 +445,46 @@ inline take_the_step() {
 #define HAS_A_QUORUM(it) (RUNS_WITH(it, 0) + RUNS_WITH(it, 1) + RUNS_WITH(it, 2) + \
     RUNS_WITH(it, 3) + RUNS_WITH(it, 4) + (VOTERS > 5 && RUNS_WITH(it, VOTERS - 1)) >= QUORUM_OF(0))
 
+inline be_new(it, first_list) {
+    crash(it); it.lists = LISTS_FROM(first_list); it.epoch = 0; it.reserved = 0;
+    it.is_bad = REPLACEMENT > 0
+}
+
+/* A store that has restarted has forgotten the step that it was asked to take, and never answers. */
+#ifdef WITHOUT_GIVING_UP
+#define IS_AWAITED(s) (TAKES_PART(s) && !store[s].is_fenced)
+#else
+#define IS_AWAITED(s) false
+#endif
+
 /* convener.py on any store, or the operator's command. Either may crash. */
 active proctype convener() {
     atomic {
 #if GROWTH || REPLACEMENT
-        crash(store[0]); store[0].lists = ONLY_NEW; store[0].epoch = 0; store[0].reserved = 0;
+        be_new(store[0], 1);
 #endif
 #if REPLACEMENT
-        store[0].is_bad = true; store[1].lists = ONLY_OLD;
+        store[1].lists = LISTS_BEFORE(1);
+#endif
+#if REPLACEMENT > 1
+        be_new(store[2], 2); store[3].lists = LISTS_BEFORE(2);
 #endif
         is_set_up = true; done()
     }
     do
     :: atomic { step == idle && (is_calm -> COUNT(HAS_A_QUORUM) + COUNT(IS_STUCK) == 0 : try <= TRIES) ->
-        begin(false); done() }
+        are_disks_failing = false; begin(false); done() }
+#if QUICK_TRIES
+    :: atomic { step == idle && try == TRIES ->
+        are_disks_failing = true; select (one : 0 .. MACHINES - 1);
+        if :: MAY_GO_BAD(one) -> empty_the_disk(store[one]) :: else fi;
+        done() }
+#endif
 #if WORDS
     :: atomic { step == idle && !is_calm && try <= TRIES && words < WORDS ->
         words++; begin(true); done() }
 #endif
-    :: atomic { step != idle ->
+    :: atomic { step != idle && COUNT(IS_AWAITED) == 0 ->
         if
         :: step == adopt && is_risky -> acknowledged = acknowledged & best_ledger; stop_counting()
         :: else
@@ -434,7 +494,7 @@ active proctype convener() {
         :: else -> take_the_step()
         fi;
         done() }
-    :: atomic { step != idle && !is_calm -> give_up(); done() }
+    :: atomic { step != idle && !is_calm && !QUICK_TRIES -> give_up(); done() }
 #ifdef PROGRESS
     /* Any five go on. So does a quorum, if three of it are sure. */
     :: atomic { !is_calm ->
