@@ -27,6 +27,7 @@ from winnow.farm.launcher.store import ledger_application
 from winnow.farm.launcher.voter import Voter
 from winnow.farm.store.calls import PROTOCOL, Caller, LedgerCall, Read, Reply, Report, Write
 from winnow.farm.store.interface import EMPTY, StoreError
+from winnow.farm.store.websockets import OVER_WEBSOCKETS
 from winnow.farm.tasks import keep_running, stop
 
 
@@ -47,6 +48,15 @@ class _CutCaller(Caller):
         async with super()._post(store, path, data) as response:
             await self._pass_the_cut(store)
             yield response
+
+    async def _exchange(self, store: StoreAddress, path: str, data: object) -> bytes:
+        if path not in OVER_WEBSOCKETS:
+            return await super()._exchange(store, path, data)
+        await self._farm.before_a_call(store.name, path)
+        await self._pass_the_cut(store)
+        answer = await super()._exchange(store, path, data)
+        await self._pass_the_cut(store)
+        return answer
 
     async def _pass_the_cut(self, store: StoreAddress) -> None:
         if (pair := frozenset((self._name, store.name))) in self._farm.cuts:

@@ -46,6 +46,7 @@ from winnow.farm.store.calls import (
 )
 from winnow.farm.store.interface import MAX_APPEND_BYTES, StoreError, UnavailableError
 from winnow.farm.store.members import Members
+from winnow.farm.store.websockets import OVER_WEBSOCKETS
 from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
 
@@ -54,6 +55,8 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 # An order has decided batches and a proposed one, each of which may run over by one call.
 MAX_BODY_BYTES = 16 * MAX_APPEND_BYTES
+# An idle WebSocket is closed after this long, since the machine at its other end may be gone.
+IDLE_S = 60.0
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
@@ -139,11 +142,11 @@ def ledger_application(
 
     application = web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
     application.router.add_post("/report", give_report)
-    application.add_routes(_routes_of(voter))
+    application.add_routes(_routes_of(voter, place))
     return application
 
 
-def _routes_of(voter: Voter) -> web.RouteTableDef:
+def _routes_of(voter: Voter, place: StorePlace) -> web.RouteTableDef:
     routes = web.RouteTableDef()
 
     steps: dict[str, tuple[type, Callable[[Any], Awaitable[object]]]] = {
@@ -156,10 +159,26 @@ def _routes_of(voter: Voter) -> web.RouteTableDef:
         "start": (Start, voter.start),
     }
 
-    @routes.post("/{step:call|order|hello|admit|fence|reserve|start}")
+    @routes.post("/{step:call|admit|fence|reserve|start}")
     async def take_step(request: web.Request) -> web.Response:
         kind, step = steps[request.match_info["step"]]
         return _answer(await step(await _body(request, kind)) or True)
+
+    @routes.get(f"/{{step:{'|'.join(OVER_WEBSOCKETS)}}}")
+    async def take_steps(request: web.Request) -> web.StreamResponse:
+        kind, step = steps[request.match_info["step"]]
+        caller = web.WebSocketResponse(receive_timeout=IDLE_S, max_msg_size=MAX_BODY_BYTES)
+        with contextlib.suppress(OSError):
+            await caller.prepare(request)
+            while (message := await caller.receive()).type is web.WSMsgType.BINARY:
+                try:
+                    if place.objection:
+                        raise UnavailableError(f"another machine is {place.own.name}")
+                    answer = await step(msgspec.msgpack.decode(message.data, type=kind))
+                    await caller.send_bytes(msgspec.msgpack.encode(answer))
+                except UnavailableError as error:
+                    await caller.send_str(str(error))
+        return caller if caller.prepared else web.Response()
 
     @routes.post("/snapshot")
     async def snapshot(request: web.Request) -> web.StreamResponse:

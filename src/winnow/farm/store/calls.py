@@ -14,6 +14,7 @@ from msgspec import Struct
 from winnow.farm.config import Access, StoreAddress, host_and_port
 from winnow.farm.store.interface import StoreError, UnavailableError, UnknownOutcomeError
 from winnow.farm.store.members import Members
+from winnow.farm.store.websockets import OVER_WEBSOCKETS, WebSocketPool
 from winnow.farm.tasks import AnyCoroutine, never_ending
 
 REPORT_S = 1.5
@@ -26,7 +27,7 @@ SILENCE_S = 10.0
 
 # Raise this for any change after which old and new stores cannot work together, such as one to what
 # they say to each other. A farm must then be stopped for its upgrade, and `winnow stores` says so.
-PROTOCOL = 3
+PROTOCOL = 4
 # Every call carries the protocol, and the identity of the machine for which it is meant.
 PROTOCOL_HEADER, STORE_HEADER = "Winnow-Protocol", "Winnow-Store"
 OTHER_RELEASE = (
@@ -207,8 +208,10 @@ class Caller:
             },
             timeout=aiohttp.ClientTimeout(sock_connect=SILENCE_S),
         )
+        self._websockets = WebSocketPool(self._session)
 
     async def aclose(self) -> None:
+        await self._websockets.aclose()
         await self._session.close()
 
     def learn(self, members: Members) -> None:
@@ -235,8 +238,8 @@ class Caller:
         """
         data = body if isinstance(body, AsyncIterator) else msgspec.msgpack.encode(body)
         with _translated(store):
-            async with asyncio.timeout(within_s), self._post(store, path, data) as response:
-                return msgspec.msgpack.decode(await response.read(), type=kind)
+            async with asyncio.timeout(within_s):
+                return msgspec.msgpack.decode(await self._exchange(store, path, data), type=kind)
 
     async def report(self, store: StoreAddress) -> Report | None:
         """Asks a store how it is, and exchanges lists of the farm's stores with it.
@@ -283,14 +286,23 @@ class Caller:
                 async for frame in frames_in(response.content):
                     yield frame
 
+    async def _exchange(self, store: StoreAddress, path: str, data: object) -> bytes:
+        if path in OVER_WEBSOCKETS and isinstance(data, bytes):
+            headers = {STORE_HEADER: store.identity}
+            return await self._websockets.call(self._url_of(store, path), headers, data)
+        async with self._post(store, path, data) as response:
+            return await response.read()
+
+    def _url_of(self, store: StoreAddress, path: str) -> str:
+        scheme = "https" if self.access.authority else "http"
+        return f"{scheme}://{host_and_port(store.host, store.ledger_port)}/{path}"
+
     @contextlib.asynccontextmanager
     async def _post(
         self, store: StoreAddress, path: str, data: object
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        scheme = "https" if self.access.authority else "http"
-        url = f"{scheme}://{host_and_port(store.host, store.ledger_port)}/{path}"
         async with self._session.post(
-            url, data=data, headers={STORE_HEADER: store.identity}
+            self._url_of(store, path), data=data, headers={STORE_HEADER: store.identity}
         ) as response:
             if not response.ok:
                 kinds = {status: kind for kind, status in STATUS_OF.items()}
