@@ -30,18 +30,22 @@ from collections.abc import (
     Iterable,
     Iterator,
     Mapping,
+    Sequence,
 )
 from pathlib import Path
 from typing import BinaryIO
 
+from winnow.farm.blobs.groups import Groups
 from winnow.farm.blobs.remote import LONG_AGO_UNIX_S, Deletion, Listing, Stock
 from winnow.farm.blobs.sealed import (
+    KEY_PATTERN,
     MAX_MANIFEST_BYTES,
     Key,
     SealedReader,
     WrongBytesError,
     first_line,
     is_sound,
+    joined,
 )
 from winnow.farm.blobs.watching import WatchedFolder
 from winnow.farm.service import sync_folder
@@ -55,7 +59,7 @@ BLOBS_SHARE_OF_RESERVE = 0.5
 # copies, which only wastes room.
 TOMBSTONE_S = 90 * 86400
 TICK_NS = 10**9
-# A store that refills gets copies up to this size in batches, and larger ones each by itself.
+# Copies up to this size are saved in groups, and a store that refills gets them in batches.
 SMALL_BYTES = 2**18
 
 FOLDERS = tuple(f"{number:02x}" for number in range(256))
@@ -84,6 +88,9 @@ class BlobFolder:
         # be put aside, by its name. Threads read this, so it is replaced and never changed.
         self.unusable: Mapping[str, str] = {}
         self._leaving: set[Key] = set()
+        self._small_saves = Groups(self._save_together)
+        # For each folder whose own name has been synced, its `outside_changes` at that time.
+        self._named_durably: dict[str, int] = {}
         shutil.rmtree(root / "arriving", ignore_errors=True)
 
     @property
@@ -100,9 +107,15 @@ class BlobFolder:
         """Writes and syncs a copy. Any copy that was there is replaced, since it may be damaged."""
         if self._path(key, _DELETED).exists():
             raise WasDeletedError(f"{key} was deleted")
+        pieces, start = aiter(checked), b""
+        while len(start) <= SMALL_BYTES:
+            if (piece := await anext(pieces, None)) is None:
+                await self._small_saves.do((key, start))
+                return
+            start += piece
         with contextlib.ExitStack() as drafts:
             stream = await asyncio.to_thread(self._open_draft, drafts)
-            async for piece in checked:
+            async for piece in joined(start, pieces):
                 await asyncio.to_thread(self._write, stream, piece)
             await asyncio.to_thread(self._commit, {key: stream})
 
@@ -111,14 +124,21 @@ class BlobFolder:
 
         It skips any whose bytes do not match its id, or that was deleted. It blocks.
         """
+        wanted = {
+            key: sealed
+            for key, sealed in copies.items()
+            if is_sound(key.blob_id, sealed) and not self._path(key, _DELETED).exists()
+        }
+        self._save_together([*wanted.items()])
+        return set(wanted)
+
+    def _save_together(self, copies: Sequence[tuple[Key, bytes]]) -> None:
         streams = {}
         with contextlib.ExitStack() as drafts:
-            for key, sealed in copies.items():
-                if is_sound(key.blob_id, sealed) and not self._path(key, _DELETED).exists():
-                    streams[key] = self._open_draft(drafts)
-                    self._write(streams[key], sealed)
+            for key, sealed in dict(copies).items():
+                streams[key] = self._open_draft(drafts)
+                self._write(streams[key], sealed)
             self._commit(streams)
-        return set(streams)
 
     def read_small(self, keys: Iterable[Key]) -> list[tuple[Key, bytes]]:
         """Reads those of the named files that this store has and that are small, for a store that
@@ -140,7 +160,20 @@ class BlobFolder:
         A damaged copy still gives its good chunks, since those may be the bad ones in every other
         copy.
         """
-        key, suffix = await asyncio.to_thread(self._locate, blob_id)
+
+        def look() -> tuple[Key, str, bytes | None]:
+            """Also reads the copy if it is small and sound, which saves three turns of a thread."""
+            key, suffix = self._locate(blob_id)
+            small = self.read_small([] if suffix or first else [key])
+            return key, suffix, next((data for _, data in small if is_sound(blob_id, data)), None)
+
+        key, suffix, sealed = await asyncio.to_thread(look)
+        if sealed is not None:
+            line, _, rest = sealed.partition(b"\n")
+            yield line + b"\n"
+            if rest:
+                yield rest
+            return
         async with contextlib.aclosing(self._read(key, first, suffix)) as pieces:
             async for piece in pieces:
                 yield piece
@@ -246,14 +279,21 @@ class BlobFolder:
             self._path(key, _DAMAGED).unlink(missing_ok=True)
 
     async def listing(self, prefix: str) -> Listing:
-        names = []
-        for folder in (name for name in FOLDERS if name.startswith(prefix)):
-            try:
-                names += await asyncio.to_thread(self._names, folder)
-            except OSError as error:
-                self._distrust(folder, error)
+        names: list[str] = []
+        errors: dict[str, OSError] = {}
+
+        def read_folders() -> None:
+            for folder in (name for name in FOLDERS if name.startswith(prefix)):
+                try:
+                    names.extend(self._names(folder))
+                except OSError as error:
+                    errors[folder] = error
+
+        await asyncio.to_thread(read_folders)
+        for folder, error in errors.items():
+            self._distrust(folder, error)
         unusable = tuple(name for name in self.unusable if name.startswith(prefix))
-        copies = frozenset(name for name in names if Key.parse(name))
+        copies = frozenset(filter(KEY_PATTERN.fullmatch, names))
         doubted = {name for name in copies if name.startswith(unusable)} if unusable else set()
         return Listing(
             copies=copies - doubted,
@@ -262,10 +302,20 @@ class BlobFolder:
             unusable=unusable,
         )
 
+    def free_bytes(self) -> int:
+        try:
+            return shutil.disk_usage(self._root).free
+        except FileNotFoundError:
+            self._root.mkdir(parents=True, exist_ok=True)
+            return shutil.disk_usage(self._root).free
+
+    def has_a_file(self, key: Key) -> bool:
+        """Whether there is a file for this copy, which may be damaged."""
+        return os.path.lexists(self._path(key))
+
     async def stock(self, revisions: bool) -> Stock:
         def take_stock() -> Stock:
-            self._root.mkdir(parents=True, exist_ok=True)
-            free_bytes = shutil.disk_usage(self._root).free
+            free_bytes = self.free_bytes()
             has_room = free_bytes >= self._reserve_bytes
             fault = min((f"{name} ({why})" for name, why in self.unusable.items()), default="")
             listed = self._revisions() if revisions else {}
@@ -277,7 +327,7 @@ class BlobFolder:
         found: dict[str, int] = {}
         for name in FOLDERS:
             with contextlib.suppress(OSError):
-                changed_ns, now_ns = (self._root / name).stat().st_ctime_ns, time.time_ns()
+                changed_ns, now_ns = self._folders[name].path.stat().st_ctime_ns, time.time_ns()
                 # Two changes within one tick of the disk's clock have the same time. So a folder
                 # that has just changed gets a new revision whenever it is asked about.
                 revision = now_ns if 0 <= now_ns - changed_ns < TICK_NS else changed_ns
@@ -339,11 +389,11 @@ class BlobFolder:
         return self._folders[key.blob_id[:2]].changing()
 
     def _path(self, key: Key, suffix: str = "") -> Path:
-        return self._root / key.blob_id[:2] / f"{key}{suffix}"
+        return self._folders[key.blob_id[:2]].path / f"{key}{suffix}"
 
     def _names(self, folder: str) -> list[str]:
         try:
-            return [entry.name for entry in os.scandir(self._root / folder)]
+            return [entry.name for entry in os.scandir(self._folders[folder].path)]
         except FileNotFoundError:
             return []
 
@@ -407,13 +457,22 @@ class BlobFolder:
             os.fsync(stream.fileno())
         for key, stream in drafts.items():
             with self._changing(key):
-                self._path(key).parent.mkdir(exist_ok=True)
+                if not (folder := self._folders[key.blob_id[:2]]).exists:
+                    folder.path.mkdir(exist_ok=True)
                 Path(stream.name).rename(self._path(key))
                 with contextlib.suppress(OSError):  # it does no harm beside a sound copy
                     self._path(key, _DAMAGED).unlink()
-        # Another put may have made the outer folders a moment ago, and not have synced them yet.
-        for folder in {self._path(key).parent for key in drafts} | {self._root, self._root.parent}:
-            sync_folder(folder)
+        changes = {
+            key.blob_id[:2]: self._folders[key.blob_id[:2]].outside_changes for key in drafts
+        }
+        for name in changes:
+            sync_folder(self._folders[name].path)
+        # A folder's own name is synced at its first use, and again if anybody else has touched it,
+        # since it may then have been removed and made anew.
+        if any(self._named_durably.get(name) != count for name, count in changes.items()):
+            sync_folder(self._root)
+            sync_folder(self._root.parent)
+            self._named_durably.update(changes)
 
 
 def _written_unix_s(path: Path) -> float:
@@ -447,8 +506,11 @@ def _marked(names: list[str], suffix: str) -> frozenset[str]:
 
 
 def _create(path: Path) -> BinaryIO:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    return path.open("wb")
+    try:
+        return path.open("wb")
+    except FileNotFoundError:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        return path.open("wb")
 
 
 async def _pieces_of(stream: BinaryIO, first: int) -> AsyncIterator[bytes]:

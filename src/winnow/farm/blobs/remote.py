@@ -7,6 +7,7 @@ replacements and additions, and the answer of a machine that was replaced counts
 
 import asyncio
 import contextlib
+import functools
 import math
 import ssl
 import time
@@ -282,6 +283,7 @@ class KnownStores(list[RemoteStore]):
                 self[index].point_at(address)
 
 
+@functools.lru_cache(maxsize=1)
 def hash_of(members: Members) -> str:
     """It leaves the addresses out, since two nodes may reach one store by different ones."""
     identities = " ".join(store.identity for store in members.stores)

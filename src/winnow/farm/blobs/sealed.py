@@ -21,6 +21,7 @@ from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, open_source
 
 # Enough for a blob of 60 GB.
 MAX_MANIFEST_BYTES = 4 * 2**20
+KEY_PATTERN = re.compile(r"([0-9a-f]{64})\.(0|[1-9][0-9]{0,17})")
 
 
 class WrongBytesError(Exception):
@@ -42,7 +43,7 @@ class Key(Struct, frozen=True, order=True):
 
     @classmethod
     def parse(cls, name: str) -> "Key | None":
-        found = re.fullmatch(r"([0-9a-f]{64})\.(0|[1-9][0-9]{0,17})", name)
+        found = KEY_PATTERN.fullmatch(name)
         return cls(found[1], int(found[2])) if found else None
 
 

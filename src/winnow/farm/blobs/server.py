@@ -178,14 +178,16 @@ class BlobServer:
         line = await anext(pieces)
         room_bytes = BUCKET_ROOM_BYTES
         if self._config.bucket is None:
+            assert isinstance(self._copies, BlobFolder)
             # A copy that is here already costs nothing. Otherwise a put would need the quotas of
             # three stores to have come back at the same moment, and each try would use one up.
-            with contextlib.suppress(StoreError):
-                await self._copies.confirm(key)
-                async for _ in pieces:
-                    pass
-                return
-            free_bytes = (await self._copies.stock(revisions=False)).free_bytes
+            if self._copies.has_a_file(key):
+                with contextlib.suppress(StoreError):
+                    await self._copies.confirm(key)
+                    async for _ in pieces:
+                        pass
+                    return
+            free_bytes = self._copies.free_bytes()
             # Open jobs must be able to end on a disk that is nearly full, so the quota is never a
             # part of less than the reserve.
             room_bytes = max(free_bytes - self._config.reserve_bytes, self._config.reserve_bytes)

@@ -13,9 +13,14 @@ from pathlib import Path
 class WatchedFolder:
     def __init__(self, path: Path) -> None:
         self.outside_changes = 0
-        self._path = path
+        self.path = path
         self._lock = threading.Lock()
         self._expected = self._stamp()
+
+    @property
+    def exists(self) -> bool:
+        """Whether it was there at the last look."""
+        return isinstance(self._expected, tuple)
 
     @contextlib.contextmanager
     def changing(self) -> Iterator[None]:
@@ -42,7 +47,7 @@ class WatchedFolder:
 
     def _stamp(self) -> object:
         try:
-            status = self._path.stat()
+            status = self.path.stat()
         except OSError as error:
             return error.errno
         return status.st_ino, status.st_ctime_ns
