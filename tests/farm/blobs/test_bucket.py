@@ -144,7 +144,9 @@ async def test_a_blob_can_be_restored_to_a_bucket_that_refuses_deletions(tmp_pat
     assert written >= {str(earlier), f"{earlier.blob_id}.7"}
 
 
-async def test_nor_once_it_has_refused_a_trace_for_its_size(tmp_path: Path) -> None:
+async def test_no_store_is_whole_once_the_bucket_has_refused_a_trace_for_its_size(
+    tmp_path: Path,
+) -> None:
     """A bucket whose quota is used up still takes empty files."""
     room_bytes, size_of = 1000, {}
 
@@ -161,3 +163,22 @@ async def test_nor_once_it_has_refused_a_trace_for_its_size(tmp_path: Path) -> N
         room_bytes = 10_000
         await until_it_says(rig, "", *STORES)
         await until(lambda: not any(size_of.values()))  # the trials take no room afterwards
+
+
+async def test_a_bucket_that_asks_to_slow_down_is_not_taken_for_one_that_fails() -> None:
+    refusals = [
+        web.Response(status=503, text="<Error><Code>SlowDown</Code></Error>") for _ in range(4)
+    ]
+    saved: list[bytes] = []
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        body = await request.read()
+        if refusals:
+            return refusals.pop()
+        saved.append(body)
+        return web.Response(headers={"ETag": '"0"'})
+
+    async with RawTestServer(answer) as server:
+        config = BucketConfig("s3://winnow/farm", str(server.make_url("")), "here", "key", "secret")
+        await BlobBucket(config).save(Key(blob_id(b"log")), seal(b"log", manifest_of(b"log")))
+    assert saved == [first_line(manifest_of(b"log")) + b"log"]

@@ -147,6 +147,60 @@ def _subscribes(connection: socket.socket) -> bool:
     return False
 
 
+def test_a_slow_login_is_kept_while_the_next_store_is_tried(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The first store answers only once the second has been called, and that one is frozen."""
+    monkeypatch.setattr("winnow.farm.store.bus.LOGIN_S", 1000)
+
+    async def story(listener: socket.socket) -> None:
+        access, callers = access_to(listener), list[asyncio.StreamWriter]()
+
+        async def let_in(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            callers.append(writer)
+            if len(callers) == 1:
+                await until(lambda: len(callers) > 1)
+                writer.write(GREETING)
+                await reader.readuntil(b"PING\r\n")
+                writer.write(b"PONG\r\n")
+            with contextlib.closing(writer):
+                await reader.read()
+
+        second = msgspec.structs.replace(access.stores[0], name="store2")
+        bus = StoreBus(msgspec.structs.replace(access, stores=(*access.stores, second)))
+        async with await asyncio.start_server(let_in, sock=listener):
+            running = asyncio.create_task(bus.run())
+            await until(bus.connected.is_set)
+            await stop(running)
+        assert len(callers) == 2
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uvloop.run(story(listener))
+
+
+def test_a_node_that_no_store_lets_in_pauses_for_longer_and_longer(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    pauses_s: list[float] = []
+
+    async def pause(seconds: float) -> None:
+        pauses_s.append(seconds)
+
+    async def refuse(*_: object) -> None:
+        raise ConnectionRefusedError
+
+    async def story(listener: socket.socket) -> None:
+        running = asyncio.create_task(StoreBus(access_to(listener)).run())
+        await until(lambda: len(pauses_s) > 14)
+        await stop(running)
+
+    monkeypatch.setattr("winnow.farm.store.bus._pause_for_about", pause)
+    monkeypatch.setattr("winnow.farm.store.bus.dial", refuse)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uvloop.run(story(listener))
+    assert pauses_s[1:14:2] == [0.1, 0.2, 0.4, 0.8, 1, 1, 1]
+
+
 def test_a_message_that_is_too_large_is_dropped_and_its_sender_lives() -> None:
     received = bytearray()
 

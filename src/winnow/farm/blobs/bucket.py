@@ -9,7 +9,17 @@ import asyncio
 import contextlib
 import datetime
 import math
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterator
+import random
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterable,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterator,
+)
+from functools import partial
+from typing import TypeVar
 
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
@@ -25,11 +35,18 @@ from winnow.trace.hashing import CHUNK_BYTES
 PART_BYTES = 8 * 2**20
 # Our callers try again by themselves, and would rather hear of an outage soon.
 RETRY = datetime.timedelta(seconds=2)
+# A request fails once nothing has come for the first of these times. A download goes at the pace of
+# its reader, so the limit on a whole request must be far longer.
+SILENCE, LONGEST_REQUEST = datetime.timedelta(seconds=30), datetime.timedelta(days=1)
+# A bucket that asks us to slow down is working, so a request is repeated after about these pauses.
+SLOW_DOWN_PAUSES_S = (0.5, 1.0, 2.0, 4.0)
 # A bucket that answers may still refuse writes, so each store writes an empty file this often. When
 # a blob has been refused, it tries a file of that size at once, and again until that is taken.
 TRY_WRITING_EVERY_S = 15.0
 TRY_AGAIN_S = 1.0
 TRY_AGAIN_BYTES_PER_S = 1e6
+
+Answer = TypeVar("Answer")
 
 
 class BlobBucket:
@@ -46,7 +63,11 @@ class BlobBucket:
             bucket.url,
             # What is not given comes from the usual AWS_ variables, or from the machine's role.
             config={name: value for name, value in settings.items() if value},  # type: ignore[arg-type]
-            client_options={"allow_http": bucket.endpoint.startswith("http://")},
+            client_options={
+                "allow_http": bucket.endpoint.startswith("http://"),
+                "read_timeout": SILENCE,
+                "timeout": LONGEST_REQUEST,
+            },
             retry_config={"max_retries": 2, "retry_timeout": RETRY},
         )
         self._fault = "it has not yet written to the bucket"
@@ -87,7 +108,10 @@ class BlobBucket:
         try:
             with _outages():
                 if len(start) < PART_BYTES:
-                    await self._store.put_async(str(key), bytes(start), use_multipart=False)
+                    put = partial(
+                        self._store.put_async, str(key), bytes(start), use_multipart=False
+                    )
+                    await _slowing_down(put)
                 else:
                     whole = joined(bytes(start), pieces)
                     await self._store.put_async(
@@ -167,9 +191,22 @@ class BlobBucket:
     async def _pieces_of(self, name: str, offset: int, size_bytes: int) -> AsyncIterator[bytes]:
         if offset >= size_bytes:  # the bucket's refusal would look like an outage
             return
-        found = await self._store.get_async(name, options={"range": {"offset": offset}})
+        found = await _slowing_down(
+            lambda: self._store.get_async(name, options={"range": {"offset": offset}})
+        )
         async for piece in found.stream(min_chunk_size=CHUNK_BYTES):
             yield bytes(piece)
+
+
+async def _slowing_down(request: Callable[[], Awaitable[Answer]]) -> Answer:
+    for pause_s in SLOW_DOWN_PAUSES_S:
+        try:
+            return await request()
+        except BaseError as error:
+            if "<Code>SlowDown</Code>" not in str(error):
+                raise
+        await asyncio.sleep(pause_s * random.uniform(0.5, 1.5))
+    return await request()
 
 
 @contextlib.contextmanager

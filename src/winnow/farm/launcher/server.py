@@ -57,6 +57,8 @@ def _settings(
         "server_name": store.name,
         "listen": host_and_port(listen, store.client_port),
         "max_payload": MAX_MESSAGE_BYTES,
+        # By default, NATS would cut off a busy coordinator that is eight such messages behind.
+        "max_pending": 32 * MAX_MESSAGE_BYTES,
         "ping_interval": "20s",
         "system_account": "system",
         "accounts": _accounts(config),

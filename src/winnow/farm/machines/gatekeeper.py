@@ -40,6 +40,10 @@ RETRY_S = 0.2
 # A store lets workers in for this long after it last read the list of revoked machines. That is
 # longer than an election, during which the list cannot be read and workers should carry on.
 LIST_LASTS_S = 30.0
+# After a revocation, the connections are checked this many times. That outlasts any login that had
+# been answered just before it.
+CHECKS_AFTER_A_REVOCATION = 25
+MOST_CONNECTIONS = 2**16  # that a NATS server takes
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +61,7 @@ class Gatekeeper:
         self._store = store
         self._revoked = Revoked()
         self._read_s = -math.inf
+        self._checks_due = 0
 
     def admit(self, key: str) -> str:
         """Gives the identity of the machine that has this key, or raises NotAdmittedError."""
@@ -76,6 +81,7 @@ class Gatekeeper:
     async def _keep_reading(self) -> None:
         call = LedgerCall(requests=(Read(REVOKED_LOG, EMPTY, None),))
         source = random.choice(self.members().voters)
+        known: tuple[tuple[int, bytes], ...] = ()
         async with contextlib.aclosing(Caller(self._access)) as caller:
             while True:
                 asked_s = time.monotonic()
@@ -88,8 +94,10 @@ class Gatekeeper:
                     source = self._store if is_own_turn else random.choice(voters)
                     await asyncio.sleep(RETRY_S)
                     continue
-                for _, record in reply.answers[0].found:
-                    self._revoked.read(msgspec.msgpack.decode(record, type=Write).entries)
+                if reply.answers[0].found != known:
+                    known, self._checks_due = reply.answers[0].found, CHECKS_AFTER_A_REVOCATION
+                    for _, record in known:
+                        self._revoked.read(msgspec.msgpack.decode(record, type=Write).entries)
                 self._read_s = asked_s
                 await asyncio.sleep(READ_EVERY_S)
 
@@ -107,8 +115,9 @@ class Gatekeeper:
                     await client.subscribe("$SYS.REQ.USER.AUTH", cb=self._answer_login)
                     while client.is_connected:
                         await asyncio.sleep(RETRY_S * 2)
-                        if self._revoked:
+                        if self._checks_due:
                             await self._disconnect_the_revoked(client)
+                            self._checks_due -= 1
                 finally:
                     await hang_up(client)
             await asyncio.sleep(RETRY_S)
@@ -131,7 +140,7 @@ class Gatekeeper:
 
     async def _disconnect_the_revoked(self, client: Client) -> None:
         wanted = {"server_name": self._store.name, "exact_match": True, "acc": "bus"}
-        request = json.dumps(wanted | {"auth": True, "limit": 10_000}).encode()
+        request = json.dumps(wanted | {"auth": True, "limit": MOST_CONNECTIONS}).encode()
         found = json.loads((await client.request("$SYS.REQ.SERVER.PING.CONNZ", request, 2)).data)
         for connection in found.get("data", {}).get("connections") or ():
             if (machine := connection.get("authorized_user")) in self._revoked:

@@ -23,9 +23,12 @@ BEACON_EVERY_S = 0.5
 SILENCE_S = 2.5
 
 MAX_UNSENT_BYTES = 16 * 2**20
-# A node soon gives up a store that is slow to let it in, and tries the next. If all were too
-# slow, it waits this long for each, or an overloaded farm would never let it in at all.
+# A store gives up a login after this long.
 LOGIN_S = 5
+# A node that has waited this long for a login asks the next store too, in case the first is frozen.
+HEDGE_LOGIN_S = SILENCE_S / 2
+# Each time that no store has let a node in, it pauses for twice as long, up to the second figure.
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0
 
 # uvloop raises RuntimeError when nats-py writes to a connection that the server has just reset.
 CONNECTION_ERRORS = (OSError, RuntimeError, nats.errors.Error)
@@ -45,17 +48,24 @@ class StoreBus:
         self._client: Client | None = None
         self._listeners: list[tuple[str, Callable[[Msg], Awaitable[None]]]] = []
         self._silent_s = 0.0
+        self._is_dropping = False
         self.connected = asyncio.Event()
 
     async def publish(self, subject: str, data: bytes) -> None:
-        client = self._client
-        if client and client.is_connected and client.pending_data_size < MAX_UNSENT_BYTES:
-            try:
-                await client.publish(subject, data)
-            except nats.errors.MaxPayloadError:
-                logger.error("a message of %d bytes on %s is too large to send", len(data), subject)
-            except CONNECTION_ERRORS as error:
-                logger.debug("a message on %s is dropped: %r", subject, error)
+        if (client := self._client) is None or not client.is_connected:
+            return
+        if client.pending_data_size >= MAX_UNSENT_BYTES:
+            if not self._is_dropping:
+                logger.warning("messages are being dropped, since its store takes them too slowly")
+            self._is_dropping = True
+            return
+        self._is_dropping = False
+        try:
+            await client.publish(subject, data)
+        except nats.errors.MaxPayloadError:
+            logger.error("a message of %d bytes on %s is too large to send", len(data), subject)
+        except CONNECTION_ERRORS as error:
+            logger.debug("a message on %s is dropped: %r", subject, error)
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None:
         await self._subscribe(subject, lambda message: receive(message.data))
@@ -80,25 +90,62 @@ class StoreBus:
 
     async def run(self) -> None:
         """Stays connected to one store, and moves on when that one fails or is cut off."""
-        failures, tried_s = 0, dict[StoreAddress, float]()
+        pause_s, tried_s = FIRST_PAUSE_S, dict[StoreAddress, float]()
         while True:
-            stores = random.sample(self.voters(), len(self.voters()))
-            store = min(stores, key=lambda each: tried_s.get(each, 0.0))
-            tried_s[store] = time.monotonic()
-            try:
-                async with asyncio.timeout(SILENCE_S / 2 if failures < len(stores) else LOGIN_S):
-                    client = await dial(self._access, store, "bus")
-                failures = 0
-                await self._listen(client)
-            except Exception as error:
-                # What nats-py raises at a greeting that is cut short or garbled is anyone's guess.
-                failures += 1
-                if not isinstance(error, CONNECTION_ERRORS):
-                    logger.warning("the connection to %s has failed: %r", store.name, error)
-                if "authorization" in str(error).lower():
-                    logger.warning("%s does not let this node in (its log says why)", store.name)
-                    await asyncio.sleep(BEACON_EVERY_S)
-            await asyncio.sleep(0.05)
+            # Once every store has failed, they may be overloaded, and are asked one at a time.
+            hedge_s = HEDGE_LOGIN_S if pause_s == FIRST_PAUSE_S else None
+            if (client := await self._log_in_anywhere(tried_s, hedge_s)) is None:
+                pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            else:
+                pause_s = FIRST_PAUSE_S
+                try:
+                    await self._listen(client)
+                except Exception as error:
+                    logger.warning("the connection to the bus has failed: %r", error)
+            await _pause_for_about(pause_s)
+
+    async def _log_in_anywhere(
+        self, tried_s: dict[StoreAddress, float], hedge_s: float | None
+    ) -> Client | None:
+        """Asks each store once, those that were tried longest ago first, until one lets it in.
+
+        A slow login is kept while the next is tried, so that the store's work on it is not wasted.
+        """
+        stores = random.sample(self.voters(), len(self.voters()))
+        stores.sort(key=lambda store: tried_s.get(store, 0.0))
+        logins: set[asyncio.Task[Client | None]] = set()
+        try:
+            while stores or logins:
+                if stores:
+                    tried_s[stores[0]] = time.monotonic()
+                    logins.add(asyncio.create_task(self._log_in(stores.pop(0))))
+                ended, _ = await asyncio.wait(
+                    logins, timeout=hedge_s, return_when="FIRST_COMPLETED"
+                )
+                for login in ended:
+                    logins.remove(login)
+                    if (client := login.result()) is not None:
+                        return client
+            return None
+        finally:
+            for login in logins:
+                login.cancel()
+            for spare in await asyncio.gather(*logins, return_exceptions=True):
+                if isinstance(spare, Client):
+                    await hang_up(spare)
+
+    async def _log_in(self, store: StoreAddress) -> Client | None:
+        try:
+            async with asyncio.timeout(LOGIN_S):
+                return await dial(self._access, store, "bus")
+        except Exception as error:
+            # What nats-py raises at a greeting that is cut short or garbled is anyone's guess.
+            if not isinstance(error, CONNECTION_ERRORS):
+                logger.warning("the connection to %s has failed: %r", store.name, error)
+            if is_refused := "authorization" in str(error).lower():
+                logger.warning("%s does not let this node in (its log says why)", store.name)
+        await _pause_for_about(BEACON_EVERY_S if is_refused else FIRST_PAUSE_S)
+        return None
 
     async def _listen(self, client: Client) -> None:
         async def hear_beacon(_: Msg) -> None:
@@ -118,6 +165,11 @@ class StoreBus:
         finally:
             self._client = None
             await hang_up(client)
+
+
+async def _pause_for_about(seconds: float) -> None:
+    """The jitter keeps nodes that have lost the same store from coming back in step."""
+    await asyncio.sleep(seconds * random.uniform(0.5, 1.5))
 
 
 def _heeding_cancellation(call: Call) -> Call:
@@ -164,7 +216,7 @@ async def dial(access: Access, store: StoreAddress, account: str, redial: bool =
 
     async def note(error: Exception) -> None:
         refused = "authorization" in str(error).lower() or "permissions" in str(error).lower()
-        is_news = refused or isinstance(error, ssl.SSLError)
+        is_news = refused or isinstance(error, ssl.SSLError | nats.errors.SlowConsumerError)
         logger.log(logging.WARNING if is_news else logging.DEBUG, "%s: %r", store.name, error)
 
     tls = ssl.create_default_context(cadata=access.authority) if access.authority else None
