@@ -71,7 +71,7 @@ mtype step = idle;
 byte try = 1, best_epoch, best_ledger;
 byte known_list;                            /* to whoever makes the try. It may not be admitted */
 byte in_doubt, sound, unheard;              /* how many stores were so at the fence */
-bool is_risky, is_sixth_in_doubt;
+bool is_risky, is_admitting, is_sixth_in_doubt;
 
 byte acknowledged, set_aside;               /* sets of writes */
 byte first_epoch;                           /* in which the first write was decided */
@@ -230,7 +230,8 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #else
 #define OUTNUMBER_THE_OLD (GROWTH || COUNT(TAKES_PART_OF_OLD) >= QUORUM_OF(0))
 #endif
-#define ADMIT_THE_LIST (COUNT(TAKES_PART_OF_FORMER) >= QUORUM_OF(0) && OUTNUMBER_THE_OLD)
+#define ADMIT_THE_LIST \
+    ((is_word || COUNT(TAKES_PART_OF_FORMER) >= QUORUM_OF(0)) && OUTNUMBER_THE_OLD)
 #define ARE_FORMER_VOTERS (COUNT(TAKES_PART_OF_FORMER) == COUNT(TAKES_PART))
 
 inline forget_the_answers() {
@@ -240,7 +241,8 @@ inline forget_the_answers() {
 inline give_up() {
     d_step {
         if :: step == fence -> decree[try] = 0; number[try] = 0; list_of[try] = 0 :: else fi;
-        step = idle; known_list = 0; best_ledger = 0; is_risky = false; forget_the_answers();
+        step = idle; known_list = 0; best_ledger = 0; is_risky = false; is_admitting = false;
+        forget_the_answers();
         EACH { store[i].takes_part = false; store[i].is_fenced = false }
         skip
     }
@@ -394,6 +396,7 @@ inline begin(is_word) {
     :: COUNT(TAKES_PART) >= QUORUM_OF(known_list) && (ADMIT_THE_LIST || ARE_FORMER_VOTERS) &&
        (is_word || SUFFICE(known_list, COUNT(TAKES_PART), in_doubt) && SUFFICE_FOR_THE_BEST) ->
         assert(!QUICK_TRIES || has_run >> best_epoch == 1);
+        is_admitting = UNFIT && list_of[try] != list_of[best_epoch];
         /* A word that rests on fewer than three sound disks gives up what only others hold. */
         is_risky = is_word && sound < 3; forget_the_answers(); step = reserve
     :: else -> give_up(); try = try - is_calm
@@ -433,7 +436,7 @@ inline take_the_step() {
         fi
     }
     if
-    :: two || step == start -> give_up()
+    :: two || step == start || step == reserve && is_admitting && !OUTNUMBER_THE_OLD -> give_up()
     :: else -> step = (step == reserve -> adopt : start)
     fi
 }
