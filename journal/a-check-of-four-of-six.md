@@ -26,7 +26,7 @@ Each of these was reproduced at `86ce91bd`, with real voters in one process (`te
 
 | What was done | What happened | Since then |
 |---|---|---|
-| Two stores were replaced in turn while a third was down. After a write and a power cut, five machines started with the first configuration: that third, two stores with old disks, and both old machines, one of them with no disk. | They started an epoch. A read lacked the acknowledged write, and another write was acknowledged. That breaks S2 and S25 as they are worded. The model has only one replacement. | It is not fixed. The guarantees state it as a limit. |
+| Two stores were replaced in turn while a third was down. After a write and a power cut, five machines started with the first configuration: that third, two stores with old disks, and both old machines, one of them with no disk. | They started an epoch. A read lacked the acknowledged write, and another write was acknowledged. That breaks S2 and S25 as they are worded. The model has only one replacement. | It was [fixed later](old-machines-that-return-together.md). |
 | One store restarted while another was cut off. Then two were lost, one more restarted, and the cut healed. | No write got through in 40 s, though three stores were sure. Two of those had never met, and the model has no strangers. | Writes resumed in 4.6 s at `7297dab3`. |
 | On five voters, the link between the leader and a follower was cut, and two others were lost. | No write got through in 40 s. The release before had a test for a dead route there. | Writes resumed in 7.4 s at `7297dab3`. |
 | Two stores were lost, a third was cut off for 110 s, and a fourth restarted as the cut healed. | No write got through in 40 s. The stores waited for a fifth. | It was the same at `7297dab3`. The guarantees state it as a limit. |

@@ -38,3 +38,29 @@ Such epochs now keep their former voters.
 ## The model
 
 `epochs.pml` now has two replacements and three lists. Its old machines may have any disk without counting as bad. They used to count, which is why it could not have found this.
+
+The loss takes three starts of an epoch on eight machines. With a write in the model, none of our narrowings finished in a minute, even on five voters. `QUICK_TRIES` needs no write:
+it asserts that each epoch takes its copy from the last one that ran. On six voters that holds in all 222,000 states, and breaks after 92,000 without the rule.
+It leaves out starts that fail halfway, `--erased` and a third replacement. `test_quorum.py` goes through every mix of old machines and absent voters against the real rule.
+
+The model now also refuses a change of voters as the code does. After that it lost nothing without the saved list of members, since the ledger's own epoch names the voters.
+That list is needed only where an unfit store has saved it and no copy, so the check of that rule now has unfit stores.
+
+The checks of safety allow any number of crashes again. That took one of them from a few seconds to 5.2 million states. A crashed store does no more than a slow one until it returns,
+so the larger checks put each crash off until then (`LATE_CRASHES`), and that one takes 4 s.
+
+## Why a paused store cannot always keep its vote
+
+R16 says that a store which was only paused or cut off never stops voting. With two stores lost, that cannot hold together with S2 and S4. Let S and T be cut off for a while, P stand still, R restart, and the last two be lost.
+
+| | Harmless | Harmful |
+|---|---|---|
+| During the cut | nothing is written | P, R and the last two start an epoch and acknowledge a write |
+| P | was paused | is reverted, with its memory, to the start of the cut |
+| R | restarts with its disk | restarts with its disk from the start of the cut |
+
+The four that are left have the same memory, disks and clocks in both. The harmful case has only two bad disks, so they must not answer. So they cannot answer in the harmless one either.
+The same holds if R was paused too. After a long cut, a revert of P's clock is hidden in the drift that clocks are allowed, so no bound on the drift covers every length of cut.
+
+A store may keep its vote through any pause only if a revert counts as both bad disks, or with more voters. The first would trade writes for time, so we kept the wait.
+R16 does hold for one paused store beside two that are lost, and for any number once they have caught up.

@@ -9,7 +9,7 @@ never take one back. Start reading at `client.py`.
     hedging.py    asks further stores in place of those that fail or lag
     membership.py counts only the copies on the farm's present stores
     server.py     one store's blob server
-    folder.py     keeps its copies on its own disk
+    folder.py     keeps its copies on its own disk, and saves small ones together (groups.py)
     watching.py   notices when someone else removes them
     bucket.py     keeps them in an S3 bucket instead
     placement.py  which stores a blob belongs on
