@@ -458,6 +458,7 @@ class BlobFolder:
         for key, stream in drafts.items():
             with self._changing(key):
                 if not (folder := self._folders[key.blob_id[:2]]).exists:
+                    self._named_durably.pop(folder.path.name, None)
                     folder.path.mkdir(exist_ok=True)
                 Path(stream.name).rename(self._path(key))
                 with contextlib.suppress(OSError):  # it does no harm beside a sound copy

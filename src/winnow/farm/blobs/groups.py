@@ -8,8 +8,8 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Generic, TypeVar
 
-# A second group keeps the disk busy while the first waits for a sync.
-GROUPS_AT_ONCE = 2
+# A group syncs its files in turn, so a disk that is slow to answer needs several to keep it busy.
+GROUPS_AT_ONCE = 4
 ITEMS_IN_A_GROUP = 32
 
 Item = TypeVar("Item")
