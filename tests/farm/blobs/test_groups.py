@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from winnow.farm.blobs.folder import SMALL_BYTES, BlobFolder
-from winnow.farm.blobs.groups import GROUPS_AT_ONCE, Groups
+from winnow.farm.blobs.groups import GROUPS_AT_ONCE, GroupCommit
 from winnow.farm.blobs.sealed import Key, seal
 from winnow.trace.hashing import blob_id, manifest_of
 
@@ -65,7 +65,7 @@ async def test_items_that_wait_share_a_group_and_its_outcome() -> None:
         if len(items) > 1:
             raise OSError("the disk fails")
 
-    groups = Groups(work)
+    groups = GroupCommit(work)
     tasks = [asyncio.create_task(groups.do(item)) for item in range(10)]
     await asyncio.sleep(0)
     for given_up in (tasks[0], tasks[-1]):

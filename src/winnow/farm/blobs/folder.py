@@ -35,7 +35,7 @@ from collections.abc import (
 from pathlib import Path
 from typing import BinaryIO
 
-from winnow.farm.blobs.groups import Groups
+from winnow.farm.blobs.groups import GroupCommit
 from winnow.farm.blobs.remote import LONG_AGO_UNIX_S, Deletion, Listing, Stock
 from winnow.farm.blobs.sealed import (
     KEY_PATTERN,
@@ -88,7 +88,7 @@ class BlobFolder:
         # be put aside, by its name. Threads read this, so it is replaced and never changed.
         self.unusable: Mapping[str, str] = {}
         self._leaving: set[Key] = set()
-        self._small_saves = Groups(self._save_together)
+        self._small_saves = GroupCommit(self._save_together)
         # For each folder whose own name has been synced, its `outside_changes` at that time.
         self._named_durably: dict[str, int] = {}
         shutil.rmtree(root / "arriving", ignore_errors=True)

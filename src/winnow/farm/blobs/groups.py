@@ -15,7 +15,7 @@ ITEMS_IN_A_GROUP = 32
 Item = TypeVar("Item")
 
 
-class Groups(Generic[Item]):
+class GroupCommit(Generic[Item]):
     def __init__(self, work: Callable[[Sequence[Item]], None]) -> None:
         """`work` blocks. If it raises, every item of its group fails with that error."""
         self._work = work
