@@ -181,6 +181,7 @@ class SkippingClock:
         with suppress(OSError):  # it has died, which its owner will find out
             if its_input.recv(1):
                 its_input.send(bytes([self._ask(_ADOPT, pid, self._pace_of(owner), 0, 0, 0)]))
+                self.has_signalled = True
 
     def _pace_of(self, owner: Hashable) -> int:
         return self._paces.setdefault(owner, len(self._paces))

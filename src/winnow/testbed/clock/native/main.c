@@ -21,9 +21,11 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-/* How long to wait before looking again whether all are asleep. It doubles each time. */
+/* A thread that has just stopped is at work, so a look whether all are asleep follows only after a
+ * pause with no stop. That is short if the thread has begun to wait. It doubles with each look. */
 #define FIRST_LOOK_NS 20000
-#define LONGEST_LOOK_NS 1000000
+#define LOOK_AFTER_WAKING_NS 160000
+#define LONGEST_LOOK_NS 2000000
 /* How much more time it may spend on those looks than it has skipped, before it gives up. */
 #define MOST_LOST_NS (2 * SECOND_NS)
 
@@ -47,27 +49,30 @@ bool may_skip, notes_files;
 
 static int winnows;         /* Winnow's epoll, which is readable when it has something to read */
 static int stops;           /* readable when some thread has stopped */
+static int64_t rounds_of_stops;
 static bool has_more_stops; /* the last round of serving them may have left some */
 
 /* Wakes whoever is due. Returns the earliest deadline that is still to come. */
-static int64_t wake_the_due(int64_t just_skipped_ns)
+static int64_t wake_the_due(int64_t now, int64_t just_skipped_ns)
 {
     refresh_uptime();
-    int64_t next_ns = earlier(end_due_waits(), ring_due_timers(just_skipped_ns));
+    int64_t next_ns = earlier(end_due_waits(now), ring_due_timers(now, just_skipped_ns));
     return has_socket_timeouts ? earlier(next_ns, end_due_socket_waits()) : next_ns;
 }
 
 /* Waits until a thread stops, a deadline comes, or it is `until_ns`. It also ends, and returns
  * true, once the descriptor is readable. */
-static bool serve_threads(int descriptor, int64_t until_ns)
+static bool serve_threads(int descriptor, int64_t now, int64_t until_ns)
 {
-    int64_t left_ns = earlier(until_ns, wake_the_due(0)) - now_ns();
+    int64_t left_ns = earlier(until_ns, wake_the_due(now, 0)) - now;
     struct timespec timeout = as_timespec(left_ns > 0 && !has_more_stops ? left_ns : 0);
     struct pollfd watched[] = {{stops, POLLIN}, {descriptor, POLLIN}};
     ppoll(watched, COUNT_OF(watched), &timeout, NULL);
     if (watched[0].revents || has_more_stops) {
-        (void)!read(stops, &(struct signalfd_siginfo){0}, sizeof(struct signalfd_siginfo));
-        has_more_stops = serve_stops();
+        struct signalfd_siginfo first = {0};
+        (void)!read(stops, &first, sizeof first);
+        has_more_stops = serve_stops(first.ssi_pid);
+        rounds_of_stops++;
     }
     return watched[1].revents;
 }
@@ -107,7 +112,7 @@ static bool skip(int64_t next_ns, int64_t until_ns)
     skipped_ns = skipped_ns > 0 ? skipped_ns : 1;
     *lead_ns += skipped_ns;
     note_lead_of_files();
-    wake_the_due(skipped_ns);
+    wake_the_due(now_ns(), skipped_ns);
     return next_ns <= until_ns;
 }
 
@@ -121,15 +126,22 @@ static bool pass_time(struct request request, int64_t known_listeners)
     static int64_t first_pause_ns = FIRST_LOOK_NS;
     int64_t look_at_ns = 0, pause_ns = first_pause_ns;
     first_pause_ns = FIRST_LOOK_NS;
-    for (;;) {
+    for (int64_t now = now_ns();; now = now_ns()) {
         int64_t end_ns = earlier(until_ns, real_until_ns + *lead_ns);
-        if (serve_threads(winnows, earlier(look_at_ns, end_ns)) || opened_listeners > known_listeners)
+        int64_t rounds_before = rounds_of_stops, waits_before = waits_begun;
+        if (serve_threads(winnows, now, earlier(look_at_ns, end_ns)) ||
+            opened_listeners > known_listeners)
             return false;
-        bool is_over = now_ns() >= end_ns;
-        if (now_ns() < look_at_ns && !is_over)
+        now = now_ns();
+        if (waits_begun > waits_before)
+            pause_ns = FIRST_LOOK_NS;
+        if (rounds_of_stops > rounds_before && look_at_ns != end_ns)
+            look_at_ns = now + pause_ns;
+        bool is_over = now >= end_ns;
+        if (now < look_at_ns && !is_over)
             continue;
         /* Nobody may be woken between the look and the skip, so the deadline is found first. */
-        int64_t next_ns = wake_the_due(0);
+        int64_t next_ns = wake_the_due(now, 0);
         if (!is_still(request.kind == SKIP)) {
             if (is_over) {
                 first_pause_ns = pause_ns;
@@ -151,12 +163,12 @@ static bool pass_time(struct request request, int64_t known_listeners)
         if (closed_listeners != closed_before)
             return true;
         if (!mark_file_time()) {
-            look_at_ns = now_ns() + LONGEST_LOOK_NS;
+            look_at_ns = now_ns() + LONGEST_LOOK_NS / 2;
             continue;
         }
         if (!skip(next_ns, until_ns))
             return true;
-        pause_ns = FIRST_LOOK_NS;
+        pause_ns = LOOK_AFTER_WAKING_NS;
         look_at_ns = now_ns() + pause_ns;
     }
 }
@@ -205,7 +217,7 @@ static int serve(void)
     const char *obstacle = prepare();
     snprintf(answer.why_not_skipping, sizeof answer.why_not_skipping, "%s", obstacle ?: "");
     while (send(STDIN_FILENO, &answer, sizeof answer, MSG_NOSIGNAL) > 0 && !obstacle) {
-        while (!serve_threads(STDIN_FILENO, NEVER))
+        while (!serve_threads(STDIN_FILENO, now_ns(), NEVER))
             continue;
         if (read(STDIN_FILENO, &request, sizeof request) != sizeof request)
             break;

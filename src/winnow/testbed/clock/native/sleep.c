@@ -86,7 +86,8 @@ static bool look_at(struct thread *thread)
     } else if (!thread->bed.is_certain) {
         thread->bed = (struct bed){0};
     }
-    thread->is_parked = thread->is_paused || (is_in_a_bed && thread->bed.is_private);
+    thread->is_parked =
+        thread->is_paused || thread->is_reaper || (is_in_a_bed && thread->bed.is_private);
     return true;
 }
 

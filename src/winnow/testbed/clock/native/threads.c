@@ -14,20 +14,19 @@ struct thread *threads;
 int thread_count;
 struct group *groups;
 
+#define MOST_IDS (1 << 22) /* the kernel's PID_MAX_LIMIT */
+#define GONE -1
+/* For each id, the thread's place in `threads`, counted from 1. It is 0 if it never was ours. */
+static int places[MOST_IDS];
+
 struct thread *find_thread(pid_t id)
 {
-    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
-        if (thread->id == id)
-            return thread;
-    return NULL;
+    return was_ever_ours(id) && places[id] != GONE ? &threads[places[id] - 1] : NULL;
 }
-
-#define MOST_IDS (1 << 22) /* the kernel's PID_MAX_LIMIT */
-static bool has_been_ours[MOST_IDS];
 
 bool was_ever_ours(pid_t id)
 {
-    return id > 0 && id < MOST_IDS && has_been_ours[id];
+    return id > 0 && id < MOST_IDS && places[id];
 }
 
 struct group *find_group(pid_t process)
@@ -71,9 +70,9 @@ static int open_threads_file(pid_t id, const char *name)
 /* It may move the others in memory. */
 static struct thread *add(pid_t id)
 {
-    has_been_ours[id % MOST_IDS] = true;
     threads = realloc(threads, (thread_count + 1) * sizeof *threads);
     struct thread *thread = &threads[thread_count++];
+    places[id] = thread_count;
     *thread = (struct thread){.id = id, .socket_deadline_ns = NEVER, .times_run = -1};
     thread->process = proc_number(id, "status", "Tgid: %ld");
     struct thread *parent =
@@ -99,6 +98,8 @@ static void forget(pid_t id)
         close(thread->stat_file);
         close(thread->bed_file);
         *thread = threads[--thread_count];
+        places[thread->id] = places[id];
+        places[id] = GONE;
     }
 }
 
@@ -112,7 +113,9 @@ bool adopt(pid_t process, int pace)
         stop_skipping(0, "could not be traced, as ptrace is not allowed here");
         return false;
     }
-    add(process)->pace = pace;
+    struct thread *reaper = add(process);
+    reaper->pace = pace;
+    reaper->is_reaper = true;
     return true;
 }
 
@@ -260,20 +263,29 @@ static void serve_stop(pid_t id, int signal, int event)
     ptrace(is_in_a_call ? PTRACE_SYSCALL : PTRACE_CONT, id, 0, passed_on);
 }
 
-/* Threads on other cores may keep stopping. So it makes one round, and says if more may be left. */
-bool serve_stops(void)
+/* False if no such thread has stopped or ended. */
+static bool serve_one(pid_t wanted)
 {
     int status;
-    for (int round = 0; round <= thread_count; round++) {
-        pid_t id = waitpid(-1, &status, __WALL | WNOHANG);
-        if (id <= 0)
-            return false;
-        if (WIFSTOPPED(status)) {
-            serve_stop(id, WSTOPSIG(status), status >> 16);
-        } else {
-            forget(id);
-            forget_timers(id, false);
-        }
+    pid_t id = waitpid(wanted, &status, __WALL | WNOHANG);
+    if (id > 0 && WIFSTOPPED(status)) {
+        serve_stop(id, WSTOPSIG(status), status >> 16);
+    } else if (id > 0) {
+        forget(id);
+        forget_timers(id, false);
     }
+    return id > 0;
+}
+
+/* One signal may stand for several stops, and names only the first. To ask for that one spares the
+ * kernel a walk over all threads. Those on other cores may keep stopping. So this makes one round,
+ * and says if more may be left. */
+bool serve_stops(pid_t first)
+{
+    if (first)
+        serve_one(first);
+    for (int round = 0; round <= thread_count; round++)
+        if (!serve_one(-1))
+            return false;
     return true;
 }

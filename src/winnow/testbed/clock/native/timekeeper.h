@@ -94,6 +94,7 @@ struct thread {
     } bed;
     int stat_file, bed_file; /* its `stat` and `wchan` in /proc. To open costs more than to read */
     bool is_paused, waits_for_children;
+    bool is_reaper; /* Winnow's own, which sleeps until its command ends or Winnow kills it */
     int64_t counter_readings;
     int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
     int64_t lead_at_start_ns; /* how much time had been skipped before it began */
@@ -172,7 +173,7 @@ struct group *find_group(pid_t process);
 struct thread *find_thread(pid_t id);
 bool was_ever_ours(pid_t id);
 bool adopt(pid_t process, int pace);
-bool serve_stops(void);
+bool serve_stops(pid_t first);
 
 /* sleep.c */
 extern int64_t asleep_at_cpu_ns;
@@ -192,17 +193,18 @@ void continue_hand_over(struct thread *thread);
 /* waits.c */
 extern const struct waiting_call waiting_calls[];
 extern const size_t waiting_call_count;
+extern int64_t waits_begun;
 extern bool has_own_filter; /* some process of the run has installed a seccomp filter */
 bool may_wait_on_a_shared_futex(registers *call);
 bool begin_wait(struct thread *thread, registers *call);
 void finish_wait(struct thread *thread);
 void hide_ignored_signal(struct thread *thread, int signal);
-int64_t end_due_waits(void);
+int64_t end_due_waits(int64_t now);
 void move_waits(int pace, double factor);
 
 /* timers.c */
 bool answer_timer_call(struct thread *thread, registers *call, long *result);
-int64_t ring_due_timers(int64_t just_skipped_ns);
+int64_t ring_due_timers(int64_t now, int64_t just_skipped_ns);
 void move_timers(int pace, double factor);
 void forget_timers(pid_t process, bool keeps_alarm);
 

@@ -303,9 +303,9 @@ void move_timers(int pace, double factor)
 }
 
 /* Returns the earliest deadline that is still to come. */
-int64_t ring_due_timers(int64_t just_skipped_ns)
+int64_t ring_due_timers(int64_t now, int64_t just_skipped_ns)
 {
-    int64_t now = now_ns(), next_ns = NEVER;
+    int64_t next_ns = NEVER;
     for (struct timer *timer = timers; just_skipped_ns && timer < timers + timer_count; timer++)
         if (timer->kind == DESCRIPTOR && timer->deadline_ns != NEVER)
             catch_up(timer, just_skipped_ns);

@@ -112,6 +112,8 @@ static bool is_the_same_call(struct thread *thread, registers *call)
 }
 
 bool has_own_filter;
+int64_t waits_begun;
+static int64_t earliest_ns; /* of all the waits' deadlines, or 0 if that must be found anew */
 
 static bool is_a_sleep(long number)
 {
@@ -150,6 +152,8 @@ bool begin_wait(struct thread *thread, registers *call)
         thread->at_call = *call;
     }
     thread->wait = WAITING;
+    waits_begun++;
+    earliest_ns = earlier(earliest_ns, thread->deadline_ns);
     *argument(call, thread->call->timeout_argument) = thread->call->unit == MILLISECONDS ? -1 : 0;
     if (is_a_sleep(call->orig_rax))
         sleep_for_ever(thread, call);
@@ -208,6 +212,8 @@ void finish_wait(struct thread *thread)
     for (int at = kind->timeout_argument; at <= last_changed; at++)
         *argument(&call, at) = *argument(&thread->at_call, at);
     thread->wait = NOT_WAITING;
+    if (thread->deadline_ns == earliest_ns)
+        earliest_ns = 0;
     if (has_timed_out) {
         call.rax = kind->timed_out;
         if (kind->number == SYS_select || kind->number == SYS_pselect6)
@@ -244,15 +250,18 @@ void hide_ignored_signal(struct thread *thread, int signal)
 void move_waits(int pace, double factor)
 {
     int64_t now = now_ns();
+    earliest_ns = 0;
     for (struct thread *thread = threads; thread < threads + thread_count; thread++)
         if (thread->wait != NOT_WAITING && thread->deadline_pace == pace)
             thread->deadline_ns = now + scaled(thread->deadline_ns - now, factor);
 }
 
 /* Returns the earliest deadline that is still to come. */
-int64_t end_due_waits(void)
+int64_t end_due_waits(int64_t now)
 {
-    int64_t now = now_ns(), next_ns = NEVER;
+    if (now < earliest_ns)
+        return earliest_ns;
+    earliest_ns = NEVER;
     for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
         if (thread->wait != WAITING)
             continue;
@@ -261,8 +270,8 @@ int64_t end_due_waits(void)
             note_awake(thread);
             ptrace(PTRACE_INTERRUPT, thread->id, 0, 0);
         } else {
-            next_ns = earlier(next_ns, thread->deadline_ns);
+            earliest_ns = earlier(earliest_ns, thread->deadline_ns);
         }
     }
-    return next_ns;
+    return earliest_ns;
 }
