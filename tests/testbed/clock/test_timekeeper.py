@@ -217,3 +217,48 @@ def test_a_port_that_opens_ends_winnows_wait_at_once(bench: Bench) -> None:
         bench.poller.serve(bench.poller.wait(0))
     server.kill()
     assert bench.poller.skipped_s <= 50
+
+
+_LOOKS_AT_FILES = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+static struct stat status;
+static __attribute__((noinline)) long look(const char *path) {
+    long result;
+    register long flags asm("r10") = 0;
+    asm volatile(CALL : "rcx", "r11", "memory");
+    return result;
+}
+int main(int count, char **words) {
+    struct rusage usage;
+    sleep(100);
+    for (int round = 0; round < 5000; round++)
+        if (look("/dev/full") || !S_ISCHR(status.st_mode) || look("/no/such/file") != -2)
+            return 1;
+    getrusage(RUSAGE_SELF, &usage);
+    long before_s = time(0);
+    creat(words[1], 0600);
+    printf("%ld", usage.ru_nvcsw);
+    return look(words[1]) || status.st_mtime < before_s - 1;
+}
+"""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        '"mov $4, %%eax; syscall" : "=&a"(result) : "D"(path), "S"(&status)',
+        '"mov $262, %%eax; syscall" : "=&a"(result) : "D"(0), "S"(path), "d"(&status), "r"(flags)',
+    ],
+    ids=["stat", "newfstatat"],
+)
+def test_a_look_at_an_old_file_costs_no_stop_and_a_new_file_still_shows_skipped_time(
+    bench: Bench, tmp_path: Path, call: str
+) -> None:
+    program, source = tmp_path / "looker", _LOOKS_AT_FILES.replace("CALL", call).encode()
+    subprocess.run(["cc", "-static-pie", "-xc", "-o", program, "-"], input=source, check=True)
+    assert int(bench.finish(bench.start(str(program), str(tmp_path / "new")))) < 1000

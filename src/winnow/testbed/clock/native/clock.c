@@ -3,13 +3,14 @@
 
 #include <sys/ptrace.h>
 #include <sys/shm.h>
+#include <sys/sysinfo.h>
 #include <sys/timex.h>
 
 char why_not_skipping[200];
 int lead_memory;
 volatile int64_t *lead_ns;
 bool has_changed_a_pace, is_spoilt;
-static volatile struct shared_clock *shared;
+volatile struct shared_clock *shared;
 
 /* System V memory is attached by a number. So a process needs no path to it and no descriptor, and
  * may have changed its root folder or its user. */
@@ -21,7 +22,10 @@ bool make_clock(void)
     shared = shmat(lead_memory, NULL, 0);
     lead_ns = &shared->lead_ns;
     shmctl(lead_memory, IPC_RMID, NULL); /* it lasts for as long as anyone has it attached */
-    return shared != (void *)-1;
+    if (shared == (void *)-1)
+        return false;
+    shared->first_skip_s = NEVER;
+    return true;
 }
 
 /* A reading of the machine's own clock, or -1 if there is no such clock. The vDSO would need the
@@ -133,6 +137,7 @@ bool answer_clock_call(struct thread *thread, registers *call, long *result)
 {
     long first = *argument(call, 0), second = *argument(call, 1);
     int64_t unix_ns = real_ns(CLOCK_REALTIME) + *lead_ns;
+    struct sysinfo machine;
     *result = 0;
     switch (call->orig_rax) {
     case SYS_clock_gettime:
@@ -141,6 +146,10 @@ bool answer_clock_call(struct thread *thread, registers *call, long *result)
                write_time(thread, second, TIMESPEC, reading_of(thread->pace, first));
     case SYS_gettimeofday:
         return first && write_time(thread, first, TIMEVAL, unix_ns);
+    case SYS_sysinfo:
+        sysinfo(&machine);
+        machine.uptime = (real_ns(CLOCK_BOOTTIME) + *lead_ns) / SECOND_NS + 1; /* it rounds up */
+        return write_memory(thread, first, &machine, sizeof machine);
     case SYS_time:
         *result = unix_ns / SECOND_NS;
         return !first || write_memory(thread, first, result, sizeof *result);
@@ -163,13 +172,9 @@ void add_lead_to_timex(struct thread *thread, registers *call)
     write_memory(thread, address, &details, sizeof details);
 }
 
-/* The thread has stopped at the end of `times` or `sysinfo`, which both count from the boot. */
-void add_lead_to_uptime(struct thread *thread, registers *call)
+/* The thread has stopped at the end of `times`, which counts from the boot. */
+void add_lead_to_ticks(struct thread *thread, registers *call)
 {
-    long uptime_s = (real_ns(CLOCK_BOOTTIME) + *lead_ns) / SECOND_NS + 1; /* it rounds up */
-    if (call->orig_rax == SYS_sysinfo)
-        write_memory(thread, *argument(call, 0), &uptime_s, sizeof uptime_s);
-    else
-        call->rax += *lead_ns / (SECOND_NS / sysconf(_SC_CLK_TCK));
+    call->rax += *lead_ns / (SECOND_NS / sysconf(_SC_CLK_TCK));
     ptrace(PTRACE_SETREGS, thread->id, 0, call);
 }

@@ -48,6 +48,10 @@ bool make_marker(void)
  * would change a time that some process has already seen. */
 bool mark_file_time(void)
 {
+    if (shared->first_skip_s == NEVER) { /* until now, a detour may have shown any stamp */
+        latest_shown_ns = real_ns(CLOCK_REALTIME);
+        shared->first_skip_s = latest_shown_ns / SECOND_NS - 1; /* a stamp can be a tick behind */
+    }
     struct stat status = {0};
     /* The kernel gives a stamp that is finer than its tick only if the last one has been read. */
     for (int round = 0; round < 2; round++) {
@@ -136,6 +140,8 @@ bool begin_file_call(struct thread *thread, registers *call)
         thread->has_result_to_see = true;
     else /* it needs no second stop, since no time can be wrong before the first skip */
         latest_shown_ns = real_ns(CLOCK_REALTIME);
+    if (known->kind == READS_STAT)
+        add_detour(thread, call, known->times_argument);
     return true;
 }
 

@@ -70,7 +70,7 @@ static void stop_if(long number, struct test first, struct test second)
 static void stop_for_other_times(void)
 {
     for (size_t at = 0; at < file_call_count; at++)
-        stop_if(file_calls[at].number, any, any);
+        stop_if(file_calls[at].number, (struct test){LOW_HALF(5), ALL_BITS, IS_NOT, ON_A_DETOUR}, any);
     stop_if(SYS_open, any, any);
     stop_if(SYS_openat, any, any);
     stop_if(SYS_rt_sigaction, equals(0, SIGSEGV), any);

@@ -1,7 +1,7 @@
 /* Gives a new program the stand-in vDSO, between its exec and its first instruction.
  *
- * The program is made to call mmap, for a page that the stand-in is copied to, and shmat, for the
- * lead. Then the address of the vDSO is changed in the auxiliary vector on its stack. Last, it is
+ * The program is made to call mmap, for the stand-in's page and that of detours.c, and shmat, for
+ * the lead. Then the address of the vDSO is changed in the auxiliary vector on its stack. Last, it is
  * made to give up the processor's counter (counter.c). Each step is taken when the thread next
  * stops, so that other threads never have to wait for this one.
  */
@@ -16,7 +16,6 @@
 #include <sys/ptrace.h>
 #include <sys/shm.h>
 
-#define SYSCALL_INSTRUCTION 0x050f
 #define CODE_SEGMENT_OF_64_BITS 0x33
 
 /* The stand-in is a part of this program's own file. */
@@ -54,16 +53,6 @@ static long peek(struct thread *thread, long address)
     return word;
 }
 
-/* Unlike write_memory, this can write to pages that the program itself may only read. */
-static void poke(struct thread *thread, long address, const void *from, size_t size)
-{
-    for (size_t at = 0; at < size; at += sizeof(long)) {
-        long word;
-        memcpy(&word, (const char *)from + at, sizeof word);
-        ptrace(PTRACE_POKEDATA, thread->id, address + at, word);
-    }
-}
-
 /* Where the stack has the vDSO's address, or 0. The stack holds the count of arguments, then the
  * arguments and the environment, each ended by a 0, and then pairs of a key and a value. */
 static long find_vdso_entry(struct thread *thread)
@@ -98,14 +87,17 @@ static void swap_vdso(struct thread *thread, long lead_address)
         lead_address = page + SETTINGS_OFFSET + offsetof(struct settings, last_lead_ns);
         pace_address = 0;
     }
+    thread->group->shared_clock = lead_address;
+    thread->group->detours = pace_address ? page + PAGE_SIZE : 0;
+    thread->group->detour_count = 0;
     if (page < 0 || !entry)
         return;
     long kernels_clock = may_skip ? 0 : peek(thread, entry) + clock_gettime_offset;
     struct settings settings = {(void *)kernels_clock, (void *)lead_address, (void *)pace_address,
                                 *lead_ns};
-    poke(thread, page, stand_in, stand_in_end - stand_in);
-    poke(thread, page + SETTINGS_OFFSET, &settings, sizeof settings);
-    poke(thread, entry, &page, sizeof page);
+    write_code(thread, page, stand_in, stand_in_end - stand_in);
+    write_code(thread, page + SETTINGS_OFFSET, &settings, sizeof settings);
+    write_code(thread, entry, &page, sizeof page);
 }
 
 /* The thread has stopped at the start or the end of a system call. */
@@ -128,7 +120,7 @@ void continue_hand_over(struct thread *thread)
             break;
         }
         ptrace(PTRACE_POKETEXT, thread->id, now.rip, SYSCALL_INSTRUCTION);
-        long mapping[6] = {0, PAGE_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1};
+        long mapping[6] = {0, 2 * PAGE_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1};
         make_it_call(thread, SYS_mmap, mapping);
         break;
     case AFTER_MMAP:

@@ -158,7 +158,6 @@ static void begin_call(struct thread *thread)
     case SYS_bind:
     case SYS_listen:
     case SYS_times:
-    case SYS_sysinfo:
     case SYS_adjtimex:
     case SYS_clock_adjtime:
     case SYS_rt_sigaction:
@@ -196,7 +195,7 @@ static void see_result(struct thread *thread)
     else if (call.orig_rax == SYS_adjtimex || call.orig_rax == SYS_clock_adjtime)
         add_lead_to_timex(thread, &call);
     else if (!finish_file_call(thread, &call))
-        add_lead_to_uptime(thread, &call);
+        add_lead_to_ticks(thread, &call);
 }
 
 /* The thread has stopped at the end of a call, as it was told to. */
@@ -225,6 +224,7 @@ static void serve_stop(pid_t id, int signal, int event)
         renewed->lead_at_start_ns = before.lead_at_start_ns;
         renewed->hand_over_step = 1;
         renewed->group->catches_faults = false;
+        renewed->group->detours = 0;
     } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
         /* The new thread may be slow to make its first stop, and must count as busy until then.
          * It may also have come and gone already, and is then no longer ours to wait for. */

@@ -40,6 +40,10 @@
 #define SECOND_NS 1000000000L
 #define NEVER INT64_MAX
 #define BORROWED_STACK_BYTES 128
+#define SYSCALL_INSTRUCTION 0x050f
+#define ON_A_DETOUR 0x57a7d370 /* as a sixth argument. See detours.c */
+#define QUOTED(word) #word
+#define TEXT_OF(macro) QUOTED(macro)
 #define COUNT_OF(array) (sizeof(array) / sizeof *(array))
 
 /* Newer than the headers of some systems. */
@@ -82,6 +86,8 @@ struct group {
     bool catches_faults;              /* it has a handler for SIGSEGV. See counter.c */
     int64_t cpu_ns, asleep_at_cpu_ns; /* at the latest look; at the latest that found all asleep */
     bool has_known_listeners;         /* it has not run since they were last found to be open */
+    long shared_clock, detours;       /* their addresses in it, or 0 until it has made an exec */
+    unsigned detour_count;
 };
 
 struct thread {
@@ -129,6 +135,7 @@ extern bool may_skip, notes_files;
 /* clock.c: the time. Every deadline is a reading of now_ns(). */
 extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
 extern int lead_memory;            /* the id of the shared memory that holds the lead */
+extern volatile struct shared_clock *shared;
 extern volatile int64_t *lead_ns;
 extern bool has_changed_a_pace;
 extern bool is_spoilt; /* the run proves nothing, and should be made again in real time */
@@ -146,12 +153,13 @@ void stop_skipping(pid_t culprit, const char *why);
 void spoil_run(pid_t culprit, const char *why);
 bool answer_clock_call(struct thread *thread, registers *call, long *result);
 void add_lead_to_timex(struct thread *thread, registers *call);
-void add_lead_to_uptime(struct thread *thread, registers *call);
+void add_lead_to_ticks(struct thread *thread, registers *call);
 
 /* tracee.c: the registers, the memory and the files of a traced thread. */
 unsigned long long *argument(registers *call, int index);
 bool read_memory(struct thread *thread, long address, void *into, size_t size);
 bool write_memory(struct thread *thread, long address, const void *from, size_t size);
+bool write_code(struct thread *thread, long address, const void *from, size_t size);
 bool read_text(struct thread *thread, long address, char *into, size_t room);
 int64_t read_time(struct thread *thread, long address, int unit);
 bool write_time(struct thread *thread, long address, int unit, int64_t ns);
@@ -216,6 +224,9 @@ bool mark_file_time(void);
 void note_lead_of_files(void);
 bool begin_file_call(struct thread *thread, registers *call);
 bool finish_file_call(struct thread *thread, registers *call);
+
+/* detours.c */
+void add_detour(struct thread *thread, registers *call, int buffer_argument);
 
 /* opened_files.c */
 extern const struct opening_call opening_calls[];

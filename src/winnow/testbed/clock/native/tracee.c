@@ -2,6 +2,7 @@
 #include "timekeeper.h"
 
 #include <string.h>
+#include <sys/ptrace.h>
 #include <sys/uio.h>
 
 /* A later time would overflow. It is 250 years, so the kernel may as well keep it. */
@@ -32,6 +33,18 @@ bool write_memory(struct thread *thread, long address, const void *from, size_t 
 {
     struct iovec ours = {(void *)from, size}, theirs = {(void *)address, size};
     return was_copied(thread, process_vm_writev(thread->id, &ours, 1, &theirs, 1, 0), size);
+}
+
+/* This can write to pages that the program itself may only read, but only whole words. */
+bool write_code(struct thread *thread, long address, const void *from, size_t size)
+{
+    for (size_t at = 0; at < size; at += sizeof(long)) {
+        long word;
+        memcpy(&word, (const char *)from + at, sizeof word);
+        if (ptrace(PTRACE_POKEDATA, thread->id, address + at, word))
+            return false;
+    }
+    return true;
 }
 
 /* False if the text does not fit. It is read a page at a time, since the next may not exist. */

@@ -18,6 +18,7 @@ struct pace {
 #define PACE_COUNT 1024
 struct shared_clock {
     int64_t lead_ns;
+    int64_t first_skip_s; /* the machine's time of day then, or later than any until then */
     struct pace paces[PACE_COUNT];
 };
 
