@@ -26,7 +26,18 @@ from winnow.replay.attempt import Style, Subsequence
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF
 from winnow.trace.scenarios.rounds import ends
 
-_MOST_BODIES = 8
+# Which of the growing sets each guess has, and its style. The styles hit about equally often, but
+# on different failures, so the smallest sets get several.
+_GUESSES: tuple[tuple[int, Style], ...] = (
+    (0, "tight"),
+    (0, "written"),
+    (1, "written"),
+    (0, "recorded"),
+    (1, "tight"),
+    (2, "written"),
+    (3, "tight"),
+    (4, "written"),
+)
 # A fault can spoil the handling of a change that came so long before it, or so long after its end.
 _BEFORE_S, _AFTER_S = 0.5, 1.5
 # A race takes up to three changes of one thing: down, up and down again.
@@ -35,13 +46,12 @@ _LAST_UPSETS = 4
 
 
 def bodies(bench: Workbench, whole: Trial) -> list[Subsequence]:
-    """Returns the guesses, the likeliest first. The two smallest come in both styles."""
+    """Returns the guesses, the likeliest first."""
     sets = growing_sets(bench.outline)
-    styled: list[tuple[tuple[int, ...], Style]] = [(each, "written") for each in sets]
-    styled[2:2] = [(each, "tight") for each in sets[:2]]
     return [
-        bench.candidates.tidied(replace(whole.subsequence, inputs=inputs, style=style))
-        for inputs, style in styled[:_MOST_BODIES]
+        bench.candidates.tidied(replace(whole.subsequence, inputs=sets[level], style=style))
+        for level, style in _GUESSES
+        if level < len(sets)
     ]
 
 
