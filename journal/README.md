@@ -12,6 +12,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [One causal graph](one-causal-graph.md)
 - [Late messages](late-messages.md)
 - [Replaying beside a store, and what each rule is worth](replaying-beside-a-store.md)
+- [The author's own words, and rounds](own-words-and-rounds.md)
 - [The controller's seeds](the-controllers-seeds.md)
 - [Steering timers](steering-timers.md)
 - [Deciding elections, and which rules of replay earn their place](deciding-elections.md)
