@@ -4,19 +4,29 @@ python -m bench.found.without late_messages,more_time minimize failure.trace -o 
 """
 
 import sys
+from collections.abc import Iterable
+from functools import wraps
 from unittest.mock import patch
 
 from winnow.cli.main import main
 from winnow.minimize.evidence.trials import Trial
-from winnow.minimize.passes import passes_for
-from winnow.minimize.scheduler import Pass
+from winnow.minimize.passes import stages_for
+from winnow.minimize.scheduler import Pass, Proposal, Stage
 from winnow.minimize.workbench import Workbench
 
 if __name__ == "__main__":
     left_out = sys.argv.pop(1).split(",")
 
-    def the_others(bench: Workbench, lead: Trial) -> list[tuple[str, Pass]]:
-        return [each for each in passes_for(bench, lead) if each[1].__name__ not in left_out]
+    def the_others(bench: Workbench, lead: Trial) -> list[Stage]:
+        return [(words, [*map(filtered, passes)]) for words, passes in stages_for(bench, lead)]
 
-    with patch("winnow.minimize.search.passes_for", the_others):
+    def filtered(propose: Pass) -> Pass:
+        @wraps(propose)
+        def propose_the_others(bench: Workbench, lead: Trial) -> Iterable[Proposal]:
+            proposals = () if propose.__name__ in left_out else propose(bench, lead)
+            return (each for each in proposals if each.kind not in left_out)
+
+        return propose_the_others
+
+    with patch("winnow.minimize.search.stages_for", the_others):
         main()

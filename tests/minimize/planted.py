@@ -15,6 +15,7 @@ from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Subsequence
 from winnow.replay.graph import END, Edge, sorted_edges
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.rounds import VARIANTS
 from winnow.trace.topologies.topology import Link, Topology
 from winnow.trace.violation import Violation, Witness
 
@@ -58,6 +59,12 @@ class Bug:
     unrecorded_race: Edge | None = None  # one more race, whose ordering the recording lacks
     lines: dict[int, Line] = field(default_factory=dict)
     simpler_fault: str = ""  # the only rewrite under which the bug still comes at its rate
+    startup_s: float = STARTUP_S
+    # What a further round on the same controller costs. With none, a round cannot be undone.
+    round_s: float | None = None
+    # A round after the first does without these inputs of a cause, as an earlier one did that.
+    done_by_a_round: frozenset[int] = frozenset()
+    variants: frozenset[int] | None = None  # if so, the bug comes only in these
 
     def object_of(self, number: int) -> int:
         return number // 2 % self.objects
@@ -83,7 +90,7 @@ class Bug:
         return Outline(
             original=Original("planted", self.inputs, 100 * self.inputs, SWITCHES, RECORDED),
             inputs=inputs,
-            startup_s=STARTUP_S,
+            startup_s=self.startup_s,
             end_s=self.inputs * INPUT_S + GRACE_S,
             grace_s=GRACE_S,
             topology=Topology(switches, ring),
@@ -106,6 +113,8 @@ class Bug:
             for cause in self.causes
         ):
             return 0.0
+        if self.variants is not None and subsequence.variant not in self.variants:
+            return 0.0
         if any(mask in kept and mask + 1 not in kept for mask in self.masks):
             return 0.0
         if subsequence.switches is not None and not self.switches <= set(subsequence.switches):
@@ -122,7 +131,22 @@ class Bug:
 
     def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
         identity = subsequence.identity()
-        seconds = (STARTUP_S + _times_s(subsequence, self.slowness)[END]) * chance.uniform(0.8, 1.5)
+        attempt = self._round(subsequence, identity, chance)
+        again = tuple(sorted(self.done_by_a_round.union(subsequence.inputs)))
+        for count in range(2, subsequence.repeat + 1):
+            if self.round_s is None or attempt.outcome != "missed" or attempt.violation:
+                break
+            variant = (subsequence.variant + count - 1) % VARIANTS
+            played = msgspec.structs.replace(subsequence, inputs=again, variant=variant)
+            later = self._round(played, identity, chance)
+            seconds = attempt.seconds + self.round_s + GRACE_S * (later.outcome == "reproduced")
+            attempt = msgspec.structs.replace(later, rounds=count, seconds=seconds)
+        return attempt
+
+    def _round(self, subsequence: Subsequence, identity: str, chance: random.Random) -> Attempt:
+        seconds = (self.startup_s + _times_s(subsequence, self.slowness)[END]) * chance.uniform(
+            0.8, 1.5
+        )
         if not self.starts:
             failed = Attempt("inconclusive", identity, reason="it did not start", seconds=seconds)
             return msgspec.structs.replace(failed, has_run=False, cause=Reason.FAILED_START)

@@ -39,7 +39,7 @@ def test_a_bug_that_comes_one_time_in_three_is_not_certified_as_five_of_five(
 def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path) -> None:
     """It always crashes when time is skipped, and three times in five in real time."""
     code = f"""
-        import socket
+        import functools, socket
         with socket.create_server(("127.0.0.1", 0)) as own:
             sender = socket.create_connection(own.getsockname())
             receiver, _ = own.accept()
@@ -53,6 +53,7 @@ def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path)
                 details = sender.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 48)
                 assert struct.unpack_from("I", details, 44)[0] > 400 - 250 and is_lucky()
 
+        @functools.cache  # once for a run, however many rounds it has
         def is_lucky():
             with open({str(tmp_path / "runs")!r}, "ab") as runs:
                 runs.write(b".")

@@ -29,6 +29,7 @@ _FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (
     "partition",
 )
 _MORE_THAN_ANY_FIELDS = 8
+_AS_WRITTEN, _AS_RECORDED = 1, 2
 
 SwitchChoice = Callable[[SwitchPicker, Sequence[Line]], set[int]]
 # Equal for candidates that do the same things, on whichever switches and in any order.
@@ -45,10 +46,16 @@ class Size(NamedTuple):
     inputs: int
     complexity: int  # of its faults, against that of the recorded ones
     switches: int
-    has_recorded_orderings: bool  # all that the recording gives, which is more than any list
+    # Its orderings, unless they are listed: those that its author wrote are more than a list, and
+    # all that the recording gives are more again.
+    unlisted: int
     listed_orderings: int
     gaps_s: float
     seeds: int  # the values that it names
+
+    @property
+    def has_recorded_orderings(self) -> bool:
+        return self.unlisted == _AS_RECORDED
 
     def leaves_more_to_chance(self, other: "Size") -> bool:
         """Whether a trace of this size controls less of a replay than one of the other size.
@@ -56,9 +63,8 @@ class Size(NamedTuple):
         It does if it has fewer rules on the order of events, or fixes fewer of the controller's
         random seeds.
         """
-        is_listed = not self.has_recorded_orderings
-        has_fewer = other.has_recorded_orderings or self.listed_orderings < other.listed_orderings
-        return (is_listed and has_fewer) or self.seeds < other.seeds
+        ours, theirs = ((each.unlisted, each.listed_orderings) for each in (self, other))
+        return (not self.has_recorded_orderings and ours < theirs) or self.seeds < other.seeds
 
 
 class Candidates:
@@ -89,9 +95,11 @@ class Candidates:
         switches = len(candidate.switches or self._topology.switches)
         gaps_s = sum(gap.seconds for gap in candidate.gaps)
         listed = len(candidate.orderings or ()) + len(candidate.added) + len(candidate.gaps)
-        has_all = candidate.orderings is None
+        listed += len(candidate.extras)
+        unlisted = _AS_RECORDED if candidate.style == "recorded" else _AS_WRITTEN
+        unlisted *= candidate.orderings is None
         seeds = sum(len(seed.values) for seed in self.seeds_of(candidate))
-        return Size(len(candidate.inputs), complexity, switches, has_all, listed, gaps_s, seeds)
+        return Size(len(candidate.inputs), complexity, switches, unlisted, listed, gaps_s, seeds)
 
     def seeds_of(self, candidate: Subsequence) -> tuple[Seed, ...]:
         return self._recorded_seeds if candidate.seeds is None else candidate.seeds
@@ -128,6 +136,7 @@ class Candidates:
         return replace(
             candidate,
             added=added,
+            extras=tuple(it for it in candidate.extras if it.beside < 0 or it.beside in kept),
             gaps=tuple(gap for gap in candidate.gaps if gap.before == END or gap.before in kept),
             rewrites=tuple(sorted(rewrites.items())),
             starts=starts,
@@ -167,7 +176,8 @@ class Candidates:
         if not self._topology.switches:
             return candidate  # the target brings its own, so there are none to leave out
         network = self.network.with_hosts_at(self._starts_for(candidate.inputs))
-        switches = choose(network, list(self.lines_of(candidate).values()))
+        extras = (each.line for each in candidate.extras)
+        switches = choose(network, [*self.lines_of(candidate).values(), *extras])
         is_all = len(switches) == len(self._topology.switches)
         return self.tidied(replace(candidate, switches=None if is_all else tuple(sorted(switches))))
 

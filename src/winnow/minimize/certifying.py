@@ -3,50 +3,95 @@
 Those five replays are called its *batch*. A later result may never be larger than an earlier one,
 so nothing can be added back once a trace is reported. It is therefore reported only when it
 reproduces nearly every time, when it is known that nothing would make it do so, or when the search
-has no time left to find out.
+has no time left to find out. Its batch need not wait for that: it runs beside the last questions.
+
+A trace that stays unreliable is certified in a form that repeats, if its inputs can be undone.
 """
 
 import math
-from collections.abc import Iterable, Sequence
-from statistics import fmean
+from collections.abc import Sequence
+from itertools import chain
 
-from msgspec.structs import replace
-
-from winnow.minimize.entries import BATCH_SIZE, Certificate, Rate, Reported, has_missed_by_chance
-from winnow.minimize.evidence.acceptance import LEAST_RATE, REPLAYS_TO_CERTIFY
-from winnow.minimize.evidence.rates import DEPENDABLE, counts_of, rate_of
-from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, Trial
-from winnow.minimize.ledger import SearchLedger
-from winnow.minimize.passes.orderings import keeping, orderings_of
-from winnow.minimize.scheduler import ReplayScheduler
+from winnow.minimize.entries import (
+    ALONE,
+    HITS_TO_CERTIFY,
+    Reported,
+)
+from winnow.minimize.evidence.acceptance import LEAST_RATE, PROBABLY_SURE, REPLAYS_TO_CERTIFY
+from winnow.minimize.evidence.rates import DEPENDABLE, rate_of
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.ledger import SearchLedger, Standing
+from winnow.minimize.passes.measuring import rounds_to_measure
+from winnow.minimize.reporting import MOST_REPLACED, report_of
+from winnow.minimize.scheduler import FEW_TRIES, ReplayScheduler
 from winnow.minimize.workbench import Workbench
-from winnow.replay.attempt import Attempt
 from winnow.trace.outcome import Reason
 
 # Every batch is one more chance to pass by luck, so a search may fail only so many.
 _MOST_FAILED_BATCHES = 6
-# A certificate lists so many of its batch's inconclusive replays, and a batch is given up once so
-# many have flooded.
-_MOST_REPLACED = 15
-# On one machine, so many replays of a batch run with no other beside them.
+# The load of a search's own replays can bring a race about that a user's replay never meets. So on
+# one machine, so many replays run alone: before the batch if skipping makes them much shorter, and
+# otherwise as its first. If one misses, the whole batch runs alone.
 LONE_REPLAYS = 2
+# A trace gets its batch once it is probably sure, and is reported at this chance of being so.
+_SURENESS_TO_REPORT = 0.95
+_HITS_BEFORE_A_BATCH = 3
+_FEW_EVENTS = 9  # which leaves room for a repeat, and for what undoes a round
 
 
 class Certifying:
     def __init__(self, bench: Workbench, ledger: SearchLedger, lone_replays: int) -> None:
         self._lone_replays = lone_replays
         self._bench = bench
-        self._evidence = bench.evidence
         self._ledger = ledger
+
+    def finalist(self, lead: Trial) -> Trial:
+        """Returns the form in which the best trace so far is to be certified.
+
+        That is a trace which hardly differs from it, if that has a batch already. It is the same
+        trace repeated, if it misses too often and later rounds make up for that.
+        """
+        acceptance = self._bench.acceptance
+        if not acceptance.is_shaky:
+            begun = (it for it in acceptance.family if it.has_batch and _hardly_differs(lead, it))
+            for each in (*begun, lead):
+                if not acceptance.is_unreliable(each) and self.may_have_batch(each):
+                    return each
+        as_good = (it for it in acceptance.family if not acceptance.standard_for(it).rules_out(it))
+        larger = (each for each in self._bench.evidence.leads if each.size > lead.size)
+        forms = [each for each in map(self.repeated, (lead, *as_good)) if self.may_have_batch(each)]
+        # The search stays with a short form that has its batch, unless that should be repeated.
+        short = (each for each in forms if each.events <= max(lead.events, _FEW_EVENTS))
+        begun = (each for each in short if each.has_batch and each.repeats >= forms[0].repeats)
+        return next(chain(begun, forms, filter(self.may_have_batch, larger)), lead)
+
+    def repeated(self, trial: Trial) -> Trial:
+        """Returns the trace in the form that repeats, or unchanged if that is of no use."""
+        if trial.repeats or self._bench.most_rounds(trial.subsequence) == 1:
+            return trial
+        repeated = self._bench.all_rounds.trial(trial.subsequence)
+        is_of_use = repeated.misses <= max(1, trial.later_hits) and not repeated.is_unsound
+        # If all the rounds of two replays that ran alone have missed, the bug needs the load.
+        standings = (it for it in self._ledger.standings.values() if it.subsequence.repeat > 1)
+        alone = [each.outcome for standing in standings for each in standing.alone]
+        is_of_use &= len(alone) < LONE_REPLAYS or "reproduced" in alone
+        return repeated if is_of_use and self.may_have_batch(repeated) else trial
 
     def improves(self, trial: Trial) -> bool:
         """Whether this shortened trace may be reported in place of the last result.
 
         It must be strictly simpler, or two of the same size would replace each other for ever.
         """
-        best = self._ledger.best
-        is_simpler = best is None or trial.size < self._evidence.trial(best.subsequence).size
+        if (best := self._ledger.best) is None:
+            return True
+        reported = self._bench.candidates.size_of(best.subsequence), best.subsequence.repeat > 1
+        is_simpler = (trial.size, trial.repeats) < reported
         return is_simpler and self._ledger.may_report(trial.size.inputs, trial.ordering_count)
+
+    def unreported(self) -> list[Trial]:
+        """Returns the traces that have passed their batch, and would improve on the last result."""
+        leads = (*self._bench.first_rounds.leads, *self._bench.all_rounds.leads)
+        return [each for each in leads if each.verdict == "certified" and self.improves(each)]
 
     def may_have_batch(self, trial: Trial) -> bool:
         """Whether this shortened trace may be given the five fresh replays that would certify it.
@@ -55,85 +100,109 @@ class Certifying:
         enough to be worth it. That rate is taken over all replays with those faults, including
         earlier tries at a certificate that failed.
         """
-        standing, acceptance = self._ledger.standings[trial.subsequence], self._bench.acceptance
-        if sum(each.attempt.cause is Reason.FLOOD for each in standing.replaced) >= _MOST_REPLACED:
-            return False
+        evidence, acceptance = self._bench.evidence_of(trial), self._bench.acceptance_of(trial)
         if trial.has_batch:
-            return trial.verdict != "flaky"
+            replaced = self._standing_of(trial).replaced
+            floods = sum(each.attempt.cause is Reason.FLOOD for each in replaced)
+            return floods < MOST_REPLACED and trial.verdict != "flaky"
         is_worth_it = DEPENDABLE.trusts(trial) or (
-            rate_of(self._evidence.kin(trial)) >= LEAST_RATE and not acceptance.is_hopeless
+            min(map(rate_of, (evidence.kin(trial), acceptance.family))) >= LEAST_RATE
+            and not acceptance.is_hopeless
         )
-        has_turn = len(self._evidence.flaky) < _MOST_FAILED_BATCHES
-        return has_turn and is_worth_it and not acceptance.is_barred(trial)
+        failed = self._failed_batches()
+        is_a_second_go = any(_adds_nothing_to(each, trial) for each in failed)
+        is_barred = is_a_second_go or acceptance.is_barred(trial)
+        return len(failed) < _MOST_FAILED_BATCHES and is_worth_it and not is_barred
+
+    def _failed_batches(self) -> list[Trial]:
+        """A batch that has missed counts as failed until it has passed. Otherwise the search could
+        leave one that goes badly unfinished, and try its luck again.
+        """
+
+        def is_failing(standing: Standing) -> bool:
+            return standing.batch_hits < min(len(standing.batch), HITS_TO_CERTIFY)
+
+        trials = (*self._bench.first_rounds.with_batches, *self._bench.all_rounds.with_batches)
+        return [it for it in trials if it.verdict == "flaky" or is_failing(self._standing_of(it))]
+
+    def _standing_of(self, trial: Trial) -> Standing:
+        candidate = trial.as_result
+        return self._ledger.standings.get(candidate) or Standing(candidate, "")
+
+    def tries_before_batch(self, trial: Trial) -> int:
+        """How many more replays this shortened trace needs before it may have its batch.
+
+        They are to show that the batch will probably not be wasted, and the count assumes that they
+        all reproduce the bug.
+        """
+        if trial.has_batch:
+            return 0
+        acceptance, count = self._bench.acceptance_of(trial), 0
+        if trial.repeats and not trial.misses:
+            count = _HITS_BEFORE_A_BATCH - 1 - trial.hits
+        elif not acceptance.is_unreliable(trial):
+            is_in_doubt = acceptance.sureness_of(trial) < PROBABLY_SURE
+            count = max(_HITS_BEFORE_A_BATCH - trial.hits, FEW_TRIES * is_in_doubt)
+        return max(count, int(not self._standing_of(trial).hits))
+
+    def tries_before_report(self, trial: Trial) -> int:
+        """How many more replays it takes to know that this shortened trace is dependable, beside
+        those of a batch that is yet to start. It is 0 if there is nothing better to fall back on.
+        """
+        acceptance = self._bench.acceptance_of(trial)
+        if trial.is_spent or trial.repeats or acceptance.is_unreliable(trial):
+            return 0
+        is_in_doubt = acceptance.sureness_of(trial) < _SURENESS_TO_REPORT
+        lacking = max(REPLAYS_TO_CERTIFY - trial.hits, FEW_TRIES * is_in_doubt)
+        return max(0, lacking - self._standing_of(trial).batch_places)
+
+    def ask_for_proof(self, trial: Trial, scheduler: ReplayScheduler, is_hurried: bool) -> None:
+        """Asks for the replays that measure a trace, and for its batch as soon as that is due."""
+        count, rounds = self.tries_before_batch(trial), trial.as_result.repeat
+        if self._standing_of(trial).hits:
+            rounds = max(rounds, rounds_to_measure(self._bench, trial))
+        # Replays that run alone hold up all others, so those go first.
+        is_measured = is_hurried or not (self._lone_replays and self.tries_before_report(trial))
+        if not count and (is_measured or trial.has_batch):
+            self.ask_for_batch(trial, scheduler)
+        if not (is_hurried or count):
+            count = self.tries_before_report(trial)
+        scheduler.want(trial, count, "measurement", rounds)
 
     def ask_for_batch(self, trial: Trial, scheduler: ReplayScheduler) -> None:
+        standing, evidence = self._standing_of(trial), self._bench.evidence_of(trial)
         # Whether it may have one depends on the verdict of a batch that is still running.
-        others = (each for each in self._evidence.running.values() if each.has_batch)
+        others = (each for each in evidence.running.values() if each.has_batch and not each.verdict)
         must_wait = any(each.subsequence.inputs == trial.subsequence.inputs for each in others)
-        is_asked = any(ask.in_batch for ask in scheduler.asks)
-        if trial.verdict is None and not is_asked and (trial.has_batch or not must_wait):
-            places = self._ledger.standings[trial.subsequence].batch_places
-            scheduler.add(trial, places, in_batch=True, keep_log=True)
+        if trial.verdict or any(ask.in_batch for ask in scheduler.asks):
+            return
+        before, within = self.lone_replays(trial)
+        if before:
+            is_running = any(each.kind == ALONE for each in standing.running.values())
+            scheduler.add(trial, trial.as_result, int(not is_running), ALONE)
+        elif not standing.hits:
+            scheduler.want(trial, 1, "measurement", trial.as_result.repeat)
+        elif trial.has_batch or not must_wait:
+            has_missed = any(each.outcome != "reproduced" for each in standing.alone)
+            kind = ALONE if has_missed or within else ""
+            places = standing.batch_places
+            scheduler.add(trial, trial.as_result, places, kind, in_batch=True, keep_log=True)
 
-    def near_misses(self, trial: Trial) -> list[Trial]:
-        """Returns variants of a minimized trace that each lack one input or one timing constraint.
+    def lone_replays(self, trial: Trial) -> tuple[int, int]:
+        """How many more replays of this trace must run alone: before its batch, and within it."""
+        count = max(0, self._lone_replays - len(self._standing_of(trial).alone))
+        cost_s, real_time_s = self._bench.lengths_s(trial)
+        go_before = (trial.repeats or cost_s < real_time_s / 2) and not trial.has_batch
+        return (count, 0) if go_before else (0, count)
 
-        They are expected to pass, so their logs show a reader what the controller should have done.
-        """
-        orderings, candidate = orderings_of(trial), trial.subsequence
-        near = [keeping(trial, set(orderings) - {each}) for each in orderings[:2]]
-        if candidate.inputs:
-            # It keeps the last input, and so shows how the controller should have answered that.
-            less = replace(candidate, inputs=candidate.inputs[1:])
-            near.append(self._bench.candidates.tidied(less))
-        return [self._evidence.trial(each) for each in near]
+    def has_begun(self, trial: Trial) -> bool:
+        """Whether this trace has its batch, or the replays that run alone before that."""
+        standing = self._standing_of(trial)
+        is_running_alone = any(each.kind == ALONE for each in standing.running.values())
+        return trial.has_batch or bool(standing.alone) or is_running_alone
 
     def report(self, trial: Trial, near: Sequence[Trial] = (), is_final: bool = False) -> Reported:
-        """Makes the log entry that reports a certified trace, with how often it reproduces the bug.
-
-        A low rate is put down to randomness in the controller only if `is_final`, which says that
-        the search has tried every way to raise it.
-        """
-        standing, kin = self._ledger.standings[trial.subsequence], self._near_kin(trial)
-        hits, tries = counts_of(kin)
-        is_shaky = DEPENDABLE.blame(hits, tries - hits) > 0 or not DEPENDABLE.trusts(trial)
-        is_random = is_shaky and has_missed_by_chance(trial.attempts)
-        # What is certified of a random bug is the luckiest of several, so its own rate flatters it.
-        measured = kin if is_random else [trial]
-        passing = ([at for at, it in each.logged.items() if _has_passed(it)] for each in near)
-        replaced = sorted(standing.replaced, key=lambda each: each.attempt.is_spoilt)
-        certificate = Certificate(
-            subsequence=trial.subsequence,
-            orderings=trial.ordering_count,
-            attempts=tuple(standing.batch),
-            replaced=tuple(replaced[:_MOST_REPLACED]),
-            more_replaced=len(replaced[_MOST_REPLACED:]),
-            original=self._bench.outline.original,
-            rate=_rate_on_one_clock(measured, is_skipping=False),
-            skipping_rate=_rate_on_one_clock(measured, is_skipping=True),
-            is_random=is_random and is_final,
-            kinds=tuple(self._bench.candidates.inputs[at].kind for at in trial.subsequence.inputs),
-            is_early=not is_final,
-            passing=tuple(numbers[0] for numbers in passing if numbers),
-            doubt=self._evidence.guard.doubt(trial.subsequence),
-        )
-        return Reported(certificate)
-
-    def _near_kin(self, trial: Trial) -> list[Trial]:
-        """Returns this shortened trace and those so like it that their replays can be pooled with
-        its own.
-
-        They have the same faults and as many switches, and enforce at least the same order of
-        events. Those that got as far as the five replays of a certificate count too, since they
-        were thought to be as good.
-        """
-        return [
-            each
-            for each in self._evidence.kin(trial)
-            if each.size.switches == trial.size.switches and each.size.gaps_s >= trial.size.gaps_s
-            if trial.subsequence.seeds in ((), each.subsequence.seeds)
-            if each.has_batch or each.orderings is None or each.orderings >= trial.binding
-        ]
+        return report_of(self._bench, trial, self._standing_of(trial), near, is_final)
 
     def interim(self, lead: Trial, spent_s: float) -> Trial | None:
         """Picks a shortened trace to certify while a long search goes on, or None if none is due.
@@ -143,96 +212,45 @@ class Certifying:
         """
         best = self._ledger.best
         most_inputs = best.inputs // 3 if best else math.inf
-        for each in self._evidence.leads:
+        for each in self._bench.evidence.leads:
             is_of_a_size = max(FEW_INPUTS, lead.size.inputs - 1) < each.size.inputs <= most_inputs
             if not (is_of_a_size and each.size.has_recorded_orderings and self.improves(each)):
                 continue
             if each.has_batch and (each.verdict is None or not each.misses):
                 return each
             # Leads come fast, so it stays with one that it has started on.
-            is_chosen = each is lead or each.tries + each.running > BATCH_SIZE
-            is_due = spent_s >= 6 * REPLAYS_TO_CERTIFY * _lengths_s(each)[1]
-            is_sure = not (each.misses or self._evidence.guard.experiment(each.subsequence))
+            is_chosen = each is lead or each.tries + each.running >= _HITS_BEFORE_A_BATCH
+            is_due = spent_s >= 6 * REPLAYS_TO_CERTIFY * self._bench.lengths_s(each)[1]
+            is_sure = not (each.misses or self._bench.evidence.guard.experiment(each.subsequence))
             if is_chosen and is_due and is_sure:
                 return each
         return None
 
-    def in_a_hurry(self, slots: int, left_s: float = math.inf) -> Trial | None:
-        """Picks the shortened trace to certify when the search is running out of time.
 
-        That is the simplest one that mostly reproduces the bug and can be certified in `left_s`
-        seconds. If there is no time to measure any, it is the one that has reproduced most often.
-        """
-        hopeful = [
-            it for it in self._evidence.leads if self.improves(it) and self.may_have_batch(it)
-        ]
-        sound = [each for each in hopeful if each.has_batch or rate_of([each]) >= DEPENDABLE.bad]
-        for trial in sound:
-            if trial.has_batch or self.time_to_certify_s(trial, slots) <= left_s:
-                return trial
-        if self._ledger.best is not None:
-            return None
-        quick = (
-            each for each in sound or hopeful if self.batch_time_s(each, slots) <= 1.5 * left_s
-        )
-        return max(quick, key=lambda each: each.hits - each.misses, default=None)
-
-    def time_to_certify_s(self, trial: Trial, slots: int) -> float:
-        """Estimates the seconds needed to certify a shortened trace, with `slots` replays at a
-        time.
-
-        Its rate of reproduction is measured first, and then it gets five fresh replays in real
-        time.
-        """
-        rounds = math.ceil(tries_before_batch(trial) / slots)
-        return rounds * _lengths_s(trial)[0] + self.batch_time_s(trial, slots)
-
-    def batch_time_s(self, trial: Trial, slots: int) -> float:
-        """Estimates how many seconds the five replays that certify a shortened trace will take.
-
-        The replays that are already running must end first, and then some may have to run alone.
-        The rest overlap even on one core, since in real time they mostly sleep (`sleepers.py`).
-        """
-        cost_s, real_time_s = _lengths_s(trial)
-        later_rounds = math.ceil((BATCH_SIZE - self._lone_replays) / slots) - 1
-        whole_rounds = self._lone_replays + 1
-        return cost_s + whole_rounds * real_time_s + later_rounds * min(real_time_s, 3 * cost_s)
-
-    def ample_batch_time_s(self, trial: Trial, slots: int) -> float:
-        """The same with a margin, which is half of the time that is not spent asleep in the replays
-        that run alone. A sleep takes no longer than it was thought to.
-        """
-        cost_s, real_time_s = _lengths_s(trial)
-        batch_s = self.batch_time_s(trial, slots)
-        return batch_s + (batch_s - self._lone_replays * (real_time_s - cost_s)) / 2
+def _hardly_differs(simpler: Trial, other: Trial) -> bool:
+    """Whether a reader would gain next to nothing from the simpler of two forms of one trace."""
+    return (
+        simpler.ordering_count >= other.ordering_count
+        and simpler.size.seeds >= other.size.seeds
+        and 2 * simpler.size.switches > other.size.switches
+        and simpler.size.gaps_s >= 0.6 * other.size.gaps_s
+        and simpler.size.complexity == other.size.complexity
+    )
 
 
-def _has_passed(attempt: Attempt) -> bool:
-    return attempt.outcome == "missed" and attempt.violation is None
+def _adds_nothing_to(failed: Trial, trial: Trial) -> bool:
+    """Whether a trace has nothing that could make it do better than one that has failed its batch.
 
-
-def _lengths_s(trial: Trial) -> tuple[float, float]:
-    """Returns the mean length of this trace's replays that reproduced the bug, as two figures: as
-    the search ran them, and as they would take with no idle time skipped.
+    Such a trace gets no batch. Otherwise the same inputs could have another go at passing by luck,
+    with other switches, a simpler fault, or a timing constraint that never makes anything wait.
     """
-    hits = [each for each in trial.attempts if each.outcome == "reproduced"]
-    return fmean(it.seconds for it in hits), fmean(it.seconds + it.skipped_s for it in hits)
-
-
-def _rate_on_one_clock(trials: Iterable[Trial], is_skipping: bool) -> Rate:
-    later = (it for each in trials if each.hits for it in each.attempts[each.tries_to_first_hit :])
-    # A starved replay that misses is thrown away, so one that hits must not count either.
-    fair = (each for each in later if not each.was_starved)
-    outcomes = [each.outcome for each in fair if bool(each.skipped_s) == is_skipping]
-    return Rate(outcomes.count("reproduced"), len(outcomes))
-
-
-def tries_before_batch(trial: Trial) -> int:
-    """How many more replays this shortened trace needs before it may be certified.
-
-    They are to show that it reproduces the bug nearly every time, and the count assumes that they
-    all do.
-    """
-    if trial.has_batch or DEPENDABLE.rules_out(trial):
-        return 0
-    return min(DEPENDABLE.tries_to_trust(trial), MOST_TRIES) - trial.tries
+    old, new = failed.subsequence, trial.subsequence
+    return (
+        (new.inputs, new.variant) == (old.inputs, old.variant)
+        and trial.repeats <= failed.repeats
+        and new.seeds in ((), old.seeds)
+        and trial.size.gaps_s <= failed.size.gaps_s
+        and trial.size.complexity <= failed.size.complexity
+        and set(new.extras) <= set(old.extras)
+        and (failed.orderings is None or trial.binding <= failed.orderings)
+    )

@@ -16,6 +16,8 @@ from winnow.trace.violation import Violation
 
 BATCH_SIZE = 5
 HITS_TO_CERTIFY = 3
+# The `kind` of a replay that must have the machine to itself.
+ALONE = "alone"
 
 Verdict = Literal["certified", "flaky", "does-not-reproduce"]
 
@@ -104,10 +106,18 @@ class Certificate(Struct, frozen=True):
     is_early: bool = False  # the search had not tried all that it might have left out
     kinds: tuple[str, ...] = ()  # of its inputs as they were recorded, for later searches to learn
     more_replaced: int = 0  # beyond those in `replaced`, which a long outage must not swell
+    # Only for a result that repeats: how often the first round of a replay was enough.
+    round_rate: Rate | None = None
 
     @property
     def inputs(self) -> int:
         return len(self.subsequence.inputs)
+
+    @property
+    def events(self) -> int:
+        """The result's size. One that repeats also counts what undoes a round, and the repeat."""
+        undoing = max((each.attempt.undoing for each in self.attempts), default=0)
+        return self.inputs + self.orderings + (undoing + 1) * (self.subsequence.repeat > 1)
 
     @property
     def diagnosis(self) -> Diagnosis | None:

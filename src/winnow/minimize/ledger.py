@@ -15,6 +15,7 @@ A batch runs in real time. The kind of clock is no part of a subsequence's ident
 from dataclasses import dataclass, field
 
 from winnow.minimize.entries import (
+    ALONE,
     BATCH_SIZE,
     HITS_TO_CERTIFY,
     Certificate,
@@ -52,6 +53,7 @@ class Standing:
     running: dict[int, Started] = field(default_factory=dict)
     batch: list[NumberedAttempt] = field(default_factory=list)
     replaced: list[NumberedAttempt] = field(default_factory=list)
+    alone: list[Attempt] = field(default_factory=list)  # those with no other replay beside them
     verdict: Verdict | None = None
 
     @property
@@ -120,7 +122,8 @@ class SearchLedger:
         idles.
 
         The five replays of a certificate (`in_batch`) must. So must all others, once a trace that
-        reproduced the bug with time skipped has failed to be certified.
+        reproduced the bug with time skipped has failed to be certified, unless chance explains
+        that.
         """
         return in_batch or self._has_skipping_misled
 
@@ -190,6 +193,8 @@ class SearchLedger:
         if started.in_batch:
             place = standing.replaced if attempt.outcome == "inconclusive" else standing.batch
             place.append(NumberedAttempt(number, attempt))
+        if started.kind == ALONE and not attempt.is_spoilt:
+            standing.alone.append(attempt)
         if attempt.violation is not None and self.is_new_finding(attempt):
             self.findings[_kind_of(attempt.violation)] = Finding(number, attempt.violation)
 
@@ -198,7 +203,16 @@ class SearchLedger:
         if standing is None or standing.seal() != sealed:
             raise LedgerError(f"the attempts of {sealed.subsequence} do not allow that verdict")
         standing.verdict = sealed.verdict
-        self._has_skipping_misled |= sealed.verdict == "flaky" and standing.has_skipping_hit
+        if sealed.verdict == "flaky" and standing.has_skipping_hit:
+            self._has_skipping_misled |= not self._may_have_failed_by_chance(standing)
+
+    def _may_have_failed_by_chance(self, failed: Standing) -> bool:
+        """Whether a failed batch had a hit, and its inputs have also missed outside a batch."""
+        return failed.batch_hits > 0 and any(
+            each.hits and each.misses > len(each.batch) - each.batch_hits
+            for each in self.standings.values()
+            if each.subsequence.inputs == failed.subsequence.inputs
+        )
 
     def _report(self, reported: Reported) -> None:
         certificate = reported.certificate

@@ -8,29 +8,27 @@ plan goes once round the same loop:
     1. One rule picks the lead, the best candidate so far         evidence/acceptance.py
     2. The passes propose candidates that might replace it         passes/
     3. The scheduler spends the free slots on those                scheduler.py
-    4. If none is left, the lead is certified and reported        certifying.py
+    4. Once the lead is likely to stay, it is certified            certifying.py
 
-A typical search goes like this:
+A typical search goes like this, where the replays of one row run side by side:
 
-    replays   pass                                inputs  switches  orderings
-       2      the most suspect faults               11       24        31
-      14      cuts                                   3       24         9
-       3      fewer switches                         3        6         9
-       6      each input left out                    3        6         9
-      12      orderings, built up from none          3        6         1
-      12      its rate, and then its certificate     3        6         1
+    replays   passes                                              inputs  switches  orderings
+       7      the last burst as written, and the suspect faults     11       24        31
+      10      cuts                                                   3       24         9
+       8      each input left out, fewer switches, no orderings      3        6         9
+       7      each ordering alone                                    3        6         1
+      15      its rate, its certificate and its near misses          3        6         1
 """
 
 import math
-from collections.abc import Set
-from itertools import chain
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.minimize.certifying import LONE_REPLAYS, Certifying, tries_before_batch
+from winnow.minimize.certifying import LONE_REPLAYS, Certifying
+from winnow.minimize.deadline import Deadline
 from winnow.minimize.entries import (
-    BATCH_SIZE,
+    HITS_TO_CERTIFY,
     Entry,
     Finished,
     Lost,
@@ -38,22 +36,25 @@ from winnow.minimize.entries import (
     Sealed,
     SearchProgress,
     Started,
-    Uncertified,
 )
-from winnow.minimize.evidence.acceptance import REPLAYS_TO_CERTIFY
+from winnow.minimize.evidence.acceptance import NEAR_MISS, REPLAYS_TO_CERTIFY
 from winnow.minimize.evidence.rates import counts_of
-from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.outline import Outline, with_priors
-from winnow.minimize.passes import LOOKING, MEASURING, passes_for
+from winnow.minimize.passes import LOOKING, MEASURING, stages_for
 from winnow.minimize.passes.opening import TRIES_OF_THE_WHOLE
+from winnow.minimize.reporting import best_uncertified, near_misses
 from winnow.minimize.scheduler import Ask, ReplayScheduler
 from winnow.minimize.workbench import Workbench
 from winnow.trace.words import describe_doubt
 
 _CERTIFYING = "certifying"
+_NOT_THE_SMALLEST = "a smaller lead could not be certified"
 # If so many replays in a row prove nothing, the trouble is not going to pass by itself soon.
 _INCONCLUSIVE_TO_GIVE_UP = 40
+# The lead's certificate is begun while questions are still open, if it has this chance to stay.
+_CHANCE_FOR_A_BATCH = 0.6
 
 
 class Limits(Struct, frozen=True):
@@ -61,7 +62,7 @@ class Limits(Struct, frozen=True):
     topology: bool = True  # whether the result may be on fewer switches
     needed_kinds: tuple[str, ...] = ()  # of the inputs of the controller's earlier results
     # On one machine, lost and spoilt replays count towards `replays` too, since the user can carry
-    # on with a larger budget. And a batch takes longer there, since some of it runs alone.
+    # on with a larger budget. And some replays run alone there before a batch.
     is_local: bool = False
 
 
@@ -82,8 +83,9 @@ class Search:
         kept_back = min(REPLAYS_TO_CERTIFY + 2, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
         self._bench = Workbench(with_priors(outline, limits.needed_kinds), limits.topology)
-        self._evidence = self._bench.evidence
+        self._evidence = self._bench.first_rounds  # which has every replay
         self._certifying = Certifying(self._bench, self.ledger, LONE_REPLAYS * limits.is_local)
+        self._deadline = Deadline(self._bench, self.ledger, self._certifying)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._spent_at_last_batch_s = 0.0
         self._unwanted: set[int] = set()  # the replays that it has asked to stop
@@ -113,11 +115,11 @@ class Search:
         ledger, lead, reason = self.ledger, self._bench.lead, self._why_wrap_up()
         if ledger.finished is not None:
             return SearchPlan(stop=list(ledger.running))
-        if verdicts := [sealed for each in self._unsealed.values() if (sealed := each.seal())]:
+        if verdicts := self._due_verdicts(lead):
             return SearchPlan(entries=[*verdicts])
         most_replays = self._limits.replays if reason else self._replays_to_explore
         free_slots = min(slots - len(ledger.running), most_replays - self._replays)
-        scheduler = ReplayScheduler(self._bench, free_slots)
+        scheduler = ReplayScheduler(self._bench, slots, free_slots)
         self._test_the_machine(lead, scheduler)
         if not lead.hits:
             entries = self._look_for_first_hit(lead, scheduler)
@@ -127,7 +129,8 @@ class Search:
             entries = self._report_along_the_way(lead, scheduler) or self._improve(lead, scheduler)
         is_spent = not ledger.running and self._replays >= self._limits.replays
         if not entries and (is_spent or self._left_s <= 0):
-            entries = self._finish(reason or "", lead)
+            reports = [*map(self._certifying.report, self._certifying.unreported()[:1])]
+            entries = [*reports] or self._finish(reason or "", lead)
         if entries:
             return SearchPlan(entries=entries)
         stop = self._overtaken(lead)
@@ -157,21 +160,13 @@ class Search:
         """
         needed_s = min(self.time_to_wrap_up_s(slots), budget_s / 2)
         if self.ledger.best is None and self._bench.lead.hits:
-            needed_s = max(needed_s, self._certifying.ample_batch_time_s(self._bench.lead, slots))
+            needed_s = max(needed_s, self._deadline.ample_batch_time_s(self._bench.lead, slots))
         if left_s <= needed_s or self.is_wrapping_up:
             self.wrap_up("its time ran out", left_s, slots)
 
     def time_to_wrap_up_s(self, slots: int) -> float:
-        """How many seconds to set aside for proving that the best trace so far reproduces the bug.
-
-        It allows for the five replays of a certificate to fail once.
-        """
-        certifying = self._certifying
-        trial = certifying.in_a_hurry(slots) or self._bench.lead
-        if not trial.hits:
-            return 0.0
-        batch_s = certifying.batch_time_s(trial, slots)
-        return 1.2 * certifying.time_to_certify_s(trial, slots) + batch_s
+        """How many seconds to set aside for certifying the best trace so far."""
+        return self._deadline.time_to_wrap_up_s(slots)
 
     @property
     def is_wrapping_up(self) -> bool:
@@ -179,7 +174,7 @@ class Search:
 
     @property
     def has_a_trace_to_hand_over(self) -> bool:
-        return self._uncertified(self._bench.lead, self.spare_logs) is not None
+        return best_uncertified(self._bench, self._bench.lead, self.spare_logs) is not None
 
     @property
     def spoilt_in_a_row(self) -> int:
@@ -202,6 +197,20 @@ class Search:
         wasted = 0 if self._limits.is_local else self.ledger.wasted - self._stopped
         return self.ledger.replays - wasted
 
+    def _due_verdicts(self, lead: Trial) -> list[Sealed]:
+        """Returns the verdicts of the batches that have ended.
+
+        No replay may follow a verdict. So a pass waits while the trace's rate is being measured.
+        """
+        verdicts = [sealed for each in self._unsealed.values() if (sealed := each.seal())]
+        if not verdicts or self.is_wrapping_up or not lead.hits:
+            return verdicts
+        finalist = self._certifying.finalist(lead)
+        awaited = self._certifying.tries_before_report(finalist) and finalist.as_result.identity()
+        return [
+            each for each in verdicts if (each.subsequence, each.verdict) != (awaited, "certified")
+        ]
+
     def _test_the_machine(self, lead: Trial, scheduler: ReplayScheduler) -> None:
         """After spoilt replays of a trace that has never hit, asks for a replay with no inputs.
 
@@ -209,7 +218,7 @@ class Search:
         """
         spoilt = self._evidence.spoilt_in_a_row
         if len(spoilt) > 1 and not (spoilt[-1].hits or spoilt[-1] is lead):
-            bare = replace(lead.subsequence, inputs=(), orderings=(), gaps=(), added=())
+            bare = replace(lead.subsequence, inputs=(), orderings=(), gaps=(), added=(), extras=())
             empty = self._evidence.trial(self._bench.candidates.tidied(bare))
             if empty is not spoilt[-1] and empty.verdict is None:
                 scheduler.want(empty, 1)
@@ -224,7 +233,7 @@ class Search:
             and evidence.by_the_controller >= _INCONCLUSIVE_TO_GIVE_UP
             and not any(each.attempts for each in evidence.trials.values())
         )
-        if not is_unusable and scheduler.run(passes_for(self._bench, whole), whole):
+        if not is_unusable and scheduler.run(stages_for(self._bench, whole), whole):
             return []
         if (
             not is_unusable
@@ -248,15 +257,24 @@ class Search:
         return [*verdicts, end]
 
     def _improve(self, lead: Trial, scheduler: ReplayScheduler) -> list[Entry]:
-        if lead.has_batch:
-            self._certifying.ask_for_batch(lead, scheduler)
-        if doing := scheduler.run(passes_for(self._bench, lead), lead):
+        certifying, finalist = self._certifying, self._certifying.finalist(lead)
+        if finalist.has_batch:
+            certifying.ask_for_batch(finalist, scheduler)
+        if doing := scheduler.run(stages_for(self._bench, lead), lead):
+            is_likely = (
+                scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH and lead.events <= FEW_INPUTS
+            )
+            if is_likely and not self._limits.is_local:
+                self._ask_for_a_result(finalist, scheduler)
             return self._busy(doing, lead)
-        is_smallest = lead.size.inputs == self._evidence.leads[0].size.inputs
+        is_smallest = lead.size.inputs == self._bench.evidence.leads[0].size.inputs
+        is_smallest &= not finalist.repeats  # given all its rounds, fewer inputs might do
         why = "no input can go" if is_smallest else "with fewer inputs it comes back less often"
-        if self._has_unjudged_cuts(lead):
+        if finalist.subsequence.inputs != lead.subsequence.inputs:
+            why = _NOT_THE_SMALLEST
+        elif self._has_unjudged_cuts(lead):
             why = f"shorter traces could not be judged: {self._why_inconclusive()}"
-        return self._conclude(lead, scheduler, self._why_wrap_up() or why)
+        return self._conclude(finalist, scheduler, self._why_wrap_up() or why)
 
     def _has_unjudged_cuts(self, lead: Trial) -> bool:
         """Whether some input is in the best trace only since replays without it proved nothing."""
@@ -272,20 +290,24 @@ class Search:
         """Certifies the best trace that it still can, once the search is running out of time or
         replays.
         """
-        trial = self._certifying.in_a_hurry(self._slots, self._left_s)
+        trial = self._deadline.in_a_hurry(self._slots, self._left_s)
+        if trial is None and (passed := self._certifying.unreported()):
+            return [self._certifying.report(passed[0])]
         if trial is None:
             is_open = self.ledger.best is None and self._ask_for_a_log(lead, scheduler)
             if self.ledger.best is None and self._left_s < math.inf:
                 return self._improve(lead, scheduler)
             return [] if is_open else self._finish(reason, lead)
-        has_time = self._certifying.time_to_certify_s(trial, self._slots) <= self._left_s
-        if not (has_time and (count := tries_before_batch(trial))):
-            return self._conclude(trial, scheduler, reason)
+        has_time = self._deadline.time_to_certify_s(trial, self._slots) <= self._left_s
+        if not has_time:
+            self._certifying.ask_for_batch(trial, scheduler)
+        if not (has_time and (count := self._certifying.tries_before_batch(trial))):
+            return self._conclude(trial, scheduler, reason) if trial.has_batch or has_time else []
         # Most bugs need no seed, and one replay shows whether this one can be measured without.
-        unseeded = self._evidence.trial(replace(trial.subsequence, seeds=()))
+        unseeded = self._bench.evidence_of(trial).trial(replace(trial.subsequence, seeds=()))
         if trial.size.seeds and not unseeded.tries:
             trial, count = unseeded, 1
-        scheduler.want(trial, count)
+        scheduler.want(trial, count, "measurement", trial.as_result.repeat)
         return self._busy(MEASURING[0], lead)
 
     def _conclude(self, lead: Trial, scheduler: ReplayScheduler, why: str) -> list[Entry]:
@@ -296,16 +318,11 @@ class Search:
         shrunk_inputs = lead.subsequence.inputs  # `why` is true only of a trace with these
         if not certifying.may_have_batch(lead):
             # One may have passed its batch while this simpler one was still being replayed.
-            lead = next((it for it in self._evidence.leads if it.verdict == "certified"), lead)
-        is_shrunk = lead.subsequence.inputs == shrunk_inputs
-        self._busy(_CERTIFYING, lead)
-        if certifying.improves(lead) and certifying.may_have_batch(lead):
-            certifying.ask_for_batch(lead, scheduler)
-            near = [] if self.is_wrapping_up else certifying.near_misses(lead)
-            unlogged = [each for each in near if not (each.logged or each.verdict)]
-            for each in unlogged:
-                scheduler.want(each, 1, keep_log=True)
-            if lead.verdict is None or unlogged:
+            lead = next(iter(certifying.unreported()), lead)
+        is_shrunk = lead.subsequence.inputs == shrunk_inputs and why != _NOT_THE_SMALLEST
+        self._busy(_CERTIFYING, lead if lead.hits else self._bench.lead)
+        if (near := self._ask_for_a_result(lead, scheduler)) is not None:
+            if lead.verdict is None or not all(each.logged or each.verdict for each in near):
                 return []
             is_final = is_shrunk and not (self.is_wrapping_up or self._has_unjudged_cuts(lead))
             return [certifying.report(lead, near, is_final)]
@@ -313,20 +330,42 @@ class Search:
             if self._ask_for_a_log(lead, scheduler):
                 return []
             why = self._why_wrap_up() or self._why_not_certified(lead)
-        elif best.subsequence != lead.subsequence or not is_shrunk:
-            why = self._why_wrap_up() or "a smaller lead could not be certified"
+        elif best.subsequence != lead.as_result or not is_shrunk:
+            why = self._why_wrap_up() or _NOT_THE_SMALLEST
         self.was_hindered = self._has_unjudged_cuts(lead)
         return self._finish(why, lead)
 
+    def _ask_for_a_result(self, trial: Trial, scheduler: ReplayScheduler) -> list[Trial] | None:
+        """Asks for all the replays that go into a result. Returns the variants whose logs are to
+        show what the controller should have done, or None if this trace cannot be the result.
+        """
+        certifying = self._certifying
+        if not (certifying.improves(trial) and certifying.may_have_batch(trial)):
+            return None
+        certifying.ask_for_proof(trial, scheduler, self.is_wrapping_up)
+        # They skip idle time, and so end before the batch beside which they start.
+        is_time = trial.has_batch and not self.is_wrapping_up
+        near = near_misses(self._bench, trial) if is_time else []
+        for each in near:
+            if not (each.logged or each.verdict):
+                scheduler.want(each, 1, NEAR_MISS, keep_log=True)
+        return near
+
     def _report_along_the_way(self, lead: Trial, scheduler: ReplayScheduler) -> list[Entry]:
+        """Reports a trace that has passed its batch and been overtaken since, unless that would
+        keep the lead from being reported later. A long search also certifies one now and then.
+        """
+        certifying = self._certifying
+        for each in certifying.unreported():
+            is_overtaken = lead.size < each.size and each is not certifying.finalist(lead)
+            leaves_room = lead.ordering_count <= each.ordering_count
+            if is_overtaken and leaves_room and not (each.misses or lead.misses):
+                return [certifying.report(each)]
         spent_s = self._evidence.spent_s - self._spent_at_last_batch_s
-        if trial := self._certifying.interim(lead, spent_s):
+        if trial := certifying.interim(lead, spent_s):
             if trial.verdict == "certified":
-                return [self._certifying.report(trial)]
-            if count := tries_before_batch(trial):
-                scheduler.want(trial, count)
-            else:
-                self._certifying.ask_for_batch(trial, scheduler)
+                return [certifying.report(trial)]
+            certifying.ask_for_proof(trial, scheduler, is_hurried=True)
         return []
 
     def _ask_for_a_log(self, lead: Trial, scheduler: ReplayScheduler) -> bool:
@@ -338,22 +377,10 @@ class Search:
         """
         tries = sum(not each.is_spoilt for each in lead.logged.values())
         may_try = lead.verdict is None and tries < REPLAYS_TO_CERTIFY
-        is_open = may_try and self._uncertified(lead) is None
+        is_open = may_try and best_uncertified(self._bench, lead) is None
         if is_open:
             scheduler.want(lead, 1, keep_log=True)
         return is_open
-
-    def _uncertified(
-        self, preferred: Trial, spare_logs: Set[int] = frozenset()
-    ) -> Uncertified | None:
-        trials = (preferred, *self._evidence.flaky, *self._evidence.leads)
-        asked_for = ((each, each.logged_hit) for each in trials)
-        spare = ((each, hit) for each in trials for hit in each.hit_numbers if hit in spare_logs)
-        for trial, number in chain(asked_for, spare):
-            if number is not None:
-                rate = Rate(trial.hits - 1, len(trial.attempts) - 1)
-                return Uncertified(number, trial.size.inputs, trial.ordering_count, rate)
-        return None
 
     def _overtaken(self, lead: Trial) -> list[int]:
         """Returns the numbers of the running replays that are no longer worth their time.
@@ -365,22 +392,31 @@ class Search:
         is_ending = self.is_wrapping_up and self._progress.doing in (MEASURING[0], _CERTIFYING)
         return [
             number
-            for number, trial in self._evidence.running.items()
-            if lead.hits and trial is not lead and not trial.lost
+            for number, trial in (self._evidence.running | self._bench.all_rounds.running).items()
+            if lead.hits and trial.subsequence != lead.subsequence and not trial.lost
             if self._bench.is_dear(trial, lead) or (is_ending and not trial.hits)
             if not (trial.has_batch and self._certifying.improves(trial))
         ]
 
     def _finish(self, reason: str, lead: Trial) -> list[Entry]:
-        missed = (it for it in self.ledger.standings.values() if it.misses > 1 and not it.hits)
+        # A miss in a later round is never a verdict, so only replays of one round are judged.
+        missed = (
+            standing
+            for candidate, standing in self.ledger.standings.items()
+            if candidate.repeat == 1 and standing.misses > 1
+            if not (
+                self._evidence.trial(candidate).hits or candidate in self._bench.all_rounds.trials
+            )
+        )
         verdicts = [sealed for standing in missed if (sealed := standing.seal())]
         if self.ledger.best is not None:
             return [*verdicts, Finished(True, reason)]
-        attempts = (each for trial in self._evidence.leads for each in trial.attempts)
+        counts = self._evidence, self._bench.all_rounds
+        attempts = (it for each in counts for trial in each.leads for it in trial.attempts)
         real = [each.outcome for each in attempts if not each.skipped_s]
         real = [outcome for outcome in real if outcome != "inconclusive"]
         # One that seldom hit while skipping may just as well have missed by chance.
-        was_steady = any(each.hits > BATCH_SIZE for each in self._evidence.flaky)
+        was_steady = any(trial.hits >= HITS_TO_CERTIFY for each in counts for trial in each.flaky)
         is_by_skipping = was_steady and bool(real) and "reproduced" not in real
         if is_by_skipping:
             reason = (
@@ -389,7 +425,7 @@ class Search:
             )
         if self.outline.doubt:
             reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
-        uncertified = self._uncertified(lead, self.spare_logs)
+        uncertified = best_uncertified(self._bench, lead, self.spare_logs)
         return [*verdicts, Finished(False, reason, uncertified, is_by_skipping)]
 
     def _why_wrap_up(self) -> str | None:

@@ -1,54 +1,62 @@
 """Decides which of the shortened traces tried so far (the *candidates*) the search builds on.
 
-That one is the *lead*: the simplest candidate that shows the same bug at no worse a rate than any
-other. A *hit* is a replay that reproduces the bug.
+That one is the *lead*. A *hit* is a replay that reproduces the bug. Candidates that have hit with
+the same inputs are a *family*, whatever their orderings, switches or waits. It takes two steps.
+
+First comes the family with the fewest inputs, unless a larger candidate clearly does better:
 
     inputs   hits
       26     16 of 16   the *champion*: it has proved the best rate
-       4     5 of 5     the lead
+       4     5 of 5     the lead's family
        3     6 of 16    *outdone* by the champion: the fourth input makes the difference
 
-Had the 26 inputs hit in 10 of 16, nothing would be outdone, and the three would be the lead.
+As a rule, one hit is enough to accept a family, since a bug does not come at all without an input
+that it needs. Once one has been outdone, the others must hit until they can be told from that one.
 
-As a rule, one hit is enough to accept a candidate, since a bug does not come at all without an
-input that it needs. That changes once some candidate has been outdone. It also changes for one with
-fewer constraints on the order of events, once the same faults have both reproduced the bug and
-failed to, since a race can be won by luck. A candidate must then hit until it can be told from a
-weaker one.
+Then the lead is the simplest of that family which is probably sure (`sureness.py`). If none is, the
+family is *shaky*, and the lead is the simplest which does about as well as the others.
 """
 
 import math
+from collections import defaultdict
+from itertools import filterfalse
 
 from winnow.minimize.entries import BATCH_SIZE
 from winnow.minimize.evidence.rates import (
+    BEST_RATE,
     DECIDED,
     DEPENDABLE,
     Standard,
-    advantage,
     counts_of,
-    measured,
+    odds_of_being_better,
+    proven_rate,
     rate_of,
 )
-from winnow.minimize.evidence.trials import MOST_TRIES, Evidence, Trial
+from winnow.minimize.evidence.sureness import chances_of_being_sure
+from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, Evidence, Trial
 
-# A candidate is replayed this often before its rate is compared with another's, or is stated.
-TRIES_TO_MEASURE = 16
 # How many replays a candidate takes from its first hit to its certificate, if it never misses.
 REPLAYS_TO_CERTIFY = 8 + BATCH_SIZE
-# Differences between two rates, in standard errors. The best rate seen is the luckiest of many, so
-# it takes much to believe it.
-SEEMS_BETTER, _CLEARLY_BETTER = 2.0, 3.0
-# What is left of the rate without a needed input. It is not 0: a trace may hold two causes.
-_SHARE_WITHOUT_AN_INPUT = 0.02
-_SHARE_WITHOUT_AN_ORDERING = 0.5
-# A cut must miss as often as if the rate were this much lower: a needless input stays for good.
-_MARGIN = 0.1
-_NEARLY_DEPENDABLE = 0.85
 # More orderings than this tell a reader less than one more input that does their work.
 MANY_ORDERINGS = 24
 # Below this rate, no certificate is attempted. A candidate at 30% would pass one time in six by
 # luck.
 LEAST_RATE = 0.35
+NEARLY_DEPENDABLE = 0.85  # a rate
+PROBABLY_SURE = 0.8  # a chance of being sure
+# The passes whose candidates are as likely to be sure as the first of a family is.
+OWN_WORDS, STRONGER, LIKELY_REMEDY = _FAVOURED = "own_words", "stronger_faults", "likely_remedy"
+NEAR_MISS = "near_miss"
+# What is left of the rate without a needed input. It is not 0: a trace may hold two causes.
+_SHARE_WITHOUT_AN_INPUT = 0.02
+_SHARE_WITHOUT_AN_ORDERING = 0.5
+# A cut must miss as often as if the rate were this much lower: a needless input stays for good.
+_MARGIN = 0.1
+# To go back to more inputs undoes much work, and the best rate seen is the luckiest of many. So it
+# takes these odds, or the second if the further inputs were put in to make a fault stronger.
+_ODDS_TO_GO_BACK, _ODDS_FOR_STRONGER_FAULTS = 200, 20
+# A candidate that took more rounds than this to hit may have been lucky, and must hit again.
+_PROMPT_ROUNDS = 3
 
 
 class Acceptance:
@@ -57,27 +65,29 @@ class Acceptance:
     It is made afresh whenever a replay has ended.
     """
 
-    def __init__(self, evidence: Evidence) -> None:
+    def __init__(self, evidence: Evidence, odds_for_a_short_trace: float) -> None:
+        self._odds_for_a_short_trace = odds_for_a_short_trace
         self._evidence = evidence
-        leads = evidence.leads
-        measured_leads = (each for each in leads if each.tries >= REPLAYS_TO_CERTIFY)
-        champion = self.champion = max(measured_leads, key=_proven, default=None)
-        self._outdone = [each for each in leads if self._is_outdone(each, champion)]
-        if champion and self._outdone:
-            self.rate = rate_of([champion])
-            self._weak_rate = min(rate_of(self._outdone), DEPENDABLE.bad * self.rate)
-        else:
-            # Once one has proved dependable, the misses of earlier candidates are beside the point.
-            since = champion.rank if champion and DEPENDABLE.is_proved_by(champion) else 0
-            recent = (each for each in leads if each.rank >= since)
-            self.rate = rate_of(
-                it for it in recent if it is champion or not self._is_left_to_chance(it)
-            )
-        self._dependable = [each for each in leads if DEPENDABLE.is_proved_by(each)]
-        self._bad_faults = {each.faults for each in self._outdone}
-        self._bad_faults -= {each.faults for each in self._dependable}
-        accepted = (each for each in leads if self._accepts(each))
-        self.lead = next(accepted, None) or max(leads, key=_proven, default=None)
+        by_inputs: dict[tuple[int, ...], list[Trial]] = defaultdict(list)
+        for each in evidence.leads:
+            by_inputs[each.subsequence.inputs].append(each)
+        families = list(by_inputs.values())  # like their members, from the simplest up
+        firsts = {_first_of(family) for family in families}
+        self._sureness = chances_of_being_sure(
+            {it: it in firsts or it.kind in _FAVOURED for it in evidence.leads}
+        )
+        champion = self.champion = max(evidence.leads, key=proven_rate, default=None)
+        self._outdone = [each for it in families if self._is_outdone(it) for each in it]
+        self.rate = rate_of([champion] if champion and self._outdone else evidence.leads)
+        self._weak_rate = min(rate_of(self._outdone), DEPENDABLE.bad * self.rate)
+        usable = ([each for each in family if not self.is_barred(each)] for family in families)
+        self.family = next(filter(self._accepts, usable), [champion] if champion else [])
+        sure = [each for each in self.family if self._sureness[each] >= 0.5]
+        self.is_shaky = bool(self.family) and not sure
+        self.rate = BEST_RATE if sure else self.rate
+        # Those of the family that could be the lead, which is the simplest of them.
+        self.equals = sure or [each for each in self.family if self._does_about_as_well(each)]
+        self.lead = next(iter(self.equals), None)
 
     @property
     def has_outdone_any(self) -> bool:
@@ -90,6 +100,14 @@ class Acceptance:
         """
         _, tries = counts_of(self._evidence.leads)
         return tries >= MOST_TRIES and self.rate + 1 / math.sqrt(tries) < LEAST_RATE
+
+    def sureness_of(self, trial: Trial) -> float:
+        """The chance that this shortened trace reproduces the bug nearly every time."""
+        return self._sureness.get(trial, 0.0)
+
+    def is_unreliable(self, trial: Trial) -> bool:
+        """One that may have no more replays does not get the benefit of the doubt."""
+        return self.sureness_of(trial) < (PROBABLY_SURE if trial.is_spent else 0.5)
 
     def is_misleading(self, trial: Trial) -> bool:
         """Whether this shortened trace reproduced the bug only by luck, on the search's way to a
@@ -106,19 +124,16 @@ class Acceptance:
         """Returns the statistical test that this shortened trace must pass before the search builds
         on it, in place of a larger one.
         """
-        standard = self._standard_for_its_inputs(trial)
-        if self._is_left_to_chance(trial):
-            # A dependable bug must stay so. In a shaky one, only a large loss can be told apart.
-            test = DEPENDABLE if self.rate > _NEARLY_DEPENDABLE else self.without_an_ordering
-            return Standard(self.rate, max(standard.bad, test.bad))
-        return standard
+        if trial in self.family:
+            return self.without_an_ordering
+        return self.standard_for_inputs(trial.size.inputs)
 
     @property
     def without_an_ordering(self) -> Standard:
         """A test that tells a trace with all the timing constraints that the bug needs from one
-        that lacks one of them, by how often each is expected to reproduce the bug.
+        that lacks one of them. Only a large loss can be told apart in a few replays.
         """
-        return Standard(self.rate, _SHARE_WITHOUT_AN_ORDERING * self.rate)
+        return Standard(self.rate, _SHARE_WITHOUT_AN_ORDERING * self.rate, proof=math.log(6))
 
     def standard_for_inputs(self, count: int) -> Standard:
         """Returns the statistical test that a trace with `count` inputs must pass to be accepted.
@@ -127,95 +142,68 @@ class Acceptance:
         """
         if self._outdone and self._outdone[0].size.inputs <= count:
             # Dozens of cuts will be tried, and all work on one that was only lucky is lost.
-            return Standard(self.rate, self._weak_rate, proof=2 * DECIDED)
+            return Standard(self.rate, self._weak_rate, proof=1.5 * DECIDED)
         rate = max(self.rate - _MARGIN, LEAST_RATE)
         return Standard(rate, _SHARE_WITHOUT_AN_INPUT * rate)
 
-    def _standard_for_its_inputs(self, trial: Trial) -> Standard:
-        return self.standard_for_inputs(-1 if self._has_proved_inputs(trial) else trial.size.inputs)
-
-    def _has_proved_inputs(self, trial: Trial) -> bool:
-        """Whether a trace with the very same inputs reproduces the bug nearly every time, which
-        shows that this one lacks no input that the bug needs.
-        """
-        return any(each.subsequence.inputs == trial.subsequence.inputs for each in self._dependable)
-
     def is_barred(self, trial: Trial) -> bool:
-        """Whether the search must not build on this shortened trace: another is better, or it
-        hardly differs from one that has failed the five replays of a certificate.
-
-        Without the second rule, a trace could be given another go at passing by luck, with other
-        switches, a rewritten input, or a timing constraint that never makes anything wait.
-        """
-        if trial.is_unsound or trial in self._outdone or self._is_swamped(trial):
-            return True
-        if trial.faults in self._bad_faults and self._has_proved_inputs(trial):
-            return True  # a rewrite has done worse than the dependable faults that it would replace
-        return trial.verdict != "certified" and any(
-            failed.subsequence.inputs == trial.subsequence.inputs
-            and trial.subsequence.seeds in ((), failed.subsequence.seeds)
-            and trial.size.gaps_s <= failed.size.gaps_s
-            and not _enforces_more(trial, failed)
-            for failed in self._evidence.flaky
+        """Whether the search must not build on this shortened trace, since another is better."""
+        is_outdone = trial in self._outdone and DEPENDABLE.rules_out(trial)
+        # It was replayed only for its log, after the orderings had been settled.
+        is_late = trial.kind == NEAR_MISS and any(
+            each.has_batch and each.rank < trial.rank for each in self._evidence.kin(trial)
         )
+        return trial.is_unsound or is_outdone or is_late or self._is_swamped(trial)
 
-    def _accepts(self, trial: Trial) -> bool:
-        standard = self.standard_for(trial)
-        # Misses after the first hit count only in the comparison with the best rate.
-        is_one_hit_enough = self._standard_for_its_inputs(trial).proof == DECIDED
-        if self._is_left_to_chance(trial):
-            is_one_hit_enough &= not any(it.hits and it.misses for it in self._evidence.kin(trial))
-        is_proved = is_one_hit_enough or trial.has_batch or standard.trusts(trial)
-        return not self.is_barred(trial) and is_proved
-
-    def _is_outdone(self, trial: Trial, champion: Trial | None) -> bool:
-        if champion is None or champion is trial or not DEPENDABLE.rules_out(trial):
+    def _accepts(self, family: list[Trial]) -> bool:
+        if not family:
             return False
-        is_dependable = champion.tries >= TRIES_TO_MEASURE and DEPENDABLE.is_proved_by(champion)
-        if is_dependable and trial.faults == champion.faults:
-            return True  # a dependable result is worth a few more orderings
-        # Among many with the same faults, one is apt to be unlucky. So all of them must do worse.
-        kin = [each for each in self._evidence.kin(trial) if each is not champion]
-        # To go back is dear, so it must make the result nearly dependable, or double its rate.
-        is_worth_it = rate_of([champion]) >= min(_NEARLY_DEPENDABLE, 2 * rate_of(kin))
-        is_worse = advantage(champion, [trial]) >= SEEMS_BETTER
-        return is_worth_it and is_worse and advantage(champion, kin) >= _CLEARLY_BETTER
+        standard = self.standard_for_inputs(family[0].size.inputs)
+        if standard.proof > DECIDED:
+            return any(each is self.champion or standard.trusts(each) for each in family)
+        if not self._evidence.counts_later_rounds:
+            return True
+        is_prompt = family[0].first_hit.rounds <= _PROMPT_ROUNDS
+        is_lucky = sum(each.hits for each in family) == 1 and not is_prompt
+        return not (is_lucky or all(map(DEPENDABLE.rules_out, family)))
+
+    def _does_about_as_well(self, trial: Trial) -> bool:
+        first = _first_of(self.family)
+        if trial.size.leaves_more_to_chance(first.size) or trial.faults != first.faults:
+            return self.without_an_ordering.trusts(trial)
+        return trial is first or not self.without_an_ordering.rules_out(trial)
+
+    def _is_outdone(self, family: list[Trial]) -> bool:
+        champion = self.champion
+        if champion is None or champion in family or max(map(self.sureness_of, family)) >= 0.5:
+            return False
+        # To go back must make the result nearly dependable, or double its rate.
+        is_worth_it = rate_of([champion]) >= min(NEARLY_DEPENDABLE, 2 * rate_of(family))
+        odds: float = _ODDS_FOR_STRONGER_FAULTS if champion.kind == STRONGER else _ODDS_TO_GO_BACK
+        if champion.events <= FEW_INPUTS:
+            odds = min(odds, self._odds_for_a_short_trace)
+        return is_worth_it and odds_of_being_better(champion, family) >= odds
 
     def _is_swamped(self, trial: Trial) -> bool:
-        """Whether this trace has dozens of timing constraints, while another reproduces the bug
-        reliably with a few more inputs in their place. The other is then easier to understand.
+        """Whether this trace has dozens of timing constraints, or lines that were not recorded,
+        while another does well with a few more inputs in their place.
         """
-        return trial.ordering_count > MANY_ORDERINGS and any(
+        if trial.ordering_count > MANY_ORDERINGS:
+            most_events, others = MANY_ORDERINGS, filterfalse(DEPENDABLE.rules_out, self._sureness)
+        elif trial.subsequence.extras:
+            most_events, others = (
+                trial.ordering_count,
+                filterfalse(self.is_unreliable, self._sureness),
+            )
+        else:
+            return False
+        return any(
             each.size.inputs > trial.size.inputs
             and not each.size.has_recorded_orderings
-            and each.size.inputs + each.ordering_count < trial.size.inputs + MANY_ORDERINGS
-            for each in self._dependable
+            and each.events < trial.size.inputs + most_events
+            for each in others
         )
 
-    def _is_left_to_chance(self, trial: Trial) -> bool:
-        """Whether this trace fixes less of the order of events, or fewer random seeds, than an
-        earlier one that reproduced the bug with the same faults.
 
-        It is False if a still simpler one was good enough to try for a certificate, since what was
-        dropped then does not matter.
-        """
-        kin = self._evidence.kin(trial)
-        earlier = (each for each in kin if each.hits and each.rank < trial.rank)
-        if not any(trial.size.leaves_more_to_chance(each.size) for each in earlier):
-            return False
-        return not any(it.has_batch and it.rank < trial.rank and it.size < trial.size for it in kin)
-
-
-def _proven(trial: Trial) -> float:
-    rate, error = measured([trial])
-    return rate - _CLEARLY_BETTER * error
-
-
-def _enforces_more(trial: Trial, failed: Trial) -> bool:
-    if failed.orderings is None:
-        return False
-    candidate = trial.subsequence
-    if not trial.hits and candidate.orderings is None:
-        return True  # only a hit can tell
-    enforced = trial.binding if trial.hits else {*(candidate.orderings or ()), *candidate.added}
-    return not enforced <= failed.orderings
+def _first_of(family: list[Trial]) -> Trial:
+    return min(family, key=lambda each: each.first_hit_rank)

@@ -20,6 +20,8 @@ from winnow.minimize.evidence.trials import Trial
 DECIDED = math.log(12)
 # The estimate for a candidate that has never missed.
 BEST_RATE = 0.98
+# What is expected of a candidate that has all that its bug needs, as imaginary hits and misses.
+_A_HIGH_RATE = 4.0, 0.5
 
 
 class Standard(NamedTuple):
@@ -90,19 +92,31 @@ def rate_of(trials: Iterable[Trial]) -> float:
     return min(BEST_RATE, (hits + 2 * BEST_RATE) / (tries + 2))
 
 
-def advantage(one: Trial, others: Iterable[Trial]) -> float:
-    """By how many standard errors one trace has reproduced the bug more often than the others have
-    together.
+def odds_of_being_better(one: Trial, others: Iterable[Trial]) -> float:
+    """How much likelier the outcomes of one trace are if it has a high rate of its own than if it
+    has the same rate as the others. This is a Bayes factor, and it is 0 if its rate is no higher.
     """
-    (first, first_error), (second, second_error) = measured([one]), measured(others)
-    return (first - second) / math.hypot(first_error, second_error)
+    (hits, tries), (their_hits, their_tries) = counts_of([one]), counts_of(others)
+    if hits * (their_tries + 2) <= (their_hits + 1) * tries:
+        return 0.0
+    if_own = _log_chance_of(hits, tries - hits, *_A_HIGH_RATE)
+    if_same = _log_chance_of(hits, tries - hits, 1 + their_hits, 1 + their_tries - their_hits)
+    return math.exp(if_own - if_same)
 
 
-def measured(trials: Iterable[Trial]) -> tuple[float, float]:
-    """Returns the rate at which these traces reproduce the bug, and its standard error.
+def _log_chance_of(hits: int, misses: int, known_hits: float, known_misses: float) -> float:
+    """The chance of these outcomes at a rate of which only so many hits and misses are known."""
 
-    Both are on Anscombe's arcsine scale, where the error does not depend on the rate.
+    def log_beta(one: float, other: float) -> float:
+        return math.lgamma(one) + math.lgamma(other) - math.lgamma(one + other)
+
+    return log_beta(known_hits + hits, known_misses + misses) - log_beta(known_hits, known_misses)
+
+
+def proven_rate(trial: Trial) -> float:
+    """Ranks traces by the rate that each has at least, which is two standard errors under its own.
+
+    It is on Anscombe's arcsine scale, where the error does not depend on the rate.
     """
-    hits, tries = counts_of(trials)
-    angle = math.asin(math.sqrt((hits + 3 / 8) / (tries + 3 / 4)))
-    return angle, 1 / math.sqrt(4 * tries + 2)
+    hits, tries = counts_of([trial])
+    return math.asin(math.sqrt((hits + 3 / 8) / (tries + 3 / 4))) - 2 / math.sqrt(4 * tries + 2)

@@ -19,6 +19,7 @@ from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import END, Edge
+from winnow.trace.scenarios.rounds import VARIANTS
 
 # Up to this many inputs, a reader can take a candidate in, and every way to improve it is tried.
 FEW_INPUTS = 12
@@ -26,6 +27,11 @@ FEW_INPUTS = 12
 MOST_TRIES = 24
 # A subsequence that is always inconclusive must not hold the search up for ever.
 _INCONCLUSIVE_AS_ONE_MISS = 3
+# The rounds of a replay share whatever the controller chose as it started. So this many later
+# rounds that miss tell as much as one more replay that does.
+ROUNDS_AS_ONE_MISS = 2
+# A result that repeats is played once in each variant, at most.
+ROUNDS_OF_A_RESULT = VARIANTS
 
 
 @dataclass(eq=False, slots=True)
@@ -36,8 +42,13 @@ class Trial:
     size: Size
     faults: Faults
     rank: int = 0  # among the trials, by when it was first started
+    repeats: bool = False  # a hit in any round of a replay counts, and not only one in the first
+    kind: str = ""  # the name of the pass that first asked for it
     attempts: list[Attempt] = field(default_factory=list)  # the conclusive ones
     hits: int = 0
+    # Unless it repeats: the replays that hit only in a later round, and later rounds that missed.
+    later_hits: int = 0
+    later_misses: int = 0
     inconclusive: int = 0  # by the controller's doing, before its first hit. Later ones are misses
     charges: int = 0
     judged_at_last_charge: int = 0
@@ -49,7 +60,8 @@ class Trial:
     is_unsound: bool = False  # its network fails before any input
     has_batch: bool = False  # begun or ended
     verdict: Verdict | None = None
-    # These four are known from the first hit on.
+    # These five are known from the first hit on.
+    first_hit_rank: int = 0  # how many replays of the search had been judged by then
     tries_to_first_hit: int = 0
     ordering_count: int = 0
     orderings: frozenset[Edge] | None = None  # None if they are too many to list
@@ -58,18 +70,31 @@ class Trial:
     hit_numbers: list[int] = field(default_factory=list)
 
     @property
+    def as_result(self) -> Subsequence:
+        """What is replayed to certify it."""
+        candidate = self.subsequence
+        return replace(candidate, repeat=ROUNDS_OF_A_RESULT) if self.repeats else candidate
+
+    @property
+    def events(self) -> int:
+        return self.size.inputs + self.ordering_count
+
+    @property
     def misses(self) -> int:
         """How many replays did not reproduce the bug.
 
-        Until it has hit, three inconclusive or charged replays count as one of those. That only
-        guides what is tried next.
+        Until it has hit, three inconclusive or charged replays count as one of those, and so do two
+        later rounds. That only guides what is tried next.
         """
         return self.tries - self.hits
 
     @property
     def tries(self) -> int:
-        unanswered = 0 if self.hits else self.inconclusive + self.charges
-        return len(self.attempts) + unanswered // _INCONCLUSIVE_AS_ONE_MISS
+        if self.hits:
+            return len(self.attempts)
+        unanswered = (self.inconclusive + self.charges) // _INCONCLUSIVE_AS_ONE_MISS
+        in_rounds = 0 if self.later_hits else self.later_misses // ROUNDS_AS_ONE_MISS
+        return len(self.attempts) + unanswered + in_rounds
 
     @property
     def first_hit(self) -> Attempt:
@@ -106,18 +131,42 @@ class Trial:
         return (
             self.size.switches >= other.size.switches
             and ours.orderings in (None, theirs.orderings)
+            and (ours.style, ours.variant) == (theirs.style, theirs.variant)
             and theirs.seeds in ((), ours.seeds)
             and all(edge in ours.added for edge in added)
+            and all(it in ours.extras for it in theirs.extras if it.beside in ours.inputs)
+        )
+
+    def covers(self, other: "Trial") -> bool:
+        """Whether this trace has no less of anything than another one with the same faults, so that
+        the other will not reproduce the bug if this one does not.
+        """
+        ours, theirs = self.subsequence, other.subsequence
+        if self.size.switches < other.size.switches or theirs.seeds not in ((), ours.seeds):
+            return False
+        if (ours.style, ours.variant, ours.extras) != (theirs.style, theirs.variant, theirs.extras):
+            return False
+        gaps_s = {gap.before: gap.seconds for gap in ours.gaps}
+        return (
+            self.size.unlisted >= other.size.unlisted
+            and ours.added == theirs.added  # one that is not in the recording may spoil the race
+            and (ours.orderings is None or set(theirs.orderings or ()) <= set(ours.orderings))
+            and all(gaps_s.get(gap.before, 0.0) >= gap.seconds for gap in theirs.gaps)
         )
 
 
 class Evidence:
-    def __init__(self, candidates: Candidates, guard: SlipGuard) -> None:
+    """All the replays of a search, counted in one of the two ways that workbench.py describes."""
+
+    def __init__(self, candidates: Candidates, guard: SlipGuard, counts_later_rounds: bool) -> None:
+        self.counts_later_rounds = counts_later_rounds
         self.trials: dict[Subsequence, Trial] = {}  # in the order in which they were first started
         self.leads: list[Trial] = []  # those that have hit, from the simplest up
+        self.with_batches: list[Trial] = []
         self.flaky: list[Trial] = []  # those that failed the five replays of a certificate
         self.running: dict[int, Trial] = {}
         self.outcomes: list[tuple[Trial, bool]] = []  # each judged replay, and whether it hit
+        self.played: dict[int, Subsequence] = {}  # by those that are running, with their rounds
         self.spent_s = 0.0
         self.unsound_switches = 0  # of the largest small network that failed before any input
         self.strayed_after: set[int] = set()  # inputs after which another violation came
@@ -131,13 +180,14 @@ class Evidence:
         self._by_faults: dict[Faults, list[Trial]] = defaultdict(list)
         self._by_identity: dict[str, Trial] = {}
         self._logged: set[int] = set()
+        self._in_batches: set[int] = set()
 
     def trial(self, candidate: Subsequence) -> Trial:
         """Returns the record of a shortened trace's replays, which is empty if it has had none."""
         if trial := self.trials.get(candidate):
             return trial
         size, faults = self._candidates.size_of(candidate), self._candidates.faults_of(candidate)
-        return Trial(candidate, size, faults, len(self.trials))
+        return Trial(candidate, size, faults, len(self.trials), self.counts_later_rounds)
 
     def kin(self, trial: Trial) -> list[Trial]:
         """Returns all the traces tried that have the same inputs as this one, whatever their
@@ -157,31 +207,43 @@ class Evidence:
 
     def record(self, entry: Entry) -> None:
         match entry:
-            case Started(number, subsequence):
-                trial = self.running[number] = self.trial(subsequence)
-                if subsequence not in self.trials:
-                    self.trials[subsequence] = trial
-                    self._by_faults[trial.faults].append(trial)
-                trial.pending[number] = None
-                trial.started += 1
-                trial.has_batch |= entry.in_batch
-                if entry.keep_log:
-                    self._logged.add(number)
-            case Lost(number):
-                trial = self.running.pop(number)
+            case Started() if entry.subsequence.repeat > 1 or not self.counts_later_rounds:
+                self._start(entry)
+            case Lost(number) if number in self.running:
+                trial, _ = self.running.pop(number), self.played.pop(number)
                 del trial.pending[number]
                 trial.lost += 1
                 self._count_in_order(trial)
-            case Ended(number, attempt):
-                trial = self._by_identity[attempt.subsequence] = self.running.pop(number)
+            case Ended(number, attempt) if number in self.running:
+                trial = self.running.pop(number)
+                if self.played.pop(number) == trial.as_result:
+                    self._by_identity[attempt.subsequence] = trial
                 trial.pending[number] = attempt
                 self._note_ending(trial, attempt)
                 self._count_in_order(trial)
-            case Sealed(identity, verdict):
+            case Sealed(identity, verdict) if identity in self._by_identity:
                 trial = self._by_identity[identity]
                 trial.verdict = verdict
                 if verdict == "flaky":
                     self.flaky.append(trial)
+
+    def _start(self, started: Started) -> None:
+        played = self.played[started.number] = started.subsequence
+        candidate = replace(played, repeat=1) if played.repeat > 1 else played
+        trial = self.running[started.number] = self.trial(candidate)
+        if candidate not in self.trials:
+            self.trials[candidate], trial.kind = trial, started.kind
+            self._by_faults[trial.faults].append(trial)
+        trial.pending[started.number] = None
+        trial.started += 1
+        if started.in_batch:
+            self._in_batches.add(started.number)
+        if played == trial.as_result:
+            if started.in_batch and not trial.has_batch:
+                trial.has_batch = True
+                self.with_batches.append(trial)
+            if started.keep_log:
+                self._logged.add(started.number)
 
     def forgive(self) -> None:
         """Forgets the inconclusive replays so far, since their cause may have been mended."""
@@ -211,10 +273,15 @@ class Evidence:
 
     def _count_in_order(self, trial: Trial) -> None:
         version = self.guard.version
+        # The replays of a certificate take far longer, so the others do not wait for them.
+        held_up: set[bool] = set()
         for number, attempt in list(trial.pending.items()):
-            if attempt is None:
-                break
+            if attempt is None or (number in self._in_batches) in held_up:
+                held_up.add(number in self._in_batches)
+                continue
             del trial.pending[number]
+            if attempt.rounds > 1 and attempt.outcome != "inconclusive" and not trial.repeats:
+                attempt = _first_round_of(trial, attempt)
             if number in self._logged:
                 trial.logged[number] = attempt
             if not attempt.is_spoilt:
@@ -268,5 +335,12 @@ class Evidence:
             trial.orderings = frozenset(hit.edges)
             trial.binding |= {hit.edges[at] for at in hit.binding if at < len(hit.edges)}
         if trial.hits == 1:
-            trial.tries_to_first_hit = len(trial.attempts)
-            insort(self.leads, trial, key=lambda lead: (lead.size, lead.rank))
+            trial.tries_to_first_hit, trial.first_hit_rank = len(trial.attempts), self.judged
+            insort(self.leads, trial, key=lambda lead: lead.size)
+
+
+def _first_round_of(trial: Trial, attempt: Attempt) -> Attempt:
+    """Notes what the later rounds of a replay showed, and returns the miss of its first."""
+    trial.later_hits += attempt.outcome == "reproduced"
+    trial.later_misses += attempt.rounds - 1 - bool(attempt.violation)
+    return replace(attempt, outcome="missed", violation=None, diagnosis=None)

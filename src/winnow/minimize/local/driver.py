@@ -11,8 +11,8 @@ from contextlib import closing
 from pathlib import Path
 
 from winnow.minimize.certificate import build_result, verified
-from winnow.minimize.certifying import LONE_REPLAYS
 from winnow.minimize.entries import (
+    ALONE,
     HITS_TO_CERTIFY,
     Certificate,
     Ended,
@@ -21,7 +21,6 @@ from winnow.minimize.entries import (
     Lost,
     Original,
     Reported,
-    Started,
 )
 from winnow.minimize.ledger import LedgerError
 from winnow.minimize.local.crowding import Crowding
@@ -98,22 +97,12 @@ class Driver:
         self._hand_over()
 
     def _with_room_for_lone_replays(self, asks: list[Ask]) -> list[Ask]:
-        """Leaves out the replays that must not start yet, so that those which have to run alone do.
-
-        The load of a search's own replays can bring a race about that a user's replay never meets.
-        So the first replays of a batch run alone, and if one of them misses then all five do.
-        """
+        """Leaves out the replays that must not start yet, so that some can run alone."""
         running = [each.running[number] for number, each in self._ledger.running.items()]
-        if any(self._runs_alone(each) for each in running):
+        if any(each.kind == ALONE for each in running):
             return []
-        lone = [each for each in asks if self._runs_alone(each)]
+        lone = [each for each in asks if each.kind == ALONE]
         return lone[: 0 if running else 1] if lone else asks
-
-    def _runs_alone(self, replay: Ask | Started) -> bool:
-        if not replay.in_batch:
-            return False
-        first = self._ledger.standings[replay.subsequence].batch[:LONE_REPLAYS]
-        return sum(each.attempt.outcome == "reproduced" for each in first) < LONE_REPLAYS
 
     def _hand_over(self) -> None:
         """If no shortened trace failed reliably enough to be a result, writes the smallest failing

@@ -12,74 +12,57 @@ candidate, write one function and list it here:
 The chances are guesses. A wrong one costs time, and never the answer.
 """
 
-from winnow.minimize.evidence.rates import DEPENDABLE
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.passes import (
-    inputs,
     measuring,
+    needed,
     network,
     opening,
     orderings,
     simplifying,
     steadying,
 )
-from winnow.minimize.scheduler import Pass
+from winnow.minimize.scheduler import Stage
 from winnow.minimize.workbench import Workbench
-
-# Each stage has the words that a user sees while it runs, and its passes.
-Stage = tuple[str, list[Pass]]
 
 LOOKING: Stage = "looking for a first hit", [opening.guesses, opening.longer_shots]
 CHECKING: Stage = "checking that it is the recorded bug", [measuring.experiment]
-COMPARING: Stage = "comparing rates", [measuring.best_rate, measuring.control]
 CUTTING: Stage = (
     "shrinking the inputs and the network",
-    [network.far_fewer_switches, inputs.less_time, inputs.cuts, network.fewer_switches],
-)
-SIMPLIFYING: Stage = ("checking each input", [simplifying.simpler_faults, inputs.each_less_one])
-STEADYING: Stage = (
-    "making it dependable",
     [
-        steadying.what_was_dropped,
-        steadying.one_ordering,
-        steadying.one_seed_for_all,
-        steadying.late_messages,
-        steadying.aimed_input,
-        steadying.more_time,
-        measuring.measurement,
-        steadying.larger_leads,
+        measuring.control,
+        measuring.follow_up,
+        steadying.stronger_faults,
+        network.far_fewer_switches,
+        needed.less_time,
+        needed.cuts,
     ],
 )
-ORDERING: Stage = (
+WEEDING: Stage = "checking each input", [needed.each_less_one, simplifying.simpler_faults]
+SIMPLIFYING: Stage = (
+    "checking each input",
+    [orderings.none, simplifying.plainer_setting, needed.each_less_one_with_time],
+)
+MEASURING: Stage = "measuring its rate", [measuring.measurement]
+STEADYING: Stage = "making it dependable", [steadying.remedies, measuring.contenders]
+BUILDING_UP: Stage = (
     "shrinking the orderings",
-    [
-        orderings.none,
-        simplifying.fewer_seeds,
-        orderings.built_up,
-        orderings.an_input_instead,
-        orderings.cut_down,
-    ],
+    [measuring.contenders, orderings.built_up, orderings.an_input_instead],
 )
-MEASURING: Stage = (
-    "measuring its rate",
-    [orderings.none, measuring.measurement, measuring.close_call],
-)
+CUTTING_DOWN: Stage = "shrinking the orderings", [orderings.cut_down]
+LAST_CHECK: Stage = "checking each input", [needed.each_less_one_on_time]
 
 
-def passes_for(bench: Workbench, lead: Trial) -> list[tuple[str, Pass]]:
-    """Lists the steps that may improve on the best trace so far (`lead`), in order of priority.
-
-    Each comes with the words that the user sees while it runs.
-    """
-    stages = [CHECKING, COMPARING, CUTTING, SIMPLIFYING, ORDERING, MEASURING]
+def stages_for(bench: Workbench, lead: Trial) -> list[Stage]:
+    """Lists the steps that may improve on the best trace so far (`lead`), in order of priority."""
     if not lead.hits:
-        stages = [LOOKING]
-    elif bench.acceptance.is_hopeless:
+        return [LOOKING]
+    if bench.acceptance.is_hopeless:
         # Cuts would tell next to nothing, so only remedies are tried before the search gives up.
-        stages = [CHECKING, STEADYING]
-    elif lead.misses:
-        # The less often the lead hits, the more replays each later step takes. So one that has
-        # missed is measured, and then mended, as soon as the coarse cuts are done.
-        first_aid = STEADYING if DEPENDABLE.rules_out(lead) else MEASURING
-        stages.insert(2 if steadying.should_come_first(bench, lead) else 3, first_aid)
-    return [(words, each) for words, passes in stages for each in passes]
+        return [CHECKING, STEADYING]
+    inputs, order = [CUTTING, WEEDING, SIMPLIFYING], [BUILDING_UP, CUTTING_DOWN, LAST_CHECK]
+    if not (lead.repeats or bench.acceptance.is_shaky):
+        return [CHECKING, *inputs, *order]
+    if steadying.should_come_first(bench, lead):
+        return [CHECKING, MEASURING, STEADYING, *inputs, *order]
+    return [CHECKING, *inputs, MEASURING, STEADYING, *order]

@@ -8,7 +8,6 @@ from itertools import chain
 from msgspec.structs import replace
 
 from winnow.minimize.clues.network import SwitchPicker
-from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.cutting.causes import ImaginedCauses
 from winnow.minimize.cutting.cutter import Cutter, best_cuts
 from winnow.minimize.cutting.input_groups import TIME
@@ -16,7 +15,7 @@ from winnow.minimize.cutting.peeling import WideCut
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
-from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.attempt import Subsequence
 
 # Imagined causes take about a second of planning in all, which only a long trace repays.
 _LONG_TRACE_S = 8.0
@@ -128,39 +127,6 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 
 def _has_no_cut(cutter: Cutter[int]) -> bool:
     return all(cutter.parts.groups[at] == (TIME,) for at in cutter.belief.least_suspect()[0])
-
-
-def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the best trace so far with its long waits dropped or halved.
-
-    That is tried early, since every later replay would otherwise pay for them.
-    """
-    candidate, graces = lead.subsequence, lead.size.gaps_s / bench.pacing.last_timer_s
-    hurried = (each for each in bench.evidence.a_little_larger(lead) if not each.size.gaps_s)
-    if graces > 1 and not any(each.misses for each in hurried):
-        yield Proposal(replace(candidate, gaps=()), chance=0.3, tries=1)
-    if graces > 2.5:
-        halved = tuple(Gap(gap.before, round(gap.seconds / 2, 2)) for gap in candidate.gaps)
-        yield Proposal(replace(candidate, gaps=halved), chance=0.3, tries=1)
-
-
-def each_less_one(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the best trace so far without each input in turn, and without each failure and its
-    recovery. This is the last check, since the estimates of what is needed can be wrong.
-
-    Each is also tried with ample time and all the recorded timing constraints, since an input may
-    be needed only because it stands in for those. More time can also overshoot a window, so a trace
-    with waits is tried with just those waits too.
-    """
-    for kept in bench.groups_of(lead).each_less_one:
-        paced = cut_of(bench, lead, [*kept, TIME])
-        patient = with_time_at_the_end(paced, bench.pacing.last_timer_s / 2)
-        yield Proposal(patient if patient.added else replace(patient, orderings=None), chance=0.02)
-        yield Proposal(paced if lead.subsequence.gaps else cut_of(bench, lead, kept), chance=0.1)
-        if lead.subsequence.gaps:
-            # Misses with more time say nothing against this one, so it gets its replays anyway.
-            gaps = bench.pacing.own_gaps(lead.subsequence, paced.inputs)
-            yield Proposal(replace(paced, gaps=gaps), chance=0.02, tries=2)
 
 
 def cut_of(

@@ -5,23 +5,40 @@ If the guesses at the cause are good, the whole trace never has to be replayed.
 
 from collections.abc import Iterator
 
+from winnow.minimize.clues.network import SwitchPicker
+from winnow.minimize.clues.pacing import with_time_at_the_end
+from winnow.minimize.evidence.acceptance import OWN_WORDS
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.passes.guessing import detour, first_guesses
 from winnow.minimize.passes.inputs import cuts
+from winnow.minimize.passes.own_words import bodies
 from winnow.minimize.passes.steadying import with_last_input_aimed, with_late_messages
+from winnow.minimize.passes.stronger import strong_openings
 from winnow.minimize.scheduler import Proposal
 from winnow.minimize.workbench import Workbench
-from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
 
 TRIES_OF_THE_WHOLE = 8
+# Each replica takes each part in two of these, and the second time with other waits.
+_ROUNDS_OF_A_GUESS = 6
 
 
 def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
-    """Proposes each guess at the inputs that cause the bug once, from the cheapest replay up, and
-    then the whole trace.
+    """Proposes each guess at the inputs that cause the bug once, and then the whole trace.
+
+    Stretches of the trace in their author's own words take turns with the most suspect inputs in
+    their recorded order. The more guesses have missed, the more are started at once.
     """
-    for candidate in (*first_guesses(bench, whole), whole.subsequence):
-        yield Proposal(candidate, tries=1)
+    chance, is_dear = 0.3 / (1 + bench.evidence.judged / 4), bench.effort.are_starts_dear
+    written, recorded = _in_own_words(bench, whole), first_guesses(bench, whole)
+    # Beside a store, the recorded order of messages seldom comes about again in a shorter trace.
+    is_by_chance = is_dear or bool(bench.outline.rewrites)
+    first, second = (written, recorded) if is_by_chance else (recorded, written[:1])
+    for candidate in (*first[:3], *second[:1], *first[3:6], *second[1:2], *first[6:], *second[2:]):
+        rounds = min(_ROUNDS_OF_A_GUESS, bench.most_rounds(candidate)) if is_dear else 1
+        kind = OWN_WORDS if candidate in written else ""
+        yield Proposal(candidate, chance, tries=1, rounds=rounds, kind=kind)
+    yield Proposal(whole.subsequence, tries=1)
     if not whole.tries:
         # While the whole trace runs, free slots cut it, which saves a long round if it hits.
         yield from (Proposal(each.candidate, tries=1) for each in cuts(bench, whole))
@@ -35,11 +52,42 @@ def longer_shots(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     """
     trials = [bench.evidence.trial(each) for each in first_guesses(bench, whole)]
     short = [each for each in (*trials, whole) if each.size.inputs <= MAX_INPUTS_WITH_HISTORY]
+    if whole.misses:
+        for each in map(bench.evidence.trial, _in_own_words(bench, whole)):
+            rounds = bench.most_rounds(each.subsequence)
+            if len(each.attempts) < 1 + (rounds > 1) and not each.could_not_be_judged:
+                tries = each.tries + 1
+                yield Proposal(each.subsequence, tries=tries, rounds=rounds, kind=OWN_WORDS)
     for guess in short[:3] + short[-1:] * (whole in short):
         for race in (*with_last_input_aimed(bench, guess), *with_late_messages(guess)):
             yield Proposal(race, tries=1 + whole.misses // 5)
     yield from (Proposal(each.subsequence, tries=2) for each in short)
     if whole.misses:
         yield Proposal(detour(bench, whole), tries=2)
+        # The recording may have ended just as a timer was due.
+        patient = with_time_at_the_end(whole.subsequence, 1.5 * bench.pacing.last_timer_s)
+        yield Proposal(patient, tries=whole.misses // 4)
         yield from (Proposal(each.subsequence, tries=2 + whole.misses // 4) for each in short)
         yield Proposal(whole.subsequence, tries=min(2 * whole.misses, TRIES_OF_THE_WHOLE))
+
+
+def _in_own_words(bench: Workbench, whole: Trial) -> list[Subsequence]:
+    """Returns the faults that should force what the recording owed to chance, and stretches of the
+    trace as they were written.
+    """
+    if bench.openings is None:
+        strong, written = strong_openings(bench), bodies(bench, whole)
+        openings = *strong[:4], *written[:2], *strong[4:], *written[2:]
+        staged = (_on_few_switches(bench, each) for each in openings)
+        bench.openings = list(dict.fromkeys(staged))
+    too_small = range(1, bench.evidence.unsound_switches + 1)
+    return [each for each in bench.openings if len(each.switches or ()) not in too_small]
+
+
+def _on_few_switches(bench: Workbench, candidate: Subsequence) -> Subsequence:
+    """A bug may need the whole network, so that is given up only if the replay gains much."""
+    if not bench.shrinks_topology:
+        return candidate
+    small = bench.candidates.on_switches(candidate, SwitchPicker.as_recorded)
+    is_far_smaller = 0 < len(small.switches or ()) <= len(bench.outline.topology.switches) / 4
+    return small if is_far_smaller else candidate

@@ -7,13 +7,14 @@ from none, and only then cut down from all.
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
 from winnow.minimize.cutting.cutter import Cutter, Parts, best_cuts
-from winnow.minimize.evidence.acceptance import MANY_ORDERINGS
-from winnow.minimize.evidence.rates import DEPENDABLE
+from winnow.minimize.evidence.acceptance import LIKELY_REMEDY, MANY_ORDERINGS
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.passes.simplifying import in_likely_setting, is_hopeful
 from winnow.minimize.scheduler import Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Gap, Subsequence
@@ -21,20 +22,29 @@ from winnow.replay.graph import END, Edge, sorted_edges
 
 Ordering = Edge | Gap
 
-# With the same faults, the search spends at most so many replays on their orderings.
-_MOST_REPLAYS = 300
+# Up to this many orderings are each left out alone, side by side. More are left out in groups.
+_FEW_ORDERINGS = 12
+_TRIES_AGAINST_LUCK = 4
 
 
 def none(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the best trace so far with no constraints at all on the order of events.
+    """Proposes the best trace so far with no constraints at all on the order of events, and with
+    only those that the fuzzer or a person wrote. It keeps any that were added as a remedy.
 
-    Its random seeds are dropped too: most bugs need neither, and to drop both at once saves proving
-    each step.
+    If an input was aimed at an event, the trace is tried with that alone at the same time.
     """
-    bare, unseeded = keeping(lead, ()), replace(lead.subsequence, seeds=())
-    if lead.size.seeds and not bench.evidence.trial(unseeded).misses:
-        bare = replace(bare, seeds=())
-    yield Proposal(bare, chance=0.3 if any(map(_is_aimed, lead.binding)) else 0.5)
+    candidate = lead.subsequence
+    forms = [replace(keeping(lead, ()), extras=()), replace(candidate, orderings=(), gaps=())]
+    if bench.is_small_enough(lead) and (candidate.extras or candidate.added):
+        return
+    if lead.size.has_recorded_orderings and lead.ordering_count > _FEW_ORDERINGS:
+        forms.append(replace(candidate, style="written"))
+    for each in dict.fromkeys(forms):
+        kind = LIKELY_REMEDY if candidate.added else ""
+        yield Proposal(in_likely_setting(bench, lead, each), 0.5, is_aside=True, kind=kind)
+    if any(map(_is_aimed, lead.binding)) and _is_open(bench, lead):
+        likeliest = in_likely_setting(bench, lead, next(each_alone(lead)))
+        yield Proposal(likeliest, chance=0.4, is_aside=True, kind=built_up.__name__)
 
 
 def built_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -42,8 +52,13 @@ def built_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     likeliest. Then it proposes it with just its waits and the events that its inputs were aimed at.
     """
     if _is_open(bench, lead):
-        yield from (Proposal(each, chance=0.08) for each in each_alone(lead))
-        yield Proposal(keeping(lead, filter(_is_aimed, orderings_of(lead))), chance=0.1)
+        aimed = keeping(lead, filter(_is_aimed, orderings_of(lead)))
+        # What was enough before a fault was rewritten or an input left out probably still is.
+        earlier = (set(_listed(it)) for it in bench.evidence.leads if not it.size.unlisted)
+        for kept in islice((each for each in earlier if each < set(orderings_of(lead))), 1):
+            yield Proposal(in_likely_setting(bench, lead, keeping(lead, kept)), 0.9, tries=1)
+        for each in (*each_alone(lead), aimed):
+            yield Proposal(in_likely_setting(bench, lead, each), chance=0.15)
 
 
 def each_alone(lead: Trial) -> Iterator[Subsequence]:
@@ -72,39 +87,60 @@ def an_input_instead(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 
 
 def cut_down(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes copies of the best trace so far that lack many of its timing constraints at once, as
-    is done with inputs. When no more can go, it proposes to halve the longest wait.
+    """Proposes copies of the best trace so far that lack some of its timing constraints, and one
+    that lacks all that were not missed in any of those. Then it proposes to halve the longest wait.
     """
     if not _is_open(bench, lead):
         return
-    clues = {each: _clues(lead, each) for each in orderings_of(lead)}
-    # Of the orderings that ever made something wait, one or two are expected to be needed.
-    counts = Counter(clues.values())
-    priors: dict[tuple[Ordering, ...], float] = {
-        (each,): min(0.5, (1.2 if clue[0] else 0.2) / counts[clue]) for each, clue in clues.items()
-    }
+    orderings = orderings_of(lead)
     trials = [
         each
         for each in bench.evidence.kin(lead)
         if each.subsequence.orderings is not None and each.size.switches == lead.size.switches
         if each.hits or lead.subsequence.seeds in ((), each.subsequence.seeds)
     ]
-    cutter = Cutter(Parts(priors, _listed), trials, bench.acceptance.without_an_ordering)
-    # The simplest cut that has hit and is not ruled out is followed up, though the belief moves on.
-    hopeful = (
-        it for it in trials if it.hits and not bench.acceptance.standard_for(it).rules_out(it)
-    )
-    if simplest := min(hopeful, key=lambda each: each.size, default=None):
-        yield Proposal(simplest.subsequence, chance=0.3)
-    yield from (Proposal(it.subsequence, tries=it.tries + 1) for it in trials if it.running)
-    yield from (Proposal(keeping(lead, kept), chance / 2) for kept, chance in best_cuts([cutter]))
+    if len(orderings) > _FEW_ORDERINGS:
+        yield from _in_groups(bench, lead, trials)
+        return
+    own = [each for each in trials if each.kind == cut_down.__name__]
+    # Those that are still running will show more that can go, so all of that goes in one step.
+    awaited = [each for each in own if each.running and not each.attempts]
+    yield from (Proposal(each.subsequence, chance=0.15, tries=1) for each in awaited)
+    if any(each.size >= lead.size for each in awaited):
+        return
+    spotless = [each for each in own if each.hits and not each.misses]
+    common = set(orderings).intersection(*map(_listed, spotless))
+    if len(common) < len(orderings):
+        yield Proposal(keeping(lead, common), chance=0.65)
+        if is_hopeful(bench, keeping(lead, common)):
+            return
+        # Then one of them probably hit by luck, which a few more replays will show.
+        if unsure := [each for each in spotless if each.tries < _TRIES_AGAINST_LUCK]:
+            yield from (Proposal(it.subsequence, 0.1, tries=it.tries + 1) for it in unsure)
+            return
+    lacking = (set(orderings).difference(_listed(each)) for each in own if each.misses)
+    needed = set().union(*(each for each in lacking if len(each) == 1))
+    for each in sorted(orderings, key=lambda each: _clues(lead, each)):
+        if each not in needed or bench.acceptance.is_shaky:
+            yield Proposal(keeping(lead, set(orderings) - {each}), chance=0.18)
     between = (gap for gap in lead.subsequence.gaps if gap.before != END and gap.seconds >= 0.5)
-    if cutter.belief.is_settled and (
-        longest := max(between, key=lambda gap: gap.seconds, default=None)
-    ):
+    if longest := max(between, key=lambda gap: gap.seconds, default=None):
         halved = Gap(longest.before, round(longest.seconds / 2, 2))
         gaps = tuple(halved if gap is longest else gap for gap in lead.subsequence.gaps)
-        yield Proposal(replace(lead.subsequence, gaps=gaps), chance=0.1)
+        yield Proposal(replace(lead.subsequence, gaps=gaps), chance=0.3)
+
+
+def _in_groups(bench: Workbench, lead: Trial, trials: list[Trial]) -> Iterator[Proposal]:
+    """Proposes to leave out many timing constraints at once, as is done with inputs."""
+    clues = {each: _clues(lead, each) for each in orderings_of(lead)}
+    # Of the orderings that ever made something wait, one or two are expected to be needed.
+    counts = Counter(clues.values())
+    priors: dict[tuple[Ordering, ...], float] = {
+        (each,): min(0.5, (1.2 if clue[0] else 0.2) / counts[clue]) for each, clue in clues.items()
+    }
+    cutter = Cutter(Parts(priors, _listed), trials, bench.acceptance.without_an_ordering)
+    yield from (Proposal(it.subsequence, 0.2, tries=it.tries + 1) for it in trials if it.running)
+    yield from (Proposal(keeping(lead, kept), chance / 2) for kept, chance in best_cuts([cutter]))
 
 
 def orderings_of(lead: Trial) -> list[Ordering]:
@@ -124,8 +160,11 @@ def _is_open(bench: Workbench, lead: Trial) -> bool:
     of events the bug needs.
     """
     # In a bug that comes by chance, each ordering would take dozens of replays to judge.
-    has_few_enough = DEPENDABLE.rules_out(lead) and lead.ordering_count <= 4
-    has_budget = sum(each.tries for each in bench.evidence.kin(lead)) < _MOST_REPLAYS
+    is_by_chance = lead.repeats or bench.acceptance.is_shaky
+    has_few_enough = (is_by_chance and lead.ordering_count <= 4) or bench.is_small_enough(lead)
+    kinds = built_up.__name__, cut_down.__name__
+    spent = sum(each.kind in kinds for each in bench.evidence.kin(lead))
+    has_budget = spent < bench.effort.sets_of_orderings
     return lead.orderings is not None and has_budget and not has_few_enough
 
 

@@ -1,4 +1,4 @@
-"""Rewrites the faults of the best trace so far to simpler ones, and frees it of random seeds.
+"""Rewrites the faults of the best trace so far to simpler ones, and its setting to a plainer one.
 
 Faults are rewritten so that one bug ends in one form:
 
@@ -16,7 +16,8 @@ from collections.abc import Hashable, Iterator
 
 from msgspec.structs import replace
 
-from winnow.minimize.candidates import complexity_of
+from winnow.minimize.candidates import SwitchChoice, complexity_of
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.scheduler import Proposal
 from winnow.minimize.workbench import Workbench
@@ -25,18 +26,66 @@ from winnow.trace.scenarios.kinds import FAILURE_OF, simpler_forms, subject_of, 
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import simpler_seeds
 
+# More inputs than this name so many switches that a smaller network would gain little.
+_MOST_INPUTS_ON_FEW_SWITCHES = 128
 
-def fewer_seeds(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the best trace so far without each of the controller's recorded random seeds in
-    turn.
 
-    A replay draws a seed that is left out afresh, which shows whether the bug depends on it.
+def plainer_setting(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes the best trace so far on fewer switches, and without the controller's recorded
+    random seeds. A replay draws a seed that is left out afresh.
+
+    Most bugs need neither, so both go at once. Only if that fails is each tried by itself.
     """
-    for seeds in simpler_seeds(bench.candidates.seeds_of(lead.subsequence)):
-        candidate = replace(lead.subsequence, seeds=seeds)
-        yield Proposal(candidate, chance=0.2)
-        if not bench.evidence.trial(candidate).misses:
+    candidate, plainest = lead.subsequence, _in_plainest_setting(bench, lead.subsequence)
+    yield Proposal(plainest, chance=0.5, is_aside=True)
+    if plainest == candidate or is_hopeful(bench, plainest):
+        return
+    choices = SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_neighbours
+    for choose in choices:
+        yield Proposal(_on_network(bench, candidate, choose), chance=0.3, is_aside=True)
+    for seeds in simpler_seeds(bench.candidates.seeds_of(candidate)):
+        yield Proposal(replace(candidate, seeds=seeds), chance=0.6, is_aside=True)
+        if not bench.evidence.trial(replace(candidate, seeds=seeds)).misses:
             break
+
+
+def in_likely_setting(bench: Workbench, lead: Trial, candidate: Subsequence) -> Subsequence:
+    """Gives a variant of the best trace the switches and seeds that the best trace will probably
+    end with, so that the variant need not be tried again once those have changed.
+    """
+    for change in (_in_plainest_setting, _without_seeds):
+        if is_hopeful(bench, change(bench, lead.subsequence)):
+            return change(bench, candidate)
+    return candidate
+
+
+def is_hopeful(bench: Workbench, candidate: Subsequence) -> bool:
+    trial = bench.evidence.trial(candidate)
+    return not (trial.misses or trial.is_unsound or bench.acceptance.is_barred(trial)) and not any(
+        each.misses and not each.hits and each.covers(trial) for each in bench.evidence.kin(trial)
+    )
+
+
+def _in_plainest_setting(bench: Workbench, candidate: Subsequence) -> Subsequence:
+    return _without_seeds(bench, _on_network(bench, candidate, SwitchPicker.fewest))
+
+
+def _without_seeds(bench: Workbench, candidate: Subsequence) -> Subsequence:
+    return replace(candidate, seeds=()) if bench.candidates.seeds_of(candidate) else candidate
+
+
+def _on_network(bench: Workbench, candidate: Subsequence, choose: SwitchChoice) -> Subsequence:
+    """Returns the trace on the network that `choose` picks, or unchanged if that is no smaller.
+
+    It is also unchanged if a network with as many switches broke an invariant before any input.
+    """
+    switches = len(candidate.switches or bench.outline.topology.switches)
+    is_long = len(candidate.inputs) > _MOST_INPUTS_ON_FEW_SWITCHES
+    if not bench.shrinks_topology or is_long or switches <= bench.effort.few_enough_switches:
+        return candidate
+    smaller = bench.candidates.on_switches(candidate, choose)
+    is_of_use = bench.evidence.unsound_switches < len(smaller.switches or ()) < switches
+    return smaller if is_of_use else candidate
 
 
 def simpler_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -50,8 +99,8 @@ def simpler_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     candidate = lead.subsequence
     if candidate.orderings:
         candidate = replace(candidate, orderings=(), added=candidate.orderings)
-    if lead.size.inputs <= FEW_INPUTS:
-        yield from (Proposal(each, chance=0.05) for each in _rewritten(bench, candidate))
+    if lead.size.inputs <= FEW_INPUTS and not bench.effort.are_starts_dear:
+        yield from (Proposal(each, chance=0.2) for each in _rewritten(bench, candidate))
 
 
 def _rewritten(bench: Workbench, lead: Subsequence) -> Iterator[Subsequence]:

@@ -1,28 +1,32 @@
 """Tries to make a shortened trace reproduce its bug every time, if it does so only now and then.
 
-A *remedy* adds what the trace may lack: a constraint on the order of events, time, or an input that
-was left out. If no remedy does clearly better, the controller decides by chance, and the result
-says so.
+A *remedy* adds what the trace may lack: a stronger fault, a constraint on the order of events,
+time, or an input that was left out. All remedies run side by side, and most drop out at their first
+miss. A search tries only so many in all. If none does clearly better, the controller decides by
+chance: the result then repeats, or says so.
 """
 
-from collections.abc import Callable, Iterable, Iterator
-from functools import wraps
-from itertools import chain
+from collections.abc import Iterator
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
-from winnow.minimize.evidence.acceptance import LEAST_RATE, TRIES_TO_MEASURE
-from winnow.minimize.evidence.rates import DEPENDABLE, rate_of
-from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.evidence.acceptance import LEAST_RATE, LIKELY_REMEDY, MANY_ORDERINGS, STRONGER
+from winnow.minimize.evidence.rates import counts_of, rate_of
+from winnow.minimize.evidence.trials import MOST_TRIES, Trial
 from winnow.minimize.passes.orderings import each_alone, keeping
-from winnow.minimize.scheduler import FEW_TRIES, Pass, Proposal
+from winnow.minimize.passes.stronger import stronger
+from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
 from winnow.replay.derive.late import late_edges
 from winnow.replay.graph import Edge
+from winnow.trace.scenarios.rounds import VARIANTS
 from winnow.trace.seeds import simpler_seeds
+
+_MOST_STRONGER_FORMS = 6
 
 
 def should_come_first(bench: Workbench, lead: Trial) -> bool:
@@ -35,7 +39,7 @@ def should_come_first(bench: Workbench, lead: Trial) -> bool:
     similar = (each for each in bench.evidence.leads if each.size.inputs < 2 * lead.size.inputs)
     shaky = {each.faults for each in similar if _mostly_misses(each)}
     is_short = lead.size.inputs <= MAX_INPUTS_WITH_HISTORY
-    return is_short and shaky == {lead.faults} and DEPENDABLE.rules_out(lead)
+    return is_short and shaky == {lead.faults}
 
 
 def _mostly_misses(lead: Trial) -> bool:
@@ -48,15 +52,77 @@ def _mostly_misses(lead: Trial) -> bool:
     return misses >= FEW_TRIES and misses > lead.hits
 
 
+def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes faults that force what the recording owed to chance, as soon as the best trace so
+    far has missed or has dozens of timing constraints. They cost few replays, and often work.
+    """
+    if lead.size.inputs > MAX_INPUTS_WITH_HISTORY:
+        return
+    candidate = bench.anchor.subsequence
+    if lead.ordering_count > MANY_ORDERINGS:
+        candidate = replace(candidate, style="written", orderings=None)
+    elif not (lead.repeats or bench.acceptance.is_shaky):
+        return
+    forms = stronger(bench, candidate)
+    proposals = (Proposal(each, 0.15, is_remedy=True, kind=STRONGER) for each in forms)
+    yield from _within(bench, {STRONGER}, _MOST_STRONGER_FORMS, proposals)
+
+
+def remedies(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes all the other remedies, the likeliest first."""
+    rate = 0.0 if lead.repeats else rate_of(bench.acceptance.family)
+    if rate < 0.5:
+        yield from (each._replace(kind=LIKELY_REMEDY) for each in lucky_rounds(bench, lead))
+    if rate > bench.effort.most_rate_to_remedy:
+        return
+    for likely in (what_was_dropped, larger_leads):
+        yield from (each._replace(kind=likely.__name__) for each in likely(bench, lead))
+    if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY:
+        makers = one_seed_for_all, one_ordering, more_time, late_messages, aimed_input
+        long_shots = (
+            Proposal(
+                each,
+                chance=0.06 if bench.evidence.flaky else 0.025,
+                is_remedy=True,
+                kind=make.__name__,
+            )
+            for make in makers
+            for each in make(bench, bench.anchor)
+        )
+        kinds = {make.__name__ for make in makers}
+        yield from _within(bench, kinds, bench.effort.long_shots, long_shots)
+
+
+def _within(
+    bench: Workbench, kinds: set[str], count: int, proposals: Iterator[Proposal]
+) -> Iterator[Proposal]:
+    """Yields the first `count` proposals, but no new one once a search has tried twice as many."""
+    trials = bench.first_rounds.trials
+    has_room = sum(each.kind in kinds for each in trials.values()) < 2 * count
+    return (each for each in islice(proposals, count) if has_room or each.candidate in trials)
+
+
+def lucky_rounds(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes to begin with the replicas and the waits of a round that has reproduced the bug."""
+    kin = (each for each in bench.all_rounds.kin(lead) if each.size.switches <= lead.size.switches)
+    hits = ((each.subsequence, it) for each in kin for it in each.attempts)
+    variants = dict.fromkeys(
+        replace(candidate, variant=(candidate.variant + attempt.rounds - 1) % VARIANTS)
+        for candidate, attempt in hits
+        if attempt.outcome == "reproduced" and attempt.rounds > 1
+    )
+    yield from (Proposal(each, 0.1, is_remedy=True) for each in islice(variants, FEW_TRIES))
+
+
 def what_was_dropped(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes to give an unreliable trace back the recorded timing constraints, random seeds or
     switches that shrinking took from it.
 
     On a larger network each step takes the controller longer, which may make a race easier to win.
     """
-    earliest = next(each for each in bench.evidence.kin(lead) if each.hits).subsequence
-    recorded = replace(lead.subsequence, orderings=None)
-    for each in (_first_like(bench, lead).subsequence, earliest, recorded):
+    earliest = bench.anchor.subsequence
+    recorded = replace(earliest, orderings=None, seeds=None)
+    for each in (recorded, replace(recorded, style="recorded", extras=())):
         yield Proposal(each, chance=0.3, is_remedy=True)
     if earliest.switches:
         wider = bench.candidates.on_switches(earliest, SwitchPicker.with_neighbours)
@@ -73,7 +139,7 @@ def larger_leads(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     is_desperate = bool(bench.evidence.flaky) or rate_of([lead]) < 0.5
     larger = [
         each.subsequence
-        for each in bench.evidence.leads
+        for each in bench.first_rounds.leads
         if each.size[:2] > lead.size[:2] and (is_desperate or not bench.is_dear(each, lead))
     ]
     bursts = {bench.candidates.inputs[number].burst for number in lead.subsequence.inputs}
@@ -82,36 +148,11 @@ def larger_leads(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     with_bursts = bench.candidates.tidied(Subsequence(tuple(sorted(padded))))
     for candidate in (*larger[:1], with_bursts, *larger[-1:]):
         yield Proposal(candidate, chance=0.2, is_remedy=True)
-    if lead.tries >= TRIES_TO_MEASURE and rate_of(bench.evidence.kin(lead)) < 1.2 * LEAST_RATE:
+    kin = bench.evidence.kin(lead)
+    if counts_of(kin)[1] >= MOST_TRIES / 2 and rate_of(kin) < 1.2 * LEAST_RATE:
         yield Proposal(bench.candidates.whole, chance=0.03, is_remedy=True)
 
 
-def _first_like(bench: Workbench, lead: Trial) -> Trial:
-    """Returns the first trace that reproduced the bug with the same faults as `lead`, and on as few
-    switches.
-    """
-    kin = bench.evidence.kin(lead)
-    return next(each for each in kin if each.hits and each.size.switches <= lead.size.switches)
-
-
-def _remedy(make: Callable[[Workbench, Trial], Iterable[Subsequence]]) -> Pass:
-    """Decorates a function that yields variants of a trace, so that the search tries them as ways
-    to make the bug come back more reliably.
-
-    The function is always given the same trace for the same faults, so that its variants are not
-    tried anew whenever the best trace gets simpler.
-    """
-
-    @wraps(make)
-    def propose(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-        if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY:
-            for each in make(bench, _first_like(bench, lead)):
-                yield Proposal(each, chance=0.03, is_remedy=True)
-
-    return propose
-
-
-@_remedy
 def one_ordering(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
     """Yields the trace with none of its timing constraints, and then with each likely one alone.
 
@@ -120,7 +161,6 @@ def one_ordering(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
     return chain([keeping(first, ())], each_alone(first))
 
 
-@_remedy
 def one_seed_for_all(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
     """Yields copies of the trace in which all replicas get the same one of its random seeds.
 
@@ -132,7 +172,6 @@ def one_seed_for_all(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
             yield replace(first.subsequence, seeds=seeds)
 
 
-@_remedy
 def aimed_input(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
     return with_last_input_aimed(bench, first)
 
@@ -149,7 +188,6 @@ def with_last_input_aimed(bench: Workbench, trial: Trial) -> Iterator[Subsequenc
         yield replace(trial.subsequence, orderings=None, added=(aim,))
 
 
-@_remedy
 def late_messages(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
     return with_late_messages(first)
 
@@ -176,7 +214,6 @@ def _classes_of_messages(trial: Trial) -> list[Edge]:
     return late_edges([it.history for it in (*hits[:1], *trial.attempts[:1]) if it.history])[:14]
 
 
-@_remedy
 def more_time(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
     """Yields copies of the trace with other waits, in case the bug depends on a timer.
 

@@ -1,0 +1,62 @@
+"""Once a search knows the inputs, it takes few replays and one certificate to end."""
+
+from statistics import mean
+
+import pytest
+
+from bench.searching.model import CLASSES_OF_MESSAGES, SkippingRun, planted
+from tests.minimize.planted import Run
+from tests.minimize.test_search import result_of
+from winnow.minimize.entries import ALONE, Ended, Started
+from winnow.minimize.passes import steadying
+from winnow.minimize.search import Limits
+
+
+@pytest.fixture(autouse=True)
+def _controller_with_many_messages(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(steadying, "late_edges", lambda histories: CLASSES_OF_MESSAGES)
+
+
+def ending_of(run: Run) -> list[Started]:
+    """The replays that started after the first hit with just the inputs of the result."""
+    inputs = result_of(run).subsequence.inputs
+    started = {each.number: each for each in run.log if isinstance(each, Started)}
+    known_at = next(
+        at
+        for at, each in enumerate(run.log)
+        if isinstance(each, Ended) and each.attempt.outcome == "reproduced"
+        if started[each.number].subsequence.inputs == inputs
+    )
+    return [each for each in run.log[known_at:] if isinstance(each, Started)]
+
+
+@pytest.mark.parametrize(("kind", "most"), [("sure", 35), ("a race", 50), ("dear, 75%", 90)])
+def test_the_ending_of_a_search_takes_few_replays(kind: str, most: int) -> None:
+    assert mean(len(ending_of(SkippingRun(planted(kind, it), it))) for it in range(8)) <= most
+
+
+def test_a_dependable_bug_gets_one_batch_and_each_input_is_left_out_only_twice() -> None:
+    for seed in range(8):
+        ending = ending_of(SkippingRun(planted("a race", seed), seed))
+        cuts = [each.subsequence.inputs for each in ending if each.kind.startswith("each_less_one")]
+        assert sum(each.in_batch for each in ending) == 5
+        assert max(map(cuts.count, cuts)) <= 2
+
+
+def test_the_batch_starts_before_the_rate_is_known() -> None:
+    ending = ending_of(SkippingRun(planted("sure", 1), seed=1))
+    first = next(at for at, each in enumerate(ending) if each.in_batch)
+    assert sum(each.kind == "measurement" for each in ending[first:]) >= 4
+
+
+def test_the_one_remedy_that_cures_a_bug_of_75_percent_is_mostly_found() -> None:
+    bugs = [planted("75%, with a cure", seed) for seed in range(16)]
+    results = [result_of(SkippingRun(bug, seed)).subsequence for seed, bug in enumerate(bugs)]
+    pairs = zip(bugs, results, strict=True)
+    assert sum((bug.true_rate(each), each.repeat) == (1.0, 1) for bug, each in pairs) >= 11
+
+
+def test_one_machine_runs_two_replays_alone_with_time_skipped_and_a_batch_side_by_side() -> None:
+    run = SkippingRun(planted("dear, sure", 1), 1, limits=Limits(topology=False, is_local=True))
+    last = [(it.kind, it.in_batch) for it in ending_of(run) if it.in_batch or it.kind == ALONE]
+    assert last == [(ALONE, False)] * 2 + [("", True)] * 5
