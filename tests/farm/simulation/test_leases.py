@@ -184,3 +184,18 @@ def test_one_workers_unreadable_calls_do_not_silence_the_others_of_its_machine(
 
     monkeypatch.setattr(Worker, "serve", serve_with_a_flaw)
     world.run(story())
+
+
+@pytest.mark.parametrize("workers", [2, 4])
+def test_the_clean_run_of_a_controller_that_asks_for_cores_is_checked_at_once(workers: int) -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await _start(world, machines=3, cores=workers)
+        plan = CampaignPlan(replace(TARGET, cores=3), TOPOLOGY)
+        (job,) = await world.ask(
+            lambda it: it.frontend.start_campaign(plan, range(1), 9, "k", "me")
+        )
+        await world.until(lambda: world.job(job).state == "done", within_s=world.campaign_s + 2)
+
+    world.run(story())

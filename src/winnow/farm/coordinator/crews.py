@@ -44,8 +44,10 @@ class Crews:
     ) -> list[KnownWorker] | None:
         """Gives the worker's helpers once its crew of `size` may begin, and until then None."""
         key = claim.key, worker.call.where.machine
-        if self._keys.get(worker) != key:
+        if self._keys.get(worker) != key or size == 1:
             self.leave(worker)
+        if size == 1:
+            return []
         crew = self._gathering.setdefault(key, _Crew(claim, now_s))
         crew.members[worker], self._keys[worker] = None, key
         if len(crew.members) < size and now_s - crew.since_s < GATHER_FOR_S:

@@ -20,7 +20,7 @@ So no replay of a trace starts after that trace has been judged.
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import islice
 from statistics import median_high
@@ -45,7 +45,17 @@ from winnow.farm.coordinator.placement import Victims, in_order_of_offer
 from winnow.farm.coordinator.plan_throttle import PlanThrottle
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS, SAMPLES
-from winnow.farm.messages import PERMIT_S, Call, Failed, Order, Outcome, Replay, Replayed, Surveyed
+from winnow.farm.messages import (
+    PERMIT_S,
+    Call,
+    Failed,
+    Order,
+    Outcome,
+    Place,
+    Replay,
+    Replayed,
+    Surveyed,
+)
 
 # A free worker may be referred to the coordinator of a needier job, but only so often in a row.
 # Coordinators whose bulletins disagree could otherwise pass it back and forth for ever.
@@ -421,8 +431,8 @@ class Dispatcher:
                 order = Order(self._session, call.serial, refer_to=claim.session)
                 self.orders.append((call.worker, order))
                 return True
-            if self._crews.has_place_for(worker, pick):
-                size = min(claim.cores, self.scheduler.sizes[call.where.machine])
+            size = self._size_of_crew(claim, call.where)
+            if size == 1 or (size and self._crews.has_place_for(worker, pick)):
                 helpers = self._crews.join(worker, claim, size, now_s)
                 if helpers is None:
                     self._lease(claim, worker)
@@ -446,6 +456,22 @@ class Dispatcher:
             if claim.waits_for(place) and claim.running < claim.share:
                 return Pick(claim)
         return self.scheduler.pick(worker.call.warm_job, only_own, place)
+
+    def _size_of_crew(self, claim: Claim, place: Place) -> int:
+        """How many workers the claim's next task at that place needs, or 0 if it has none there."""
+        if claim.cores == 1:
+            return 1
+        for held_job in self._next_jobs_of(claim):
+            if not place.is_among(held_job.barred):
+                most = max(self.scheduler.sizes[place.machine], 1)
+                return 1 if held_job.run.has_a_check_for(place) else min(claim.cores, most)
+        return 0
+
+    def _next_jobs_of(self, claim: Claim) -> Iterable[HeldJob]:
+        if own := self._held_jobs.get(claim.key):
+            return [own]
+        waiting = (it for it in self._held_jobs.values() if it.claim is claim and it.counted[0])
+        return islice(waiting, MOST_UNCHECKED_RUNS)
 
     def _lease(self, claim: Claim, worker: KnownWorker) -> None:
         if claim.group != CAMPAIGNS:
@@ -476,11 +502,7 @@ class Dispatcher:
         Returns False if that job has no task which this worker is allowed to do.
         """
         claim, place = pick.claim, worker.call.where
-        waiting = (
-            each for each in self._held_jobs.values() if each.claim is claim and each.counted[0]
-        )
-        own = self._held_jobs.get(claim.key)
-        for held_job in [own] if own else islice(waiting, MOST_UNCHECKED_RUNS):
+        for held_job in self._next_jobs_of(claim):
             task = None
             with held_job.run.taking_the_blame():
                 task = held_job.run.next_task(pick.speculative, place)

@@ -257,6 +257,10 @@ class JobRun(ABC):
         """
         return frozenset(), frozenset()
 
+    def has_a_check_for(self, place: Place) -> bool:
+        audits = self._audits
+        return any(not place.is_among(audits.barred_from_checking(it)) for it in audits.waiting)
+
     def take_report(self, runs: OutcomeTally, now_s: float) -> bool:
         """Takes the runs so far of a task that is fuzzing. True if the job's status has changed."""
         return False
