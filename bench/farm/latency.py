@@ -1,13 +1,16 @@
-"""What the farm adds to real searches: before the first replay, to each replay, and at the end.
+"""What the farm adds to searches: before the first replay, to each replay, and at the end.
 
     python -m bench.farm.latency --machines 4 --cores 6 --copies 2 one.trace another.trace
+    python -m bench.farm.latency --machines 75 --cores 8 --copies 40
 
 It starts a farm here. Each machine is `winnow worker --each-core` with a key and cores of its own,
-and the stores and coordinators get the cores that are left, if any.
+and the stores and coordinators get the cores that are left, if any. With no traces, the workers
+are stand-ins, whose traces have the size of real ones and whose replays only take time.
 """
 
 import argparse
 import os
+import random
 import subprocess
 import sys
 import time
@@ -22,6 +25,8 @@ import msgspec
 
 from bench.disguise import disguised
 from bench.farm.rig import Rig, local_farm, machine, percentile, wait_until
+from bench.farm.standin import Planted, standin_trace
+from tests.minimize.planted import Bug
 from winnow.farm.service import write_private
 
 
@@ -72,18 +77,31 @@ def measure(rig: Rig, traces: list[bytes]) -> None:
     means = (f"{name} {1000 * total_s / len(added):.0f}" for name, total_s in parts_s.items())
     print(f"{len(added)} replays, mean ms added {1000 * fmean(added):.0f}: {', '.join(means)}")
     cached = sum(path.stat().st_size for path in rig.farm.folder.glob("machine*/**/cache/*"))
-    print(f"the caches hold {cached / sum(map(len, traces)):.1f} times the traces; {machine()}")
+    if cached:
+        print(f"the caches hold {cached / sum(map(len, traces)):.1f} times the traces")
+    print(machine())
+
+
+def _standin_of_full_size(number: int) -> bytes:
+    suspects = random.sample(range(2000), 12)
+    planted = Planted(Bug(2000, (frozenset(suspects[:3]),)), 1.4, suspects=tuple(suspects))
+    return standin_trace(planted, f"look{number}", f"run{number}", random.randbytes(2_800_000))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("traces", type=Path, nargs="+")
+    parser.add_argument("traces", type=Path, nargs="*")
     parser.add_argument("--machines", type=int, default=4)
     parser.add_argument("--cores", type=int, default=6, help="of each machine")
     parser.add_argument("--copies", type=int, default=1, help="jobs to submit for each trace")
     arguments = parser.parse_args()
+    if not arguments.traces:
+        workers = arguments.machines * arguments.cores
+        with local_farm(workers=0) as rig, rig.standins(workers, arguments.machines):
+            measure(rig, [*map(_standin_of_full_size, range(arguments.copies))])
+        return
     cores, size = sorted(os.sched_getaffinity(0)), arguments.cores
     cores_of_each = [cores[at * size : (at + 1) * size] for at in range(arguments.machines)]
     paths = arguments.traces * arguments.copies
