@@ -98,7 +98,9 @@ class Hunt:
         target = load_target(self.target_file(self.bugs))
         request = NightRequest(target, self.topologies, seconds, self.seed, _EVENTS)
         os.environ["HUNT"] = json.dumps([self.name, self.fuzzer, str(self.folder / "notes")])
-        coverage = asyncio.run(night.run(request, cores, should_stop, NotingSandbox)).coverage
+        coverage = asyncio.run(
+            night.run(request, cores, should_stop, NotingSandbox.in_new)
+        ).coverage
         core_s, found = cores * (time.monotonic() - began_s), list(failures.values())
         effort = coverage.fuzzing_s, sum(coverage.faults.values())
         return Outcome(self.name, self.fuzzer, self.seed, core_s, self.bugs, found, *effort)

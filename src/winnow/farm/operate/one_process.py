@@ -52,9 +52,10 @@ class NoSandbox(Sandbox):
     a second, and that is 1.4 times as fast on one core as when they roam among busy ones.
     """
 
-    def __init__(self, folder: Path, cores: Sequence[int]) -> None:
+    @classmethod
+    def in_new(cls, folder: Path, cores: Sequence[int]) -> Sandbox:
         folder.mkdir()
-        super().__init__("none", (), folder, limits=JobLimits(*[sys.maxsize] * 4), cores=(*cores,))
+        return cls("none", (), folder, limits=JobLimits(*[sys.maxsize] * 4), cores=tuple(cores))
 
     def environment(self, scratch: Path) -> dict[str, str]:
         return os.environ | {"TMPDIR": str(scratch)}
@@ -122,7 +123,7 @@ class OneProcessNight:
         request: NightRequest,
         workers: int,
         should_stop: Callable[[Job], bool],
-        sandbox_in: Callable[[Path, Sequence[int]], Sandbox] = NoSandbox,
+        sandbox_in: Callable[[Path, Sequence[int]], Sandbox] = NoSandbox.in_new,
     ) -> NightReport:
         """Fuzzes and minimizes with `workers` workers in this process, and returns a report.
 
