@@ -152,7 +152,7 @@ def test_a_change_that_met_an_election_comes_inside_a_pause_of_the_leader() -> N
     forms = story.log(2, "chief", process="db").ending_in(*DEAD_LINK)
     pause, news, resume = forms["long-outage"]
     assert (pause, news) == (Line("controller-pause", replica=0, process="db"), DOWN)
-    assert resume.wait_s > 2
+    assert resume.wait_s == pytest.approx(8 / 6, abs=0.01)
     assert resume.orderings[0].first == Selector(state="chief", replica=2)
 
 
@@ -194,6 +194,7 @@ def test_a_leader_that_won_its_office_back_is_left_to_campaign_alone() -> None:
     lines = story.log(0, "chief", process="db").ending_in(*DEAD_LINK)["long-outage"]
     assert [line.replica for line in lines] == [0, None, 1, 2, 0, 1, 2]
     assert [line.do for line in lines[3:5]] == ["controller-pause", "controller-resume"]
+    assert lines[-1].orderings[0].is_of_timers
 
 
 def test_each_added_input_can_be_left_out_and_the_others_keep_their_timing() -> None:

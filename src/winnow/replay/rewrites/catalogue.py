@@ -30,6 +30,6 @@ def rewrites_of(trace: Trace, diagnosis: Diagnosis | None) -> tuple[Rewrite, ...
     recording = diagnosis and FailedRun(trace, diagnosis)
     if not (recording and recording.steps):
         return ()
-    offered = (rewrite for rule in _RULES for rewrite in rule(recording))
+    offered = dict.fromkeys(rewrite for rule in _RULES for rewrite in rule(recording))
     allowed = (each for each in offered if all(map(recording.allows, each.new_lines)))
     return tuple(sorted(allowed, key=lambda each: each.inputs[-1] < recording.recent[-1].number))

@@ -41,74 +41,84 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
 
 def long_outage(recording: FailedRun) -> Iterator[Rewrite]:
     """Has a leader surely lose its office with one change unfinished, if a fault cost it that."""
-    for election, fault in last_election(recording):
-        process = recording.controller and election.process
-        pause = Line("controller-pause", replica=fault.leaders[election.name], process=process)
-        lasted_s = min(fault.until_s - fault.at_s + recording.moment_s, recording.grace_s / 2)
-        ending = _ending(recording, pause, election, round(lasted_s, 3))
-        changes = [each for each in recording.met_by(fault) if each.is_change]
+    for election, fault in last_elections(recording):
+        role, process = election.name, recording.controller and election.process
+        changes = [it for it in recording.met_by(fault) if it.is_change and role in it.leaders]
         changes.sort(key=lambda each: not recording.is_about_the_harm(each))
+        ending = _won_back if election.replica == fault.leaders[role] else _won_by_another
         for change in changes[:_MOST_FORMS]:
-            extras = (Extra(change.number, pause), *after(change.number, *ending))
-            inputs = numbers_of((change.failure, change))
+            pause = Line("controller-pause", replica=change.leaders[role], process=process)
+            lines = after(change.number, *ending(recording, pause, election))
+            inputs, extras = (
+                numbers_of((change.failure, change)),
+                (Extra(change.number, pause), *lines),
+            )
             yield Rewrite("long-outage", inputs, extras, replaces=fault.pair)
 
 
-def _ending(recording: FailedRun, pause: Line, won: StateChange, wait_s: float) -> list[Line]:
-    """The lines that end a leader's pause, so that the recorded election has the same winner."""
-    resume = replace(pause, do="controller-resume")
-    others = [each for each in recording.machines_of(won.process) if each != pause.replica]
-    if won.replica != pause.replica or not others:
-        is_timed = any(it.name == won.name and it.is_timed for it in recording.target.states)
-        winner = Selector(state=won.name, replica=won.replica)
-        favour = Ordering(winner, Selector(timers=won.process), since=0)
-        return [replace(resume, wait_s=wait_s, orderings=(favour,) * is_timed)]
-    # No clock may be hurried beside a leader. It wins again if it is the only one to campaign.
-    first, *pauses = (replace(pause, replica=each) for each in others)
-    return [
-        replace(first, wait_s=recording.moment_s),
-        *pauses,
-        resume,
-        replace(resume, replica=first.replica, wait_s=wait_s),
-        *(replace(resume, replica=each.replica) for each in pauses),
-    ]
+def _won_by_another(recording: FailedRun, pause: Line, won: StateChange) -> list[Line]:
+    is_timed = any(it.name == won.name and it.is_timed for it in recording.target.states)
+    winner = Selector(state=won.name, replica=won.replica)
+    favour = (Ordering(winner, Selector(timers=won.process), since=0),) * is_timed
+    return [replace(pause, do="controller-resume", wait_s=recording.timeout_s, orderings=favour)]
+
+
+def _won_back(recording: FailedRun, pause: Line, won: StateChange) -> list[Line]:
+    """No clock may be hurried beside a leader. So it is left to campaign alone, and the timers of
+    the others are then slow, in case the first vote is split.
+    """
+    others = (each for each in recording.machines_of(won.process) if each != pause.replica)
+    pauses = [replace(pause, replica=each) for each in others]
+    lines = [*pauses, *(replace(each, do="controller-resume") for each in (pause, *pauses))]
+    slow = Ordering(then=Selector(timers=won.process), wait_s=2 * recording.timeout_s, since=0)
+    lines[0] = replace(lines[0], wait_s=recording.moment_s)
+    lines[-len(pauses)] = replace(lines[-len(pauses)], wait_s=recording.timeout_s)
+    return [*lines[:-1], replace(lines[-1], orderings=(slow,))]
 
 
 def lone_leader(recording: FailedRun) -> Iterator[Rewrite]:
-    """Applies an input to a leader that is cut off, and has taken a change that no peer knows of.
+    """Gives an input to a leader that is cut off, and has taken a change that no peer knows of.
 
-    In the recording some fault had left a peer behind when that input reached the leader. Nothing
-    shows which of the target's own inputs make such a change, so the last few are tried in turn.
+    In the recording some fault had left a peer behind when that input reached the leader.
     """
     own = [each for each in recording.steps if each.line.name]
     faults = [each for each in recording.steps if own and each.disturbs_calls][-_MOST_FAULTS:]
     met = {step for fault in faults for step in recording.met_by(fault)}
-    at_leader = (it for it in reversed(own) if it.line.replica in it.leaders.values())
-    step = next((each for each in at_leader if each.line.do == "apply" and each in met), None)
-    if step is None:
-        return
-    leader, earlier = step.line.replica, [it.plain for it in own if it.number < step.number][::-1]
+    last = {it.line.do: it for it in own if it in met and it.line.replica in it.leaders.values()}
+    for step in filter(None, (last.get("apply"), last.get("invoke"))):
+        earlier = [each.plain for each in reversed(own) if each.number < step.number]
+        yield from _at_a_lone_leader(recording, step, earlier)
+
+
+def _at_a_lone_leader(
+    recording: FailedRun, step: PastInput, earlier: list[Line]
+) -> Iterator[Rewrite]:
+    """Nothing shows which of the target's own inputs make a change, so the last few are tried."""
+    leader = step.line.replica
     setting = [line for line in earlier if line.do == "apply" and line.replica != leader][:1]
-    changes = {line.name: line for line in earlier if line.do == "invoke"}
+    changes = {it.name: it for it in earlier if it.do == "invoke" and it.name != step.line.name}
     cut = Line("partition", replica=leader)
+    wait = Edge("wait", step.number, seconds=recording.timeout_s)
     for change in [*changes.values()][:_MOST_CHANGES]:
         taken = change if change.replica is None else replace(change, replica=leader)
         before = (Extra(step.number, line) for line in (*setting, SETTLE, cut, taken))
-        wait = Edge("wait", step.number, seconds=recording.grace_s / 5)
         extras = (*before, *after(step.number, replace(cut, do="heal")))
         yield Rewrite("lone-leader", (step.number,), extras, (wait,))
 
 
-def last_election(recording: FailedRun) -> Iterator[tuple[StateChange, PastInput]]:
-    """Yields the last election with the fault that brought it about, if that is a recent one."""
+def last_elections(recording: FailedRun) -> list[tuple[StateChange, PastInput]]:
+    """Returns the last election with the fault that brought it about, and then those of late that
+    the old leader won. That leader may still go by what it began in its earlier term.
+    """
     roles = {each.name for each in recording.target.states if each.is_role}
-    for election in [each for each in recording.states if each.name in roles][-1:]:
-        at_s = election.time_us / 1e6
-        faults = [
-            each
-            for each in recording.recent
-            if each.disturbs_calls and each.at_s < at_s and election.name in each.leaders
-        ]
-        at_leader = (it for it in faults if it.line.replica == it.leaders[election.name])
-        if faults:
-            yield election, next(at_leader, faults[0])
+    since_s = recording.steps[-1].at_s - 2 * recording.grace_s
+    faults = [it for it in reversed(recording.steps) if it.at_s > since_s and it.disturbs_calls]
+    found = []
+    for election in (each for each in reversed(recording.states) if each.name in roles):
+        role, at_s = election.name, election.time_us / 1e6
+        if before := [each for each in faults if each.at_s < at_s and role in each.leaders]:
+            fresh = (it for it in before if it.until_s > at_s - recording.grace_s / 4)
+            at_leader = (it for it in fresh if it.line.replica == it.leaders[role])
+            found.append((election, next(at_leader, before[0])))
+    won_again = [(it, fault) for it, fault in found[1:] if it.replica == fault.leaders[it.name]]
+    return [*found[:1], *won_again[:_MOST_FORMS]]

@@ -79,6 +79,8 @@ class FailedRun:
         habits = Habits(trace.summary.quiet_s, self.grace_s, has_leader=False, is_scripted=False)
         # In this time the controller does all that it can do, and none of its timeouts fires.
         self.moment_s = round(limits.to_finish_s(habits), 3)
+        # In this time a leader's silence is noticed, and yet no connection is given up.
+        self.timeout_s = round(self.grace_s / 6, 3)
         # And in this time its timers have told it which links work.
         self.rest_s = self.target.check.warmup_s / 2 or self.moment_s
         layout = self._layout = Layout(self.target)

@@ -39,7 +39,8 @@ def unanswered_question(recording: FailedRun) -> Iterator[Rewrite]:
     for question in questions[-1:]:
         switch, asked_s = question.dest, question.time_us / 1e6
         others = [it for it in recording.steps if it.is_change and switch not in it.switches]
-        others.sort(key=lambda it: (bool(it.failure), abs(it.at_s - asked_s)))
+        # The failure of a link or a switch concerns every switch, and a host's move only some.
+        others.sort(key=lambda it: (bool(it.line.port), bool(it.failure), abs(it.at_s - asked_s)))
         reboot = Line("switch-down", switch=switch), SETTLE, Line("switch-up", switch=switch)
         kind = replace(_kind_of(question), switch=switch)
         for news in others[:_MOST_FORMS]:
