@@ -35,6 +35,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The rounds of a search](rounds-of-a-search.md)
 - [The search as one loop](one-loop.md)
 - [The tail of the search](the-tail-of-the-search.md)
+- [Rounds, and a bounded ending](rounds-and-a-bounded-ending.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
 - [Finding a crash's noise by experiment](finding-a-crashs-noise.md)

@@ -28,7 +28,6 @@ from msgspec.structs import replace
 from winnow.minimize.certifying import LONE_REPLAYS, Certifying
 from winnow.minimize.deadline import Deadline
 from winnow.minimize.entries import (
-    HITS_TO_CERTIFY,
     Entry,
     Finished,
     Lost,
@@ -38,8 +37,13 @@ from winnow.minimize.entries import (
     Started,
 )
 from winnow.minimize.evidence.acceptance import NEAR_MISS, REPLAYS_TO_CERTIFY
-from winnow.minimize.evidence.rates import counts_of
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.finishing import (
+    has_unjudged_cuts,
+    last_entries,
+    why_inconclusive,
+    why_not_certified,
+)
 from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.outline import Outline, with_priors
 from winnow.minimize.passes import LOOKING, MEASURING, stages_for
@@ -47,7 +51,6 @@ from winnow.minimize.passes.opening import TRIES_OF_THE_WHOLE
 from winnow.minimize.reporting import best_uncertified, near_misses
 from winnow.minimize.scheduler import Ask, ReplayScheduler
 from winnow.minimize.workbench import Workbench
-from winnow.trace.words import describe_doubt
 
 _CERTIFYING = "certifying"
 _NOT_THE_SMALLEST = "a smaller lead could not be certified"
@@ -186,7 +189,11 @@ class Search:
 
         The search goes on asking for replays all the same. Its executor waits, or stops it.
         """
-        return self._why_inconclusive() if self.spoilt_in_a_row >= _INCONCLUSIVE_TO_GIVE_UP else ""
+        return (
+            why_inconclusive(self._bench)
+            if self.spoilt_in_a_row >= _INCONCLUSIVE_TO_GIVE_UP
+            else ""
+        )
 
     def try_again(self) -> None:
         """Gives a fresh chance to every trace that was given up for inconclusive replays."""
@@ -244,7 +251,7 @@ class Search:
             return []
         if evidence.last_inconclusive and not whole.attempts:
             self.was_hindered = True
-            return self._finish(self._why_inconclusive(), whole)
+            return self._finish(why_inconclusive(self._bench), whole)
         why = f"the whole trace missed {len(whole.attempts)} times, and no part of it reproduced"
         # Another violation in one of them shows that the build is not sound, so that is told first.
         telling = [each for each in whole.attempts if each.violation] or whole.attempts
@@ -272,19 +279,9 @@ class Search:
         why = "no input can go" if is_smallest else "with fewer inputs it comes back less often"
         if finalist.subsequence.inputs != lead.subsequence.inputs:
             why = _NOT_THE_SMALLEST
-        elif self._has_unjudged_cuts(lead):
-            why = f"shorter traces could not be judged: {self._why_inconclusive()}"
+        elif has_unjudged_cuts(self._bench, lead):
+            why = f"shorter traces could not be judged: {why_inconclusive(self._bench)}"
         return self._conclude(finalist, scheduler, self._why_wrap_up() or why)
-
-    def _has_unjudged_cuts(self, lead: Trial) -> bool:
-        """Whether some input is in the best trace only since replays without it proved nothing."""
-        evidence, inputs = self._evidence, set(lead.subsequence.inputs)
-        return evidence.inconclusive_in_a_row >= REPLAYS_TO_CERTIFY or any(
-            each.could_not_be_judged
-            and set(each.subsequence.inputs) < inputs
-            and each.size.inputs >= len(inputs) - 2  # a failure goes with its recovery
-            for each in evidence.trials.values()
-        )
 
     def _make_do(self, lead: Trial, scheduler: ReplayScheduler, reason: str) -> list[Entry]:
         """Certifies the best trace that it still can, once the search is running out of time or
@@ -324,15 +321,17 @@ class Search:
         if (near := self._ask_for_a_result(lead, scheduler)) is not None:
             if lead.verdict is None or not all(each.logged or each.verdict for each in near):
                 return []
-            is_final = is_shrunk and not (self.is_wrapping_up or self._has_unjudged_cuts(lead))
+            is_final = is_shrunk and not (
+                self.is_wrapping_up or has_unjudged_cuts(self._bench, lead)
+            )
             return [certifying.report(lead, near, is_final)]
         if best is None:
             if self._ask_for_a_log(lead, scheduler):
                 return []
-            why = self._why_wrap_up() or self._why_not_certified(lead)
+            why = self._why_wrap_up() or why_not_certified(self._bench, lead)
         elif best.subsequence != lead.as_result or not is_shrunk:
             why = self._why_wrap_up() or _NOT_THE_SMALLEST
-        self.was_hindered = self._has_unjudged_cuts(lead)
+        self.was_hindered = has_unjudged_cuts(self._bench, lead)
         return self._finish(why, lead)
 
     def _ask_for_a_result(self, trial: Trial, scheduler: ReplayScheduler) -> list[Trial] | None:
@@ -399,52 +398,12 @@ class Search:
         ]
 
     def _finish(self, reason: str, lead: Trial) -> list[Entry]:
-        # A miss in a later round is never a verdict, so only replays of one round are judged.
-        missed = (
-            standing
-            for candidate, standing in self.ledger.standings.items()
-            if candidate.repeat == 1 and standing.misses > 1
-            if not (
-                self._evidence.trial(candidate).hits or candidate in self._bench.all_rounds.trials
-            )
-        )
-        verdicts = [sealed for standing in missed if (sealed := standing.seal())]
-        if self.ledger.best is not None:
-            return [*verdicts, Finished(True, reason)]
-        counts = self._evidence, self._bench.all_rounds
-        attempts = (it for each in counts for trial in each.leads for it in trial.attempts)
-        real = [each.outcome for each in attempts if not each.skipped_s]
-        real = [outcome for outcome in real if outcome != "inconclusive"]
-        # One that seldom hit while skipping may just as well have missed by chance.
-        was_steady = any(trial.hits >= HITS_TO_CERTIFY for each in counts for trial in each.flaky)
-        is_by_skipping = was_steady and bool(real) and "reproduced" not in real
-        if is_by_skipping:
-            reason = (
-                f"{reason}; it came back only while idle time was skipped, and in none of "
-                f"{len(real)} replays in real time, so the skipping may have caused it"
-            )
-        if self.outline.doubt:
-            reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
-        uncertified = best_uncertified(self._bench, lead, self.spare_logs)
-        return [*verdicts, Finished(False, reason, uncertified, is_by_skipping)]
+        return last_entries(self._bench, self.ledger, reason, lead, self.spare_logs)
 
     def _why_wrap_up(self) -> str | None:
         if self._replays >= self._replays_to_explore:
             return f"the budget of {self._limits.replays} replays ran out"
         return self._reason_to_wrap_up
-
-    def _why_inconclusive(self) -> str:
-        last = self._evidence.last_inconclusive
-        return f"its replays are inconclusive: {last.reason if last else ''}"
-
-    def _why_not_certified(self, lead: Trial) -> str:
-        hits, tries = counts_of(self._evidence.kin(lead))
-        why = (
-            f"it comes back, but too seldom to pass 3 of 5 replays ({hits} of {tries}), and "
-            "nothing that was tried made it dependable"
-        )
-        unjudged = [each.reason for each in lead.attempts if each.is_unknown]
-        return f"{why}; in {len(unjudged)} replays, {unjudged[-1]}" if unjudged else why
 
     def _busy(self, doing: str, lead: Trial) -> list[Entry]:
         """Notes what the search is doing, for display.

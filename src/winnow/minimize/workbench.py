@@ -161,7 +161,12 @@ class Workbench:
         return groups
 
     def is_small_enough(self, trial: Trial) -> bool:
-        return trial.events <= self.effort.few_enough_events
+        """Whether this trace keeps its orderings as they are. Those of a strong fault belong
+        together: each of them adds a little to the rate, and too little to measure.
+        """
+        added = set(trial.subsequence.added)
+        is_strong = any(not added.isdisjoint(each.edges) for each in self.outline.rewrites)
+        return trial.events <= (FEW_INPUTS if is_strong else self.effort.few_enough_events)
 
     def lengths_s(self, trial: Trial) -> tuple[float, float]:
         """Returns the mean length of this trace's replays that reproduced the bug, as two figures:

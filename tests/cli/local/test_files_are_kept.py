@@ -13,7 +13,7 @@ CRASHES = "def react(switch):\n    assert switch != 7"
 
 def test_minimizing_an_uncertified_trace_keeps_that_trace(tmp_path: Path) -> None:
     trace, result = failure(tmp_path, make_target(tmp_path / "toy", CRASHES)), tmp_path / "m.trace"
-    _, first, _ = winnow("minimize", trace, "-o", result, "--max-replays", 12)
+    _, first, _ = winnow("minimize", trace, "-o", result, "--max-replays", 5)
     uncertified = Path(first["uncertified"]["trace"])
     before = uncertified.read_bytes()
     winnow("minimize", uncertified, "-o", result, "--max-seconds", 0)

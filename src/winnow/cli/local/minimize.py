@@ -225,13 +225,15 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
     from winnow.report.story import claim_in_words
 
     if certificate is None:
-        return {"inputs": None, "orderings": None, "repeat": None, "certificate": None}
+        return dict.fromkeys(["inputs", "orderings", "events", "repeat", "certificate"])
     return {
         "inputs": certificate.inputs,
         "orderings": certificate.orderings,
+        "events": certificate.events,
         "repeat": certificate.subsequence.repeat,
         "rate": certificate.rate,
         "skipping_rate": certificate.skipping_rate,
+        "round_rate": certificate.round_rate,
         "is_random": certificate.is_random,
         "mistake": certificate.mistake,
         "diagnosis": certificate.diagnosis,

@@ -4,7 +4,7 @@ Switches are not cut at random, which would mostly leave the network in pieces. 
 makes three networks around the inputs.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from winnow.minimize.candidates import SwitchChoice
 from winnow.minimize.clues.network import SwitchPicker
@@ -25,26 +25,20 @@ def far_fewer_switches(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """
     larger = bench.evidence.a_little_larger(lead)
     if not any(each.misses and each.size.switches < lead.size.switches for each in larger):
-        for each in _on_networks(bench, lead.subsequence, [SwitchPicker.as_recorded]):
-            if len(each.switches or ()) <= lead.size.switches / 2:
-                yield Proposal(each, chance=0.3)
+        smaller = on_network(bench, lead.subsequence, SwitchPicker.as_recorded)
+        if 0 < len(smaller.switches or ()) <= lead.size.switches / 2:
+            yield Proposal(smaller, chance=0.3)
 
 
-def fewer_switches(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    choices = SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_neighbours
-    yield from (Proposal(each, 0.2) for each in _on_networks(bench, lead.subsequence, choices))
+def on_network(bench: Workbench, candidate: Subsequence, choose: SwitchChoice) -> Subsequence:
+    """Returns the trace on the network that `choose` picks, or unchanged if that is no smaller.
 
-
-def _on_networks(
-    bench: Workbench, candidate: Subsequence, choices: Iterable[SwitchChoice]
-) -> Iterator[Subsequence]:
-    """Yields the shortened trace on each of the smaller networks that `choices` pick.
-
-    It omits those with too few switches: no more than in a network that has already broken an
-    invariant before any input went in.
+    It is also unchanged if a network with as many switches broke an invariant before any input.
     """
-    if bench.shrinks_topology and len(candidate.inputs) <= _MOST_INPUTS_ON_FEW_SWITCHES:
-        for choose in choices:
-            smaller = bench.candidates.on_switches(candidate, choose)
-            if len(smaller.switches or ()) > bench.evidence.unsound_switches:
-                yield smaller
+    switches = len(candidate.switches or bench.outline.topology.switches)
+    is_long = len(candidate.inputs) > _MOST_INPUTS_ON_FEW_SWITCHES
+    if not bench.shrinks_topology or is_long or switches <= bench.effort.few_enough_switches:
+        return candidate
+    smaller = bench.candidates.on_switches(candidate, choose)
+    is_of_use = bench.evidence.unsound_switches < len(smaller.switches or ()) < switches
+    return smaller if is_of_use else candidate

@@ -16,18 +16,16 @@ from collections.abc import Hashable, Iterator
 
 from msgspec.structs import replace
 
-from winnow.minimize.candidates import SwitchChoice, complexity_of
+from winnow.minimize.candidates import complexity_of
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.passes.network import on_network
 from winnow.minimize.scheduler import Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
 from winnow.trace.scenarios.kinds import FAILURE_OF, simpler_forms, subject_of, undo_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import simpler_seeds
-
-# More inputs than this name so many switches that a smaller network would gain little.
-_MOST_INPUTS_ON_FEW_SWITCHES = 128
 
 
 def plainer_setting(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -42,7 +40,7 @@ def plainer_setting(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         return
     choices = SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_neighbours
     for choose in choices:
-        yield Proposal(_on_network(bench, candidate, choose), chance=0.3, is_aside=True)
+        yield Proposal(on_network(bench, candidate, choose), chance=0.3, is_aside=True)
     for seeds in simpler_seeds(bench.candidates.seeds_of(candidate)):
         yield Proposal(replace(candidate, seeds=seeds), chance=0.6, is_aside=True)
         if not bench.evidence.trial(replace(candidate, seeds=seeds)).misses:
@@ -67,25 +65,11 @@ def is_hopeful(bench: Workbench, candidate: Subsequence) -> bool:
 
 
 def _in_plainest_setting(bench: Workbench, candidate: Subsequence) -> Subsequence:
-    return _without_seeds(bench, _on_network(bench, candidate, SwitchPicker.fewest))
+    return _without_seeds(bench, on_network(bench, candidate, SwitchPicker.fewest))
 
 
 def _without_seeds(bench: Workbench, candidate: Subsequence) -> Subsequence:
     return replace(candidate, seeds=()) if bench.candidates.seeds_of(candidate) else candidate
-
-
-def _on_network(bench: Workbench, candidate: Subsequence, choose: SwitchChoice) -> Subsequence:
-    """Returns the trace on the network that `choose` picks, or unchanged if that is no smaller.
-
-    It is also unchanged if a network with as many switches broke an invariant before any input.
-    """
-    switches = len(candidate.switches or bench.outline.topology.switches)
-    is_long = len(candidate.inputs) > _MOST_INPUTS_ON_FEW_SWITCHES
-    if not bench.shrinks_topology or is_long or switches <= bench.effort.few_enough_switches:
-        return candidate
-    smaller = bench.candidates.on_switches(candidate, choose)
-    is_of_use = bench.evidence.unsound_switches < len(smaller.switches or ()) < switches
-    return smaller if is_of_use else candidate
 
 
 def simpler_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

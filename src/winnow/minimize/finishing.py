@@ -1,0 +1,70 @@
+"""Writes the last entries of a search's log, and words the reason for which it has ended."""
+
+from collections.abc import Set
+
+from winnow.minimize.entries import HITS_TO_CERTIFY, Entry, Finished
+from winnow.minimize.evidence.acceptance import REPLAYS_TO_CERTIFY
+from winnow.minimize.evidence.rates import counts_of
+from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.ledger import SearchLedger
+from winnow.minimize.reporting import best_uncertified
+from winnow.minimize.workbench import Workbench
+from winnow.trace.words import describe_doubt
+
+
+def last_entries(
+    bench: Workbench, ledger: SearchLedger, reason: str, lead: Trial, spare_logs: Set[int]
+) -> list[Entry]:
+    """Returns the verdicts of the traces that never reproduced the bug, and the search's end."""
+    # A miss in a later round is never a verdict, so only replays of one round are judged.
+    missed = (
+        standing
+        for candidate, standing in ledger.standings.items()
+        if candidate.repeat == 1 and standing.misses > 1
+        if not (standing.hits or candidate in bench.all_rounds.trials)
+    )
+    verdicts = [sealed for standing in missed if (sealed := standing.seal())]
+    if ledger.best is not None:
+        return [*verdicts, Finished(True, reason)]
+    counts = bench.first_rounds, bench.all_rounds
+    attempts = (each for trial in bench.first_rounds.leads for each in trial.attempts)
+    real = [each.outcome for each in attempts if not each.skipped_s]
+    # One that seldom hit while skipping may just as well have missed by chance.
+    was_steady = any(trial.hits >= HITS_TO_CERTIFY for each in counts for trial in each.flaky)
+    has_hit = "reproduced" in real or any(each.batch_hits for each in ledger.standings.values())
+    is_by_skipping = was_steady and bool(real) and not has_hit
+    if is_by_skipping:
+        reason = (
+            f"{reason}; it came back only while idle time was skipped, and in none of "
+            f"{len(real)} replays in real time, so the skipping may have caused it"
+        )
+    if bench.outline.doubt:
+        reason = f"{reason}; {describe_doubt(bench.outline.doubt)}"
+    uncertified = best_uncertified(bench, lead, spare_logs)
+    return [*verdicts, Finished(False, reason, uncertified, is_by_skipping)]
+
+
+def has_unjudged_cuts(bench: Workbench, lead: Trial) -> bool:
+    """Whether some input is in the best trace only since replays without it proved nothing."""
+    evidence, inputs = bench.first_rounds, set(lead.subsequence.inputs)
+    return evidence.inconclusive_in_a_row >= REPLAYS_TO_CERTIFY or any(
+        each.could_not_be_judged
+        and set(each.subsequence.inputs) < inputs
+        and each.size.inputs >= len(inputs) - 2  # a failure goes with its recovery
+        for each in evidence.trials.values()
+    )
+
+
+def why_inconclusive(bench: Workbench) -> str:
+    last = bench.first_rounds.last_inconclusive
+    return f"its replays are inconclusive: {last.reason if last else ''}"
+
+
+def why_not_certified(bench: Workbench, lead: Trial) -> str:
+    hits, tries = counts_of(bench.evidence_of(lead).kin(lead))
+    why = (
+        f"it comes back, but too seldom to pass 3 of 5 replays ({hits} of {tries}), and "
+        "nothing that was tried made it dependable"
+    )
+    unjudged = [each.reason for each in lead.attempts if each.is_unknown]
+    return f"{why}; in {len(unjudged)} replays, {unjudged[-1]}" if unjudged else why
