@@ -29,6 +29,9 @@ One client process limits the rates of the crowds. The first three rows are the 
 
 The median of 32 puts at once fell from 101–108 ms to 54–61 ms. Their 99th percentile did not move: 183–227 ms before, and 183–232 ms after, at the higher rate.
 In one run on two busy cores, the groups and the fewer syncs by themselves took such a put from 8.0 to 6.1 ms. The 600 workers were not run again.
+These runs saved two groups at once. That was then raised to four, for disks that are slow to sync, and was not measured again.
+
+One run of `python -m chaos --light --tls --seed 481207 --rounds deaden-a-ledger-route speak-without-tls blackout` on two cores kept all 22 checks that it tried, and all of 417 traces.
 
 ## What did not help, or was not built
 

@@ -45,6 +45,7 @@ It leaves out starts that fail halfway, `--erased` and a third replacement. `tes
 
 The model now also refuses a change of voters as the code does. After that it lost nothing without the saved list of members, since the ledger's own epoch names the voters.
 That list is needed only where an unfit store has saved it and no copy, so the check of that rule now has unfit stores.
+Without the rule, that check loses a write within 15 s. With it, we stopped it after 200 s, unfinished and with nothing lost.
 
 The checks of safety allow any number of crashes again. That took one of them from a few seconds to 5.2 million states. A crashed store does no more than a slow one until it returns,
 so the larger checks put each crash off until then (`LATE_CRASHES`), and that one takes 4 s.
