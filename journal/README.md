@@ -17,6 +17,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Steering timers](steering-timers.md)
 - [Deciding elections, and which rules of replay earn their place](deciding-elections.md)
 - [Skipping idle time](skipping-idle-time.md)
+- [A cheaper timekeeper](a-cheaper-timekeeper.md)
 - [A clock that races only when the controller is idle](racing-only-when-idle.md), which that replaced
 - [Winnow's own CPU time in a replay](winnows-own-cpu.md)
 - [A leaner Python in replays and fuzzing](leaner-python.md)
