@@ -48,6 +48,10 @@ class Subject:
         """`hurt` has the names of what the followed witness is about: "h7", "2-16"."""
         return UNKNOWN
 
+    def _bug_of(self, seed: int) -> str:
+        """For a controller that has only one bug on at a time."""
+        return list(self.bugs)[seed % len(self.bugs)]
+
 
 @dataclass(frozen=True)
 class NotingSubject(Subject):
@@ -124,10 +128,29 @@ class Heron(Subject):
         }
         return next((bug for bug, is_suspect in suspects.items() if is_suspect), UNKNOWN)
 
-    def _bug_of(self, seed: int) -> str:
-        return list(self.bugs)[seed % len(self.bugs)]
+
+@dataclass(frozen=True)
+class Plover(Subject):
+    """Each run has one bug on, which the seed chooses."""
+
+    def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
+        bug = self._bug_of(seed)
+        original, on = TARGETS / self.target_file, "" if without in (bug, EVERY_BUG) else bug
+        shutil.copytree(original.parent, folder, dirs_exist_ok=True)
+        text = original.read_text().replace('PLOVER_BUGS = ""', f'PLOVER_BUGS = "{on}"')
+        (folder / original.name).write_text(text)
+        return folder / original.name
+
+    def culprit(self, seed: int, invariant: str, notes: Path, hurt: Collection[str] = ()) -> str:
+        return self._bug_of(seed)
 
 
+_PLOVER = {
+    "forgotten-script": PlantedBug("blackhole", 3),
+    "cleared-backlog": PlantedBug("blackhole", 2),
+    "deaf-subscriber": PlantedBug("blackhole", 3),
+    "endless-lock": PlantedBug("one-master", 3),
+}
 _KESTREL = {
     name: PlantedBug(bug.invariant, bug.minimum_inputs, bug.is_flaky)
     for name, bug in KESTREL_BUGS.items()
@@ -171,6 +194,7 @@ SUBJECTS: dict[str, Subject] = {
     "gannet": NotingSubject(
         "real", "gannet/buggy.toml", "leaf-spine:8", 100_000, _GANNET, "GANNET"
     ),
+    "plover": Plover("real", "plover/target.toml", "leaf-spine:8", 60_000, _PLOVER),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
     "ovn": Subject("real", "ovn/target.toml", "none", 60_000),
     "ovsdb": Subject("real", "ovn/database.toml", "none", 20_000),
