@@ -59,3 +59,13 @@ def test_misses_that_had_every_input_are_blamed_on_what_else_they_lacked(
         causes.learn(whole, is_hit=True)
         causes.learn(lacking, is_hit=False)
     assert np.average(causes.within(lacking), weights=causes.weights) < 0.02
+
+
+@pytest.mark.parametrize(("case", "needs_many"), [("far-apart", True), ("at-the-end", False)])
+def test_a_search_needs_many_workers_only_once_its_guesses_have_missed(
+    case: str, needs_many: bool
+) -> None:
+    run = Run(hard_bug(case, 1), 1, limits=Limits())
+    search = run.until(lambda search: search.ledger.replays - len(search.ledger.running) >= 30)
+    long_asks = [ask for ask in search.plan(60).start if len(ask.subsequence.inputs) > 100]
+    assert (sum(not ask.speculative for ask in long_asks) > 20) == needs_many

@@ -40,6 +40,8 @@ from winnow.replay.attempt import Subsequence
 
 # Beyond this many replays at once, each tells less than the one before.
 NEEDED_WIDTH = 12
+# But the cuts of a long trace add up, and its search is the one that keeps a user waiting longest.
+_WIDTH_OF_LONG_CUTS = 45
 # A proposal is dropped below this chance. An input that stays in a result for no reason misleads
 # its reader more than a switch or an ordering does, so it takes more misses to keep one.
 _LEAST_CHANCE, _LEAST_CHANCE_OF_FEWER_INPUTS = 0.02, 0.005
@@ -184,8 +186,9 @@ class ReplayScheduler:
         pacing, running = self._bench.pacing, self._bench.first_rounds.running
         length = 1 + (played.repeat - 1) / _ROUNDS_AS_LONG_AS_A_REPLAY
         cost_s, limit_s = length * pacing.cost_s(played), length * pacing.limit_s(played)
+        width = _WIDTH_OF_LONG_CUTS if pacing.is_long(played) else NEEDED_WIDTH
         for _ in range(min(count, self._free_slots)):
-            is_wide = len(running) + len(self.asks) >= NEEDED_WIDTH
+            is_wide = len(running) + len(self.asks) >= width
             is_speculative = is_wide and not (trial.hits or keep_log)
             # A race may hang on the machine's speed. So once a candidate has hit, every third
             # replay of it gets half a core. A certificate's replays are left undisturbed.

@@ -21,6 +21,8 @@ _SHORTEST_GAP_S = 0.05
 _SLACK = 2.0
 # Replays of fewer inputs than this say little of what an input costs.
 _INPUTS_TO_TIME = 16
+# A trace whose inputs took this long repays a second of planning, and further workers.
+LONG_TRACE_S = 8.0
 
 
 class Pacing:
@@ -53,6 +55,10 @@ class Pacing:
         The waits that stand in for removed inputs are not counted, since idle time is skipped.
         """
         return self.empty_cost_s + min(self.input_cost_s * len(subsequence.inputs), self.end_s)
+
+    def is_long(self, subsequence: Subsequence) -> bool:
+        """Whether this is a part of a long trace whose inputs take longer than a replay's start."""
+        return self.end_s >= LONG_TRACE_S and self.cost_s(subsequence) > 2 * self.empty_cost_s
 
     def limit_s(self, subsequence: Subsequence) -> float:
         """The seconds after which a replay of this shortened trace is taken to have hung."""

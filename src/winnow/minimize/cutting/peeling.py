@@ -32,6 +32,8 @@ from winnow.replay.attempt import Subsequence
 # Fewer faults than this are better left to a belief in each (belief.py). So are any of which
 # most are needed.
 _FEWEST_FAULTS = 8
+# With dozens running, the only even bet left is to leave out next to nothing, which gains nothing.
+_MOST_KEPT = 0.8
 _PEELED_AT_ONCE = 0.25
 _LEAST_CHANCE = 0.03
 # A cause counts for this much while a replay that has it is running, so the next cut seeks others.
@@ -129,6 +131,7 @@ class Peeler:
             scale = _COST_OF_NO_NETWORK + (1 - _COST_OF_NO_NETWORK) * network
             cost_s = (self._start_s + seconds) * scale + _COST_OF_WAITING * graces * self._grace_s
             is_allowed = (chances >= _LEAST_CHANCE) & (network <= lead.network / (1 + 0.5 * is_own))
+            is_allowed[int(_MOST_KEPT * len(order)) :] = False
             worth = _entropy(chances) / cost_s * is_allowed
             depth = int(worth.argmax())
             offers.append((worth[depth], depth, graces, is_own, chances[depth]))

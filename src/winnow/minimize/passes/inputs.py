@@ -8,6 +8,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from winnow.minimize.clues.network import SwitchPicker
+from winnow.minimize.clues.pacing import LONG_TRACE_S
 from winnow.minimize.cutting.causes import ImaginedCauses
 from winnow.minimize.cutting.cutter import Cutter, best_cuts
 from winnow.minimize.cutting.input_groups import TIME
@@ -17,8 +18,6 @@ from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
 
-# Imagined causes take about a second of planning in all, which only a long trace repays.
-_LONG_TRACE_S = 8.0
 # If the cuts of the pool have missed against such odds, the pool itself is tried.
 _CHANCE_TO_DOUBT_THE_POOL = 0.25
 _MOST_USELESS_CUTS, _MOST_SPOILT_TRIALS = 4, 12
@@ -46,7 +45,7 @@ def _on_any_network(lead: Trial) -> Trial:
 def _imagined_causes(bench: Workbench, lead: Trial) -> ImaginedCauses | None:
     """They do not serve for an input that only helps, nor if the cuts cannot be judged."""
     evidence, anywhere = bench.evidence, _on_any_network(lead)
-    if bench.pacing.end_s < _LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
+    if bench.pacing.end_s < LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
         return None
     if bench.acceptance.has_outdone_any:
         return None
