@@ -27,8 +27,6 @@ from statistics import median_high
 
 from winnow.farm import messages
 from winnow.farm.coordinator.assignments import (
-    CROWDED_ROUND_S,
-    LONG_OVERDUE_S,
     OVERDUE_S,
     SILENT_AFTER_S,
     Assignment,
@@ -44,6 +42,7 @@ from winnow.farm.coordinator.leases import MachineLease
 from winnow.farm.coordinator.placement import Victims, in_order_of_offer
 from winnow.farm.coordinator.plan_throttle import PlanThrottle
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
+from winnow.farm.coordinator.urgency import Urgency
 from winnow.farm.jobs import CAMPAIGNS, SAMPLES
 from winnow.farm.messages import (
     PERMIT_S,
@@ -64,15 +63,8 @@ MAX_REFERRALS = 3
 IDLE_TRUSTED_S = 1.5
 # If a worker that was taken for dead calls again within this time, its job is no longer blamed.
 FORGIVE_WITHIN_S = 300.0
-# A job that is due a whole worker, or has lost one, pre-empts another job after this long without.
-STARVING_S = 5.0
 # A job is charged for its replay and this much more. The rest is a store or a worker that stalled.
 OVERHEAD_S = 1.5
-# For this long after any machine has failed, jobs that have waited long go first, whatever their
-# shares. That cannot hold at all times, or a flood of jobs would get a turn for each of them.
-RECOVERY_S = 60.0
-# A farm that has had fewer workers for this long is taken to have become smaller for good.
-MISSED_FOR_S = 3600.0
 # A free worker is offered to this many of the oldest campaigns. Each may turn it down, since a
 # worker may not check its own clean run. If all do, the worker goes to another job, so that the
 # checks of old runs do not wait behind ever more new runs.
@@ -100,6 +92,7 @@ class Dispatcher:
     def __init__(self, session: str, campaign_share: float, stopwatch: Callable[[], float]) -> None:
         """`stopwatch` is a clock in seconds. It measures the time spent on choosing replays."""
         self.scheduler = Scheduler(session, campaign_share)
+        self.urgency = Urgency(self.scheduler)
         self.orders: list[tuple[str, Order]] = []
         self.changed: set[str] = set()
         self.workers: dict[str, KnownWorker] = {}
@@ -112,10 +105,6 @@ class Dispatcher:
         self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
         self._crews = Crews()
         self.throttle = PlanThrottle(stopwatch)
-        self._recovering_until_s = self._loss_seen_s = -math.inf
-        self._most_workers = (0, -math.inf)  # that the farm has had lately, and when it last had
-        self._misses_workers = self._is_crowded = False
-        self._has_hurried = False  # whether any job has gone first for that
         self._has_new_tasks = False  # since the idle workers were last looked at
         self._has_untold_tasks = False  # since the last bulletin
 
@@ -158,15 +147,6 @@ class Dispatcher:
         if not any(other.claim is held_job.claim for other in self._held_jobs.values()):
             self.scheduler.close_claim(held_job.claim.key)
 
-    def note_loss(self, now_s: float, is_hearsay: bool = False) -> None:
-        """Notes that a machine has failed in some way, which may have held up any job.
-
-        For the next RECOVERY_S seconds, the jobs that have waited longest get workers first. The
-        other coordinators are told too, unless we heard it from one of them (`is_hearsay`).
-        """
-        self._loss_seen_s = self._loss_seen_s if is_hearsay else now_s
-        self._recovering_until_s = now_s + RECOVERY_S
-
     def saved(self, run: JobRun, count: int) -> None:
         """Notes that the job's first `count` log entries are now safely stored.
 
@@ -189,7 +169,7 @@ class Dispatcher:
         elif call.serial <= worker.call.serial:
             return
         if call.is_cut_off and not worker.call.is_cut_off:
-            self.note_loss(now_s)
+            self.urgency.note_loss(now_s)
         worker.call, worker.heard_s, self._now_s = call, now_s, now_s
         self._called_s[call.where.worker] = now_s
         if call.limits:
@@ -219,7 +199,9 @@ class Dispatcher:
             patience_s = messages.WRITE_OFF_S if worker.assignment else IDLE_TRUSTED_S
             is_at_work = worker.assignment is not None
             if is_at_work and now_s - worker.heard_s > SILENT_AFTER_S:
-                self.note_loss(now_s)  # of its machine, or of the store that carries its calls
+                self.urgency.note_loss(
+                    now_s
+                )  # of its machine, or of the store that it calls by
             if now_s - worker.heard_s > patience_s:
                 self._write_off(worker, now_s)
             elif worker.assignment is not None:
@@ -242,7 +224,7 @@ class Dispatcher:
             self._note_standstill(held_job, now_s)
             if held_job.run.unsaved:
                 self.changed.add(held_job.run.job.job)
-        self._reckon(now_s)
+        self.urgency.reckon(self._head_count(), self._held_jobs, now_s)
         self.place_idle(now_s)
         victims, freed = Victims(self.scheduler, now_s), Counter[str]()
         self._count_unfit(victims)
@@ -260,7 +242,8 @@ class Dispatcher:
 
     def bulletin(self, now_s: float) -> Bulletin:
         self._has_untold_tasks = False
-        claims, is_recent = list(self.scheduler.own.values()), now_s - self._loss_seen_s < 1
+        claims = list(self.scheduler.own.values())
+        is_recent = self.urgency.has_just_seen_a_loss(now_s)
         return Bulletin(self._session, self._head_count(), claims, has_seen_a_loss=is_recent)
 
     def _give_up_if_hung(self, assignment: Assignment, now_s: float) -> None:
@@ -297,57 +280,6 @@ class Dispatcher:
         census = self.scheduler.census
         known = places, names, sorted(census.health.hung_here), census.trusted_here
         return HeadCount(len(calls), idle, len(sound), resting, passed_over, *known)
-
-    def _reckon(self, now_s: float) -> None:
-        """Works out each job's share of the workers anew, and marks as urgent those that have
-        waited too long for one. An urgent job may stop another job's task.
-        """
-        if -math.inf < self._recovering_until_s <= now_s:
-            # Jobs have had turns beyond their shares, and would now stand still to pay for them.
-            self.scheduler.forget_debts()
-            self._recovering_until_s = -math.inf
-        self.scheduler.reckon(self._head_count(), now_s)
-        self._count_missing_workers(now_s)
-        # After a loss the jobs with large shares are owed much. They may not stop tasks for that,
-        # or they would take nearly all workers from those that have had no replay since the loss.
-        is_any_overdue = any(each.overdue_s and each.waiting for each in self.scheduler.claims)
-        for claim in self.scheduler.own.values():
-            is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
-            if is_starving and claim.waiting and not (claim.running or is_any_overdue):
-                claim.urgent = max(claim.urgent, 1)
-            if claim.urgent and claim.share:
-                claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
-            if claim.is_resuming and claim.waiting:
-                interrupted_s = self._held_jobs[claim.key].interrupted_s
-                if interrupted_s is not None and now_s - interrupted_s > STARVING_S:
-                    claim.urgent = max(claim.urgent, 1)
-
-    def _count_missing_workers(self, now_s: float) -> None:
-        workers, (most, had_s) = self.scheduler.count_by_name(), self._most_workers
-        are_gone = workers < most and now_s - had_s < MISSED_FOR_S
-        if not are_gone:
-            self._most_workers = workers, now_s
-        misses_workers = are_gone or self.scheduler.has_sick_workers
-        if misses_workers:
-            jobs = (it for it in self.scheduler.claims if it.demand and it.group != CAMPAIGNS)
-            # Only a search knows what its replays cost. Any other job may need a whole worker.
-            round_s = sum(each.cost_s or CROWDED_ROUND_S for each in jobs)
-            self._is_crowded = round_s > CROWDED_ROUND_S * self.scheduler.workers
-        else:
-            if self._misses_workers and self._has_hurried:
-                self.scheduler.forget_debts()
-            self._has_hurried = False
-        self._misses_workers = misses_workers
-
-    def _overdue_s(self, held_job: HeldJob, now_s: float) -> float:
-        """For how long a job has started no replay, if a loss makes it go first for that."""
-        if now_s < self._recovering_until_s:
-            return held_job.overdue_s(now_s)
-        if not self._misses_workers or self._is_crowded:
-            return 0
-        overdue_s = held_job.overdue_s(now_s)
-        self._has_hurried |= overdue_s > LONG_OVERDUE_S
-        return overdue_s if overdue_s > LONG_OVERDUE_S else 0
 
     def _hear_of(self, assignment: Assignment, call: Call, now_s: float) -> None:
         """Handles what a worker says of its task: that it has started, has ended, or was
@@ -535,7 +467,7 @@ class Dispatcher:
         if not was_planning:
             held_job.tell_the_run(now_s)
         held_job.claim.is_resuming = held_job.is_resuming
-        held_job.claim.overdue_s = self._overdue_s(held_job, now_s)
+        held_job.claim.overdue_s = self.urgency.overdue_s(held_job, now_s)
         if isinstance(run, MinimizeRun):
             slots = math.ceil(self.scheduler.slots_for(held_job.claim) / held_job.claim.cores)
             with run.taking_the_blame():

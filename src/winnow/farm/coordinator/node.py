@@ -161,7 +161,7 @@ class Coordinator:
                     self._read_s = _now_s()
             except StoreError as error:
                 logger.warning("cannot read the ledger: %s", error)
-                self.dispatcher.note_loss(_now_s())
+                self.dispatcher.urgency.note_loss(_now_s())
                 await asyncio.sleep(RETRY_S)
             else:
                 with _costing_only("the queue of jobs"):
@@ -246,7 +246,7 @@ class Coordinator:
         serving = (store for store in self.storage.health().stores if store.state == "serving")
         at_work = {*self.present(), *(store.name for store in serving if not store.detail)}
         if self._at_work - at_work:
-            self.dispatcher.note_loss(now_s)
+            self.dispatcher.urgency.note_loss(now_s)
         self._at_work = at_work
 
     def _take_jobs(self) -> None:
@@ -353,7 +353,7 @@ class Coordinator:
             self.dispatcher.scheduler.hear(bulletin, _now_s())
             self._night_homes.hear(bulletin.session, bulletin.nights_given_up)
             if bulletin.has_seen_a_loss:
-                self.dispatcher.note_loss(_now_s(), is_hearsay=True)
+                self.dispatcher.urgency.note_loss(_now_s(), is_hearsay=True)
             self.dispatcher.place_idle(_now_s())
             self._act()
 
