@@ -1,8 +1,23 @@
 import asyncio
 import os
 import subprocess
+from pathlib import Path
+from unittest.mock import AsyncMock
 
+import msgspec
+import pytest
+
+from tests.farm.store.memory import MemoryStorage
+from winnow.farm.jobs import Campaign, CampaignPlan
+from winnow.farm.messages import Fuzz, Outcome, Task
 from winnow.farm.worker.cores import Cores, share_of
+from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.performer import Commons, SandboxedPerformer
+from winnow.farm.worker.sandbox import Sandbox
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.generators import generate
 
 
 def test_each_idle_core_is_lent_to_just_one_busy_worker() -> None:
@@ -31,3 +46,25 @@ def test_a_replay_has_an_idle_core_only_until_that_cores_worker_gets_a_task() ->
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as replay:
         os.sched_setaffinity(replay.pid, {mine})
         asyncio.run(lend(replay.pid))
+
+
+@pytest.mark.parametrize(("helpers", "cores"), [((), 1), (("another",), 2)])
+def test_a_controller_runs_on_its_workers_core_and_on_those_of_its_tasks_helpers(
+    tmp_path: Path, helpers: tuple[str, ...], cores: int
+) -> None:
+    mine, theirs, *_ = sorted(os.sched_getaffinity(0))
+    target = Target("counter", ("sh", "-c", "echo it has $(nproc) of them; exit 2"))
+
+    async def fuzz() -> Outcome:
+        blobs, sandbox = MemoryStorage().blobs, Sandbox("none", (), tmp_path, cores=(mine,))
+        parts = Installer(sandbox, blobs, False), blobs, Outbox(tmp_path, blobs, AsyncMock())
+        commons = Commons(tmp_path, blobs, {"me": mine, "another": theirs})
+        performer = SandboxedPerformer(sandbox, *parts, tmp_path, "me", Meter(), commons)
+        plan = await blobs.put(msgspec.msgpack.encode(CampaignPlan(target, generate("ring:4"))))
+        try:
+            task = Task("task", "job", Fuzz(Campaign(plan, 1, 100)), 120, helpers)
+            return await performer.perform(task, AsyncMock())
+        finally:
+            await performer.close()
+
+    assert f"it has {cores} of them" in str(asyncio.run(fuzz()))

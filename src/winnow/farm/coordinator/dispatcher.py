@@ -199,9 +199,7 @@ class Dispatcher:
             patience_s = messages.WRITE_OFF_S if worker.assignment else IDLE_TRUSTED_S
             is_at_work = worker.assignment is not None
             if is_at_work and now_s - worker.heard_s > SILENT_AFTER_S:
-                self.urgency.note_loss(
-                    now_s
-                )  # of its machine, or of the store that it calls by
+                self.urgency.note_loss(now_s)  # of its machine, or of the store that it calls by
             if now_s - worker.heard_s > patience_s:
                 self._write_off(worker, now_s)
             elif worker.assignment is not None:
