@@ -41,7 +41,7 @@ in tuning. Their collection was stopped after 80 s, which favours early failures
 Six starts were inconclusive, and one was cut off by the run's time limit. They count as misses.
 
 - **The author's words do not make a hit likelier.** We had expected that they would. In a first round the recorded order did best, though within chance. What they gain is size: a seventh to a twelfth of the orderings, at the same rate.
-- **The choice of inputs is what finds the failure.** In some style and run, the first guess hit nine of the ten failures. The tenth needs an earlier fault.
+- **The choice of inputs is what finds the failure.** In some style and run, the first guess hit nine of the ten failures. Why the tenth never came back was not looked into.
 - **Rounds double the hits,** from 52 to 102 of 180. At `5d9d3e59`, a Gannet start that hit at once cost 17 to 21 core-seconds, and one that missed six rounds 18 to 32. For Osprey those were 6 to 11, and 10 to 27.
 - **The styles hit different failures.** One Osprey failure came back in 6 of 6 written starts and 1 of 6 tight ones, and one Gannet failure in 1 of 6 and 4 of 6. So the smallest guess is tried in all three.
 
