@@ -64,4 +64,5 @@ Of 21 of those failures, chosen for having missed before or not having been trie
 
 Undoing a round is a series of inputs that the fuzzer never made, so it might break a correct controller. The first guesses of 23 failures (8 of Osprey, 4 of Gannet, 7 of Kestrel and 4 of Heron) were each played for 18 rounds with all bugs off. All 414 rounds passed.
 
-The check of a fix plays all the rounds of a result, and of each of its neighbours, and watches out `grace` after each. That is slow. But with only the last round watched, a build that merely delays the harm would pass as often as one round misses.
+The check of a fix plays all the rounds of a result, and watches out `grace` after each. That is slow. But with only the last round watched, a build that merely delays the harm would pass as often as one round misses.
+The result's neighbours, of which there are some seventy, get only as many rounds as the slowest hit of its certificate took. The stated confidence never rested on them.

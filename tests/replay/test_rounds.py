@@ -7,6 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, RING, SETTLE, all_of, run, toy
+from winnow.fixes.checking import Assurance
+from winnow.fixes.clearing import check_build, plan_to_vary
+from winnow.fixes.neighbourhood import neighbours_of
+from winnow.fixes.replaying import FailingTrace, LocalReplays
 from winnow.minimize.certificate import CertificateError, assemble, audit_log, audit_whole_log
 from winnow.minimize.entries import Certificate, NumberedAttempt
 from winnow.minimize.outline import outline_of
@@ -103,6 +107,21 @@ def test_a_result_that_repeats_is_replayed_for_all_its_rounds(
     clean = judged(Replayer(result, toy()), None, log)
     assert (clean.outcome, clean.rounds) == ("missed", 4)
     audit_whole_log(encode_trace(result), toy(), clean, log.read_bytes())
+
+
+def test_the_neighbours_of_a_result_get_as_many_rounds_as_its_hits_took(
+    certified: tuple[Trace, Certificate],
+) -> None:
+    neighbours = neighbours_of(plan_to_vary(certified[0])).values()
+    assert {each.plan.repeat for each in neighbours} == {3}
+
+
+def test_a_build_that_fails_only_in_the_last_round_is_not_fixed(
+    certified: tuple[Trace, Certificate],
+) -> None:
+    traces = [FailingTrace("result", encode_trace(certified[0]))]
+    report = check_build(traces, crashing_at(7), LocalReplays(1), Assurance())
+    assert report.verdict == "still-there"
 
 
 def test_a_build_that_hangs_in_a_later_round_does_not_pass(

@@ -23,11 +23,13 @@ from winnow.fixes.neighbourhood import (
     neighbours_of,
     with_delays,
 )
-from winnow.fixes.pairs import PairedReplays
+from winnow.fixes.pairs import PairedReplays, hits_among
 from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, ReplaySite, VariedTrace
 from winnow.fixes.reports import FixReport
+from winnow.minimize.certificate import read_certificate
 from winnow.replay.driver import Replayer
-from winnow.replay.plan import PLAN
+from winnow.replay.plan import PLAN, ReplayPlan
+from winnow.trace.events import Trace
 from winnow.trace.targets.target import Target
 
 # A round has this many replays for each that can run at once. With fewer, the quick ones would
@@ -120,6 +122,20 @@ def check_build(
     return check_bugs({"bug": traces}, build, site, assurance)["bug"]
 
 
+def plan_to_vary(result: Trace) -> ReplayPlan:
+    """The plan from which a result's neighbours are made.
+
+    There are dozens of those. So if the result repeats, they get only as many rounds as the slowest
+    hit of its certificate took, and at least one for each replica.
+    """
+    plan = Replayer(result).whole_plan()
+    if plan.repeat > 1 and (certificate := read_certificate(result.attachments)):
+        hits = hits_among([each.attempt for each in certificate.attempts])
+        needed = max([result.header.target.replicas, *(each.rounds for each in hits)])
+        return replace(plan, repeat=min(plan.repeat, needed))
+    return plan
+
+
 def _with_neighbours(
     traces: Iterator[FailingTrace],
 ) -> Iterator[tuple[Replayable, PairedReplays] | None]:
@@ -134,7 +150,7 @@ def _with_neighbours(
     of_result = PairedReplays(result.name, result.violation, is_minimal=result.is_minimal)
     yield result, of_result
     trace = result.decoded
-    own_plan = Replayer(trace).whole_plan()
+    own_plan = plan_to_vary(trace)
 
     def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
         for words, (plan, kind) in neighbours.items():

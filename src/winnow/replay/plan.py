@@ -57,8 +57,12 @@ class ReplayPlan(Struct, frozen=True):
     @property
     def orderings(self) -> int:
         """How much it has beyond recorded inputs: its edges, its extra inputs and their waits."""
-        extra_inputs = sum(cue.is_extra and cue.number is not None for cue in self.cues)
-        return len(self.edges) + extra_inputs + len(list(self.edges_of_extras()))
+        return len(self.edges) + len(self.extra_inputs) + len(list(self.edges_of_extras()))
+
+    @property
+    def extra_inputs(self) -> list[int]:
+        """The numbers of the inputs that the recording does not have."""
+        return [cue.number for cue in self.cues if cue.is_extra and cue.number is not None]
 
     def edges_of_extras(self) -> Iterator[PlacedEdge]:
         """Yields what the lines wait for that the recording does not have."""

@@ -133,8 +133,9 @@ def rounds_in_words(certificate: Certificate, result: Trace) -> list[str]:
     """Says which inputs the original does not have, and whether they all are played repeatedly."""
     plan = stored_plan(result)
     cues = as_played(plan).cues if plan else ()
-    added = [cue.number for cue in cues if cue.is_extra and cue.number is not None]
-    told = [f"Winnow added input {listing(added)}, to make the failure likelier."] if added else []
+    added = plan.extra_inputs if plan else []
+    which = f"input{'s' * (len(added) > 1)} {listing(added)}"
+    told = [f"Winnow added {which} in place of orderings, and counts each as one."] * bool(added)
     if (repeat := certificate.subsequence.repeat) == 1:
         return told
     told.append(f"These inputs are played up to {repeat} times, with other replicas and waits.")
@@ -143,7 +144,10 @@ def rounds_in_words(certificate: Certificate, result: Trace) -> list[str]:
         told.append(f"Between two rounds: {undoing}.")
     rounds = sum(each.attempt.rounds for each in certificate.attempts)
     failed = certificate.reproduced
-    return [*told, f"Of the {rounds} rounds that the five replays played, {failed} failed."]
+    told.append(f"Of the {rounds} rounds that the five replays played, {failed} failed.")
+    if rate := certificate.round_rate:
+        told.append(f"The first round alone failed in {rate.hits} of {rate.replays} replays.")
+    return told
 
 
 def rate_in_words(certificate: Certificate) -> list[str]:

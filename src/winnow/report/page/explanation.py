@@ -20,6 +20,7 @@ from winnow.diagnosis.wording import sentence_of
 from winnow.minimize.certificate import PASSING, Verified, attached_log, read_certificate, verified
 from winnow.minimize.entries import NumberedAttempt
 from winnow.replay.attempt import Attempt
+from winnow.replay.plan import stored_plan
 from winnow.report.listing import Filter, nodes_of, rows_of
 from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.report.page.sketch import Sketch, sketch_of
@@ -127,9 +128,11 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
     certificate, original = checked.certificate, checked.certificate.original
     claims = sorted(certificate.attempts, key=attrgetter("number"))
     logs = [_log_of(checked.logs[claim.number], claim) for claim in claims]
+    plan = stored_plan(checked.result)
+    added = len(plan.extra_inputs) if plan else 0
     proof = Proof(
         original.inputs,
-        certificate.orderings,
+        certificate.orderings - added,  # the page counts those among the inputs
         logs,
         rate_in_words(certificate),
         [
