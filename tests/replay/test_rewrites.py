@@ -1,6 +1,7 @@
 """Each rule turns an accident in a recording that is written by hand into a scenario."""
 
 import json
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from winnow.replay.rewrites.rewrite import after
 from winnow.replay.study import study_of
 from winnow.trace import events
 from winnow.trace.events import NO_CAUSE, Fate, MessageRoute, Trace
+from winnow.trace.scenarios.kinds import undo_of
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
 from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.targets.processes import ProcessSpec
@@ -238,3 +240,30 @@ def test_a_replica_that_was_killed_in_its_warmup_is_killed_once_it_has_first_wri
     *_, start, settle, kill = soon.ending_in(*DEAD_LINK)["unfinished-warmup"]
     assert (start, kill) == (START, KILL) and settle.after and settle.after.type == "FLOW_MOD"
     assert not late.ending_in(*DEAD_LINK)
+
+
+@pytest.mark.parametrize("target", [BESIDE_A_STORE, ALONE, replace(BESIDE_A_STORE, replicas=1)])
+def test_any_recording_gives_only_faults_of_replicas_that_the_target_has(target: Target) -> None:
+    offered = 0
+    for seed in range(150):
+        chance = random.Random(seed)
+        story = Story(target, chance.choice([0, None])).do(SETTLE)
+        for _ in range(chance.randrange(12)):
+            replica = chance.randrange(target.replicas)
+            failure = chance.choice(
+                [
+                    DOWN,
+                    Line("channel-down", switch=3, replica=replica),
+                    Line("host-send", host="h1", to="h3"),
+                    Line("apply", name="leave", replica=replica),
+                    Line("invoke", name="write"),
+                    *(replace(each, replica=replica) for each in (KILL, RESET, Line("partition"))),
+                ]
+            )
+            story.do(chance.choice([failure, failure, undo_of(failure) or SETTLE]))
+            story.call_anew(replica).send(~replica, 3, flow_mod(command=chance.choice([0, 3])))
+            story.log(replica, chance.choice(["chief", "root"]), process="db")
+        for lines in story.ending_in(*chance.choice([DEAD_LINK, NO_MASTER, CRASH])).values():
+            assert {line.replica for line in lines} <= {None, *range(target.replicas)}
+            offered += 1
+    assert offered
