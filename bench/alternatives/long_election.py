@@ -12,7 +12,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from bench.found.rewrites import main
-from winnow.replay.rewrites.outages import last_elections
+from winnow.replay.rewrites.outages import last_election
 from winnow.replay.rewrites.recording import FailedRun
 from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.scenarios.lines import Line
@@ -22,7 +22,7 @@ def long_election(recording: FailedRun) -> Iterator[Rewrite]:
     """Leaves a store without a leader for so long that every caller's timeouts fire, if one of the
     last faults has made it elect one.
     """
-    for election, fault in last_elections(recording)[:1]:
+    for election, fault in last_election(recording):
         if recording.controller not in (None, election.process):
             members, process = range((recording.target.replicas + 1) // 2), election.process
             crashes = [Line("controller-crash", replica=it, process=process) for it in members]

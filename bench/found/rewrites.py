@@ -22,7 +22,7 @@ from bench.found.running import run_all
 from bench.found.subjects import SUBJECTS, UNKNOWN
 from bench.found.tables import print_table
 from winnow.diagnosis.diagnose import diagnose
-from winnow.diagnosis.record import difference
+from winnow.diagnosis.record import may_be_a_new_bug
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.outline import outline_of
 from winnow.replay.attempt import Subsequence
@@ -99,7 +99,7 @@ def _replay(failure: Fuzzed, trace: Path, name: str, body: Subsequence, log: Pat
                 bug = subject.culprit(failure.seed, seen.invariant, notes)
         events, core_s = len(body.inputs) + attempt.orderings, round(attempt.cpu_s, 1)
         then, now = attempt.diagnosis and diagnose(read_trace(trace)), attempt.diagnosis
-        differs = difference(then, now) if then and now else ""
+        differs = may_be_a_new_bug(then, now) if then and now else ""
         tried = Tried(
             failure,
             name,

@@ -3,9 +3,11 @@
 from msgspec.structs import replace
 
 from tests.diagnosis.runs import DOWN, ELSEWHERE, ROUND_IT, Run
-from winnow.diagnosis.record import difference
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.record import Diagnosis, difference, may_be_a_new_bug
 from winnow.diagnosis.wording import sentence_of
 from winnow.replay.elsewhere import RecordedMistake
+from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute
 from winnow.trace.sameness import liberty_in_words, same_violation
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Hop, Violation, Witness
@@ -61,3 +63,18 @@ def test_a_disagreement_is_blamed_only_if_the_harm_needs_the_writes_of_both_side
     assert sentence_of(mixed).startswith('Replicas that disagree on "root"')
     assert not of_one.disputed and not among_equals(1, "s1").ending_in(TURNED_BACK).disputed
     assert "disagree" in difference(mixed, of_one) and "disagree" in difference(of_one, mixed)
+
+
+def test_a_forced_deadlock_is_another_bug_if_its_replicas_retry_other_requests() -> None:
+    def stuck(*messages: bytes) -> Diagnosis:
+        run, route = Run().do(RESET), MessageRoute("raft", "db", "db", 0, is_reply=False)
+        trace = run.trace(Witness("command", "no leader", ""), "available")
+        sent = (Message(10**7, ~0, ~1, it, NO_CAUSE, Fate.DELIVERED, route) for it in messages * 3)
+        diagnosis = diagnose(replace(trace, records=[*trace.records, *sent]))
+        assert diagnosis
+        return diagnosis
+
+    recorded = stuck(b"vote for beef", b"let me join")
+    assert not may_be_a_new_bug(recorded, stuck(b"vote for cafe"))
+    assert "leave" in may_be_a_new_bug(recorded, stuck(b"let me leave"))
+    assert may_be_a_new_bug(stuck(), recorded)

@@ -28,7 +28,7 @@ from winnow.diagnosis.circumstances import all_effects_in, circumstances_of, is_
 from winnow.diagnosis.record import FIRST_GUESS, Circumstance, Course, Diagnosis
 from winnow.diagnosis.route import onset_of
 from winnow.diagnosis.stack import stack_of
-from winnow.diagnosis.upsets import disputed_state, upsets_since
+from winnow.diagnosis.upsets import disputed_state, last_talk, upsets_since
 from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import exact_kind_of, touched_by
@@ -97,6 +97,7 @@ def diagnose(trace: Trace) -> Diagnosis | None:
         upsets=upsets_since(trace, chronicle, min(moments)) if subject else (),
         news_input=news.number if news else None,
         disputed="" if harm.onset is None else disputed_state(trace, chronicle, witness),
+        talk=last_talk(trace) if witness.kind == "command" and trace.records else None,
     )
 
 

@@ -79,15 +79,17 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     # The other change among its circumstances is only the failure that the news has ended.
     is_a_quick_return: bool = False
     # What the controller logged about itself from the news on, such as "session left". It is None
-    # in a diagnosis that an earlier version has stored, which then lacks the next two fields too.
+    # in a diagnosis that an earlier version has stored, which then lacks the next three fields too.
     upsets: tuple[str, ...] | None = None
     news_input: int | None = None  # the number of the input that was the news
     disputed: str = ""  # the state about which the replicas disagreed, if that did the harm
+    # Of an invariant that a command checks: the words that peers kept sending while it failed.
+    talk: tuple[str, ...] | None = None
 
     def agrees_with(self, found: "Diagnosis | None") -> bool:
         """Whether this stored diagnosis says the same as a new one of the same run."""
         if found and self.upsets is None:
-            found = replace(found, upsets=None, news_input=None, disputed="")
+            found = replace(found, upsets=None, news_input=None, disputed="", talk=None)
         return self == found
 
     @property
@@ -203,6 +205,16 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
         race = "a takeover" if "takeover" in new else f"another change to {seen.subject}"
         return f"here the news races with {race}, and in the recording it did not"
     return ""
+
+
+def may_be_a_new_bug(recorded: Diagnosis, seen: Diagnosis) -> str:
+    """Like `difference`, for a replay with faults that the recording lacks. Those may well set off
+    another bug, so it is enough that its replicas are left saying things that the recorded did not.
+    """
+    new = set(seen.talk or ()).difference(recorded.talk or ())
+    if recorded.talk is not None and 4 * len(new) > len(seen.talk or ()):
+        return f'only here do the replicas keep saying "{max(sorted(new), key=len)}"'
+    return difference(recorded, seen)
 
 
 def is_one_mistake(recorded: Diagnosis, seen: Diagnosis) -> bool:

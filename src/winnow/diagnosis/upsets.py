@@ -5,19 +5,22 @@ the other a watch to break, or two replicas to disagree.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator
+from itertools import takewhile
 
 from winnow.diagnosis.chronicle import Chronicle
 from winnow.diagnosis.route import is_done_by
-from winnow.trace.events import StateChange, Trace
+from winnow.trace.events import Message, StateChange, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.shapes import body_of, words_of
 from winnow.trace.violation import Witness
 
 # A replica that has lost a connection is silent, and may not be back when the next burst begins.
 _UPSETS_LAST_IN_GRACES = 0.125
 _MOST_UPSETS = 16
+_MOST_WORDS, _LONGEST_WORD = 64, 24
 
 
 def upsets_since(trace: Trace, chronicle: Chronicle, moment: int) -> tuple[str, ...]:
@@ -77,3 +80,18 @@ def disputed_state(trace: Trace, chronicle: Chronicle, witness: Witness) -> str:
         if is_split and not any(is_done_by(trace, witness, camp) for camp in camps):
             return name
     return ""
+
+
+def last_talk(trace: Trace) -> tuple[str, ...] | None:
+    """Returns the words that peers kept saying to each other while the violation stood, or None if
+    those are too many. Two deadlocks with one complaint mostly retry different requests.
+    """
+    since_us = trace.records[-1].time_us - 1e6 * trace.header.target.check.grace_s / 2
+    last = takewhile(lambda each: each.time_us > since_us, reversed(trace.records))
+    sent = ((it.route, it.data) for it in last if type(it) is Message and it.route)
+    bodies = (body_of(data) for route, data in sent if route.sender == route.receiver)
+    counts = Counter(word for body in bodies for word in set(words_of(body)[0]))
+    # A word of nothing but hexadecimal digits is likely to be a part of a random id.
+    words = sorted(it for it, count in counts.items() if count > 2 and it.strip(b"abcdef"))
+    kept = tuple(each[:_LONGEST_WORD].decode(errors="replace") for each in words)
+    return kept if len(kept) <= _MOST_WORDS else None

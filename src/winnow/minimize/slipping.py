@@ -27,7 +27,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from winnow.diagnosis.pattern import usual_diagnosis
-from winnow.diagnosis.record import Diagnosis, difference
+from winnow.diagnosis.record import Diagnosis, difference, may_be_a_new_bug
 from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.clues.pacing import Pacing, with_time_at_the_end
 from winnow.minimize.outline import Outline
@@ -83,7 +83,8 @@ class SlipGuard:
         seen = self._diagnosis_of(subsequence) if subsequence else None
         if attempt.outcome != "reproduced" or subsequence is None or seen is None:
             return False
-        return self._is_refuted(seen) or bool(subsequence.extras and self._difference(seen))
+        is_forced = subsequence.extras and self._recorded and may_be_a_new_bug(self._recorded, seen)
+        return self._is_refuted(seen) or bool(is_forced)
 
     def experiment(self, lead: Subsequence) -> Subsequence | None:
         """Returns a trace whose replay would help to tell whether `lead` shows the recorded bug or

@@ -41,7 +41,7 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
 
 def long_outage(recording: FailedRun) -> Iterator[Rewrite]:
     """Has a leader surely lose its office with one change unfinished, if a fault cost it that."""
-    for election, fault in last_elections(recording):
+    for election, fault in last_election(recording):
         role, process = election.name, recording.controller and election.process
         changes = [it for it in recording.met_by(fault) if it.is_change and role in it.leaders]
         changes.sort(key=lambda each: not recording.is_about_the_harm(each))
@@ -106,19 +106,13 @@ def _at_a_lone_leader(
         yield Rewrite("lone-leader", (step.number,), extras, (wait,))
 
 
-def last_elections(recording: FailedRun) -> list[tuple[StateChange, PastInput]]:
-    """Returns the last election with the fault that brought it about, and then those of late that
-    the old leader won. That leader may still go by what it began in its earlier term.
-    """
+def last_election(recording: FailedRun) -> Iterator[tuple[StateChange, PastInput]]:
+    """Yields the last election with the fault that brought it about, if that is a recent one."""
     roles = {each.name for each in recording.target.states if each.is_role}
-    since_s = recording.steps[-1].at_s - 2 * recording.grace_s
-    faults = [it for it in reversed(recording.steps) if it.at_s > since_s and it.disturbs_calls]
-    found = []
-    for election in (each for each in reversed(recording.states) if each.name in roles):
+    for election in [each for each in recording.states if each.name in roles][-1:]:
         role, at_s = election.name, election.time_us / 1e6
+        faults = (each for each in recording.recent if each.disturbs_calls)
         if before := [each for each in faults if each.at_s < at_s and role in each.leaders]:
             fresh = (it for it in before if it.until_s > at_s - recording.grace_s / 4)
             at_leader = (it for it in fresh if it.line.replica == it.leaders[role])
-            found.append((election, next(at_leader, before[0])))
-    won_again = [(it, fault) for it, fault in found[1:] if it.replica == fault.leaders[it.name]]
-    return [*found[:1], *won_again[:_MOST_FORMS]]
+            yield election, next(at_leader, before[0])
