@@ -7,14 +7,14 @@ import subprocess
 from pathlib import Path
 
 from tests.minimize.toy import cuts, failure, make_target, winnow
+from winnow.minimize.local.driver import uncertified_path
 
 CRASHES = "def react(switch):\n    assert switch != 7"
 
 
 def test_minimizing_an_uncertified_trace_keeps_that_trace(tmp_path: Path) -> None:
     trace, result = failure(tmp_path, make_target(tmp_path / "toy", CRASHES)), tmp_path / "m.trace"
-    _, first, _ = winnow("minimize", trace, "-o", result, "--max-replays", 5)
-    uncertified = Path(first["uncertified"]["trace"])
+    uncertified = Path(shutil.copy(trace, uncertified_path(result)))
     before = uncertified.read_bytes()
     winnow("minimize", uncertified, "-o", result, "--max-seconds", 0)
     assert uncertified.exists() and uncertified.read_bytes() == before, (
