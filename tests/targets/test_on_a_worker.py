@@ -30,6 +30,7 @@ SHIPPED = {
     "osprey": ("target.toml", "leaf-spine:4", "etcd"),
     "ovn": ("target.toml", "none", "ovn-northd"),
     "ovs-testcontroller": ("target.toml", "tree:3", "ovs-testcontroller"),
+    "plover": ("target.toml", "leaf-spine:4", "redis-server"),
 }
 
 
