@@ -64,5 +64,8 @@ Of 21 of those failures, chosen for having missed before or not having been trie
 
 Undoing a round is a series of inputs that the fuzzer never made, so it might break a correct controller. The first guesses of 23 failures (8 of Osprey, 4 of Gannet, 7 of Kestrel and 4 of Heron) were each played for 18 rounds with all bugs off. All 414 rounds passed.
 
+Those inputs can also set off *another* bug with the same violation. At first that counted as a hit. An independent check built a toy whose result was then of the wrong bug, and was called fixed too soon.
+So in a search, a violation that comes while a round is undone is now a finding, and no hit.
+
 The check of a fix plays all the rounds of a result, and watches out `grace` after each. That is slow. But with only the last round watched, a build that merely delays the harm would pass as often as one round misses.
 The result's neighbours, of which there are some seventy, get only as many rounds as the slowest hit of its certificate took. The stated confidence never rested on them.

@@ -87,8 +87,16 @@ def test_a_replay_that_misses_has_played_all_its_rounds_and_no_more(failure: Tra
     assert (attempt.outcome, attempt.rounds) == ("missed", 2)
 
 
-def test_a_violation_while_a_round_is_undone_is_not_of_that_round(failure: Trace) -> None:
+def test_a_violation_while_a_round_is_undone_is_a_finding_and_no_hit(failure: Trace) -> None:
     attempt = judged(Replayer(failure, crashing_at(2)), LAST_INPUT)
+    assert (attempt.outcome, attempt.rounds) == ("missed", 2)
+    assert attempt.violation
+
+
+def test_a_build_that_fails_while_a_round_of_a_result_is_undone_still_has_the_bug(
+    certified: tuple[Trace, Certificate],
+) -> None:
+    attempt = judged(Replayer(certified[0], crashing_at(2)))
     assert (attempt.outcome, attempt.rounds) == ("reproduced", 2)
 
 

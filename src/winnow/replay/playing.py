@@ -50,7 +50,7 @@ class ReplayPlayer(Player):
         self._last_master: int | None = None
         self._drift = ""
         self._passed: list[Violation] = []  # other violations, past which the run carried on
-        self._is_played_out = False
+        self._is_played_out = self._has_failed_while_undoing = False
         self._most_delivered = 0
         self._rounds_began_at = [0]  # among the records
         self._first_round: tuple[list[Record], Casts] | None = None
@@ -99,6 +99,7 @@ class ReplayPlayer(Player):
     def _undo_round(self) -> None:
         self._first_round = self.first_round
         super()._undo_round()
+        self._has_failed_while_undoing = self._run.is_over
 
     @property
     def _next_number(self) -> int:
@@ -222,7 +223,10 @@ class ReplayPlayer(Player):
             return replace(attempt, reason=doubt.detail, cause=doubt.reason)
         # What fails before the first of its inputs says nothing of them, however alike it looks.
         is_too_soon = is_unprovoked and any(cue.number is not None for cue in self._plan.cues)
-        if recorded and seen and same_violation(recorded, seen) and not is_too_soon:
+        # The recording may not have the inputs that undo a round, so they may set off another bug.
+        # A search must not follow that. To the check of a build, it is failure enough.
+        is_astray = self._has_failed_while_undoing and not self._testbed.options.watches_out_grace
+        if recorded and seen and same_violation(recorded, seen) and not (is_too_soon or is_astray):
             judging = self._testbed.target.judging
             if judging and judging.may_not_fit and seen.invariant not in AT_ONCE:
                 return replace(attempt, reason=_UNFIT_JUDGE, cause=Reason.UNFIT_JUDGE)
