@@ -42,6 +42,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Two bugs, one witness](two-bugs-one-witness.md)
 - [Finding a crash's noise by experiment](finding-a-crashs-noise.md)
 - [A bug is its mistake](a-bug-is-its-mistake.md)
+- [Stronger faults](stronger-faults.md)
+- [Sameness by the mistake](sameness-by-the-mistake.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)
