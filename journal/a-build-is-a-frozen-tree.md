@@ -91,6 +91,9 @@ The controller sees the same machine as before, so the four layouts above keep t
 | Refuse a replay before it starts, if a noted file differs or is missing | A worker rightly lacks a laptop's `~/.nvm`, which is a git repository. Only what the replay really reads matters. |
 | Search the build for the working tree's path | Every virtual environment and every program with debugging symbols holds it, and a compiled-in path may be put together at run time. |
 
+An independent check found that `winnow replay` still passed on edited code. The files were compared as the log was written, after the replay had been judged, and the test had only made a second recording. They are now compared as the controller is stopped.
+A deleted file, a link that leads elsewhere and an old file that was moved in went unnoticed too. A missing file now counts if its repository is there.
+
 This tells of later code, and does not run the old. It misses a recording made with `--real-time`, which is never traced, and code outside any git repository.
 
 For `EXDEV` we weighed two more cures, and built neither. To answer a failed `rename` by copying and deleting would part a file from its open descriptors, which is a new false answer. A whole copy of the layer for each run costs 157 MB for Faucet, and up to 32 GiB.

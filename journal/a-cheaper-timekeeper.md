@@ -36,7 +36,7 @@ Each is one to four runs beside the build before it.
 | **Longer strides** (`strides.py`). Python is woken less often while the controller boots or rests, but at once when a port opens | Python went from 17% to 13% of a Gannet replay, and from 1.00 to 0.57 s of a Kestrel replay in real time |
 | **No look just after a stop,** and fewer system calls for each stop | Kestrel's timekeeper 0.26 > 0.22 s. Nothing on Gannet |
 | **Detours** (`detours.c`). A `stat` of an old file is not stopped. Those were 15,000 of Osprey's 27,000 stops | Osprey's timekeeper 0.95 > 0.46 and 0.61 s, and Kestrel's 0.22 > 0.18 s |
-| **Lent bytecode** (`processes/bytecode.py`), for a Python controller's own files | about 0.09 s of a Kestrel replay of 1 s |
+| **Lent bytecode,** since taken out, for a Python controller's own files | about 0.09 s of a Kestrel replay of 1 s |
 
 [Trapping the processor's counter](bug-the-kernels-other-times-are-not-skipped.md) cost up to 5% of a small replay, and is included above.
 
@@ -44,6 +44,7 @@ Each is one to four runs beside the build before it.
 
 - **We first took `/proc/ID/syscall` for the truth.** It passed every test. But `bench.false_skips` on two cores skipped 200 times in 13,819 waits: a thread that another core is waking is in no queue yet, and that file shows it asleep. `wchan` does not, and gave no false skip in over 300,000 waits. A test now has that case.
 - **A parked thread can be woken in more ways than we thought:** by a child's end, SIGIO, a terminal, a process that shares its memory, or Winnow's own signal. Each is now seen, and some end the shortcut for the whole run.
+- **Lent bytecode failed correct controllers.** One that loads every entry of its folder of plugins met a `__pycache__` there, and did not start. Python can keep its cache elsewhere only for all modules at once, which would lose that of its libraries. So the loan was taken out. The figures above include it, and its code is in commit `6fe2bf67`.
 
 ## What was not built
 

@@ -1,17 +1,19 @@
 """A run gets its build as it was frozen, and the rest of the machine as the user has it."""
 
 import json
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.toys import LINK_DOWN, all_of, run, toy
+from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.builds import bundles
 from winnow.builds.layers import Layer
 from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.builds.trees import ProvidedTree
+from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.processes.installs import install, tree_of
@@ -19,7 +21,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import StateChange, Trace
 from winnow.trace.outcome import Reason
 from winnow.trace.targets.build import build_of
-from winnow.trace.targets.target import StatePattern, Target
+from winnow.trace.targets.target import StatePattern, Target, TargetFile
 from winnow.trace.targets.target_file import load_target
 
 
@@ -71,6 +73,32 @@ def test_a_trace_keeps_its_build_when_the_working_tree_changes(project: Path, pa
     (project / "dist/word").write_text("new\n")
     again = run(project.parent, recorded.header.target, LINK_DOWN)
     assert _said(recorded) == _said(again) == ["old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="later code is only noticed")
+@pytest.mark.parametrize("part", ["bundle", "files", "install"])
+def test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files(project: Path, part: str) -> None:
+    target = _target(project, f"echo said $(cat $OWN/word {project}/*/word)", part)
+    recorded = run(project.parent, target, LINK_DOWN)
+    for name in ("lib", "dist"):
+        (project / name / "word").write_text("new\n")
+    again = run(project.parent, recorded.header.target, LINK_DOWN)
+    assert _said(recorded) == _said(again) == ["old old old"]
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["echo new > lib/word", "rm lib/word", "ln -sfn next current", "mv next/word lib/older-word"],
+)
+def test_a_replay_on_a_changed_working_tree_is_no_miss(project: Path, change: str) -> None:
+    layout = "mkdir next; echo new > next/word; ln -s lib current"
+    subprocess.run(["sh", "-ec", layout], cwd=project, check=True)
+    script = f"""[ "$(cat {project}/current/*word)" != old ] || set -- timeout 3 "$@" """
+    recorded = run(project.parent, _target(project, script), LINK_DOWN, SETTLE | {"wait": 4})
+    assert Replayer(recorded).attempt().outcome == "reproduced"
+    subprocess.run(["sh", "-ec", change], cwd=project, check=True)
+    attempt = Replayer(recorded).attempt()
+    assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
 
 
 @pytest.mark.parametrize("changed", ["lib/word", "dist/word", "lib/another-word"])
@@ -190,3 +218,11 @@ def test_a_bundle_whose_archive_is_damaged_is_refused_and_then_packed_again(proj
     with pytest.raises(BadInputError, match="is damaged"):
         install(target)
     install(_target(project, ""))
+
+
+def test_a_python_controller_finds_only_its_own_files_in_its_folders(tmp_path: Path) -> None:
+    command = ("sh", "-c", 'echo said $(ls -A {here}/plugins); exec "$@"', "sh", *toy().command)
+    files = (*toy().files, TargetFile("plugins/routes.py", b"pass"))
+    said = (StatePattern("said", r"said (?P<words>.*)"),)
+    target = replace(toy(), command=command, files=files, states=said)
+    assert _said(run(tmp_path, target, LINK_DOWN)) == ["routes.py"]

@@ -41,28 +41,36 @@ def unfrozen_among(opened: Mapping[Path, bool], runs_folder: Path) -> UnfrozenFi
     """`opened` has each path that a run has opened, and whether it did so for writing."""
     winnows = sys.prefix, sys.base_prefix, Path(__file__).parents[2], installs_folder(), runs_folder
     ignored = ("/proc/", "/sys/", "/dev/", *(f"{real_path(Path(each))}/" for each in winnows))
-    read: set[Path] = set()
-    written: set[Path] = set()
-    for path, is_written in opened.items():
-        if ".." in path.parts or not str(path).startswith(ignored):  # to resolve all would be slow
-            (written if is_written else read).add(real_path(path))
+    real_paths = {
+        path: real_path(path)
+        for path in sorted(opened)
+        if ".." in path.parts or not str(path).startswith(ignored)  # to resolve all would be slow
+    }
+    written = {real for path, real in real_paths.items() if opened[path]}
     repository_of, hashes = cache(_repository_of), {}
-    for path in sorted(read - written):
-        if not str(path).startswith(ignored) and ".git" not in path.parts:
+    for path, real in real_paths.items():
+        if not (real in written or str(real).startswith(ignored) or ".git" in real.parts):
             with suppress(OSError):
-                if path.is_file() and repository_of(path.parent):
-                    hashes[os.fsencode(path)] = blob_id(path)
+                if real.is_file() and repository_of(real.parent):
+                    # Both names are kept, since a link on the way may later lead to another file.
+                    hashes[os.fsencode(real)] = hashes[os.fsencode(path)] = blob_id(real)
     return UnfrozenFiles(time.time(), hashes)
 
 
 def first_change(recorded: UnfrozenFiles, read: UnfrozenFiles) -> str:
-    """Names a file that a replay has read, and that the recording cannot have met as it is now."""
-    for path, hashed in read.hashes.items():
+    """Names a file that a replay has met otherwise than the recording can have.
+
+    A missing file counts only where its repository is, since a worker rightly has none.
+    """
+    for name in read.hashes | recorded.hashes:
+        path = Path(os.fsdecode(name))
         with suppress(OSError):
-            if path in recorded.hashes:
-                is_changed = hashed != recorded.hashes[path]
+            if name not in read.hashes:
+                is_changed = not path.exists() and bool(_repository_of(path.parent))
+            elif name not in recorded.hashes:
+                is_changed = path.stat().st_ctime > recorded.at_unix_s
             else:
-                is_changed = Path(os.fsdecode(path)).stat().st_mtime > recorded.at_unix_s
+                is_changed = read.hashes[name] != recorded.hashes[name]
             if is_changed:
-                return path.decode(errors="replace")
+                return name.decode(errors="replace")
     return ""

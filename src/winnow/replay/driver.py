@@ -156,7 +156,9 @@ class Replayer:
                     if plan.is_neighbour or not run.testbed.clock.has_misled:
                         raise
                 # A neighbour can wait for minutes, so it cannot be made again in real time.
-                if run.testbed.clock.has_misled and not plan.is_neighbour:
+                if plan.is_neighbour:
+                    run.require_true_clocks()
+                elif run.testbed.clock.has_misled:
                     raise SkippedTooSoonError
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
                 strain = run.stop()

@@ -25,7 +25,6 @@ from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedErro
 from winnow.testbed.judging.log_watch import LogWatch
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
-from winnow.testbed.processes.bytecode import BytecodeLoan
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
 from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
@@ -113,9 +112,6 @@ class Deployment:
             wiring.is_private,
             options.notes_opened_files,
         )
-        self.bytecode = BytecodeLoan(target, workspace.here)
-        if self.clock.is_skipping:
-            self.bytecode.lend()
         for helper in self.clock.pids + ([self.namespaces.pid] if self.namespaces else []):
             self.poller.core_waits.include(helper)
         around = Surroundings(

@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartError
+from winnow.testbed.errors import SkippedTooSoonError, StartError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue, Player
@@ -18,7 +18,6 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Header, Summary
-from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import SETTLE, Line, orders_timers
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
@@ -88,12 +87,7 @@ def _record(
         # A fuzzer that has begun has learned from the run, and cannot start again.
         if run.testbed.clock.has_misled and may_begin_anew and isinstance(lines, list):
             raise SkippedTooSoonError
-        if run.testbed.clock.has_misled and run.violation:
-            raise ControllerError(
-                f'"{run.violation.invariant}" did not hold, but time had been skipped, and '
-                f"{run.testbed.clock.obstacle} (use --real-time)",
-                Reason.UNCONFIRMED,
-            )
+        run.require_true_clocks(" (use --real-time)")
         if options.stands_alone:
             run.require_a_test(
                 needs_input=not (header.opening or (isinstance(lines, list) and lines))

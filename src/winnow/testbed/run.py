@@ -15,6 +15,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from winnow.builds.layers import Reading
+from winnow.builds.records import UnfrozenFiles
 from winnow.builds.trees import ProvidedTree
 from winnow.builds.working_trees import first_change, unfrozen_among
 from winnow.diagnosis.diagnose import with_diagnosis
@@ -366,6 +367,7 @@ class Run:
         if self.testbed.clock.waited_s:
             usage = usage.with_timekeeper(self.testbed.clock.waited_s)
         self.obstacle = self.obstacle or obstacle(Reason.INPUT_FAILED, self._failed_inputs.doubt)
+        self._require_the_recorded_files()
         self._strain = Strain(usage, stalls, self._was_starved, is_disk_full)
         return self._strain
 
@@ -458,6 +460,8 @@ class Run:
         on_verdict: Callable[[Summary], None] = lambda _summary: None,
     ) -> Summary:
         """Completes the trace. `on_verdict` gets the summary first, in case that fails."""
+        if self.header.target.unfrozen:
+            self.stop()
         summary, recording = self.summary(), self.testbed.recording
         recording.write_all()
         if violation := summary.violation:
@@ -476,18 +480,30 @@ class Run:
         return summary
 
     def _with_unfrozen_files(self, summary: Summary) -> Summary:
-        """Notes what the run has read outside its build, and whether that is as it was recorded."""
-        testbed, recorded = self.testbed, self.header.target.unfrozen
-        if not (testbed.options.notes_opened_files and (recorded or summary.violation)):
-            return summary
-        self.stop()
-        read = unfrozen_among(testbed.clock.opened_files(), testbed.workspace.folder)
-        if changed := recorded and first_change(recorded, read):
-            why = _LATER_CODE.format(changed)
-            summary = replace(summary, warnings=(*summary.warnings, why))
-            if summary.outcome.ending == "clean":
-                summary = replace(summary, obstacle=RunOutcome(Reason.LATER_CODE, why))
-        return replace(summary, unfrozen=read if read.hashes and not recorded else None)
+        """Notes what a failing recording has read outside its build."""
+        is_first = self.testbed.options.notes_opened_files and not self.header.target.unfrozen
+        read = self._unfrozen_files() if is_first and summary.violation else None
+        return replace(summary, unfrozen=read) if read and read.hashes else summary
+
+    def _unfrozen_files(self) -> UnfrozenFiles:
+        return unfrozen_among(self.testbed.clock.opened_files(), self.testbed.workspace.folder)
+
+    def _require_the_recorded_files(self) -> None:
+        """Keeps a run that has ended from passing, if it has met later code outside its build."""
+        recorded = self.header.target.unfrozen
+        if changed := recorded and first_change(recorded, self._unfrozen_files()):
+            self.testbed.recording.warn(why := _LATER_CODE.format(changed))
+            if not (self.violation or self.obstacle):
+                self.obstacle = RunOutcome(Reason.LATER_CODE, why)
+
+    def require_true_clocks(self, advice: str = "") -> None:
+        """Takes the verdict from a run whose violation may be due to the skipping of time."""
+        if self.violation and self.testbed.clock.has_misled:
+            raise ControllerError(
+                f'"{self.violation.invariant}" did not hold, but time had been skipped, and '
+                f"{self.testbed.clock.obstacle}{advice}",
+                Reason.UNCONFIRMED,
+            )
 
     def require_undamaged_build(self) -> None:
         """Loses the run if this machine had damaged its copy of the build."""

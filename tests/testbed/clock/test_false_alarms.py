@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.minimize.toy import cuts, make_target, winnow
 from winnow.replay.driver import Replayer
@@ -230,6 +231,18 @@ def test_a_replay_blames_no_controller_that_goes_by_the_time_of_a_packet(tmp_pat
     trace, target = tmp_path / "run.trace", make_target(tmp_path / "toy", BY_PACKETS)
     winnow("record", target, "-t", "ring:8", "-s", cuts(tmp_path, 1), "-o", trace, "--real-time")
     assert Replayer(read_trace(trace)).attempt().violation is None
+
+
+def test_a_neighbour_blames_no_controller_that_skipped_time_has_misled(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    trace, target = tmp_path / "run.trace", make_target(tmp_path / "toy", BY_PACKETS)
+    winnow("record", target, "-t", "ring:8", "-s", cuts(tmp_path, 1), "-o", trace, "--real-time")
+    replayer = Replayer(read_trace(trace))
+    plan = replace(replayer.whole_plan(), is_neighbour=True)
+    monkeypatch.setattr(replayer, "_plan_for", lambda _: plan)
+    attempt = replayer.attempt(real_time=True)
+    assert attempt.violation is None and attempt.is_unknown
 
 
 def test_the_fuzzer_skips_nothing_for_a_controller_that_starts_by_asking_for_packets_times(

@@ -15,7 +15,7 @@ from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
 from winnow.testbed.processes.log_files import LinePattern, LogFile
-from winnow.testbed.processes.output import PLAIN_TERMINAL, needs_a_terminal, without_colours
+from winnow.testbed.processes.output import PLAIN_TERMINAL, without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.trace.targets.placeholders import expand
@@ -75,7 +75,7 @@ class Member:
             for state in target.states
             if state.process in ("", spec.name)
         ]
-        self._has_terminal = needs_a_terminal(target.check, bool(self._patterns or spec.ready.log))
+        self._has_terminal = bool(target.check.never)
         self.logs = [
             LogFile(self.where_written(here / expand(path, placeholders)), self._read_logged_line)
             for path in spec.logs

@@ -2,8 +2,8 @@
 
 C, Perl, Ruby and Python keep what they print to a pipe in a buffer, which a kill throws away. To a
 terminal they send each line at once. But a terminal makes other programs add colours, or log in
-another format. So only stdout is ever a terminal, since stderr has no buffer, and only if a line
-that stayed in the buffer could hide a violation.
+another format. So only stdout is ever a terminal, since stderr has no buffer. The two streams then
+lose their order among each other, so only a target with `never` gets a terminal.
 """
 
 import os
@@ -14,24 +14,12 @@ from collections.abc import Callable
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.isolation.namespaces import testbed_failure
 from winnow.testbed.processes.log_files import LineReader, is_cut
-from winnow.trace.targets.target import Check
 
 # These ask a program to print to a terminal just what it would print to a pipe.
 PLAIN_TERMINAL = {"TERM": "dumb", "NO_COLOR": "1", "PAGER": "cat"}
 
 _COLOUR = re.compile(r"\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)")  # or another order to a terminal
 _READ_BYTES = 1 << 16
-
-
-def needs_a_terminal(check: Check, has_patterns: bool) -> bool:
-    """Whether a process's stdout is to be a terminal.
-
-    `has_patterns` says that states or readiness are read from its lines. It then flushes them
-    itself, and its patterns were written for what it prints to a pipe. Only `never` outweighs that,
-    since a forbidden line that is missed would go unnoticed.
-    """
-    is_read = has_patterns or bool(check.crash_name)
-    return bool(check.never) or ("exception" in check.invariants and not is_read)
 
 
 def without_colours(line: str) -> str:

@@ -91,7 +91,6 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
         settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
     if not settled.violation:
         _require_alive(testbed)
-    testbed.bytecode.take_back()
     testbed.proxy.note_started(patience_s=limit_s)
     return settled
 
