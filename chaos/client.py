@@ -40,8 +40,10 @@ from chaos.history import (
     SplitOff,
     Submitted,
 )
+from chaos.rounds import inputs_used
 from chaos.webhook import Webhook
 from winnow.minimize.certificate import attached_log, log_name, read_certificate
+from winnow.replay.attempt import Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, parse_cover
@@ -336,20 +338,21 @@ def _read_result(data: bytes, original: Cover) -> Result:
         certificate = read_certificate(attachments)
         if certificate is None:
             return Result(sha256(data), flaw="it has no certificate")
-        numbers = [each.number for each in certificate.attempts]
+        numbers, kept = [each.number for each in certificate.attempts], certificate.subsequence
         logs = tuple(
-            _read_log(number, attached_log(cover, log_name(number)), original)
+            _read_log(number, attached_log(cover, log_name(number)), original, kept)
             for number in numbers
             if log_name(number) in attachments
         )
     except BadInputError as error:
         return Result(sha256(data), flaw=str(error))
-    return Result(sha256(data), certificate.subsequence.inputs, logs, original.header.run_id)
+    return Result(sha256(data), kept.inputs, logs, original.header.run_id)
 
 
-def _read_log(number: int, log: Trace, original: Cover) -> ReplayLog:
+def _read_log(number: int, log: Trace, original: Cover, kept: Subsequence) -> ReplayLog:
     recorded, seen = original.summary.violation, log.summary.violation
     is_same = recorded is not None and seen is not None and same_violation(recorded, seen)
-    inputs = tuple(record.number for record in log.records if isinstance(record, Input))
+    played = [record for record in log.records if isinstance(record, Input)]
+    inputs = inputs_used(played, kept.inputs, kept.repeat)
     is_of_this_target = log.header.target == original.header.target
     return ReplayLog(number, log.header.run_id, inputs, is_same and is_of_this_target)
