@@ -69,3 +69,8 @@ def test_a_search_needs_many_workers_only_once_its_guesses_have_missed(
     search = run.until(lambda search: search.ledger.replays - len(search.ledger.running) >= 30)
     long_asks = [ask for ask in search.plan(60).start if len(ask.subsequence.inputs) > 100]
     assert (sum(not ask.speculative for ask in long_asks) > 20) == needs_many
+
+
+def test_a_counter_that_needs_any_two_dozen_inputs_is_found_in_under_700_replays() -> None:
+    found = search_for("counter", has_guesses=True, slots=15, seed=1004)
+    assert found.is_exact and found.replays < 700

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from collections.abc import Collection, Iterator
-from itertools import chain
+from itertools import chain, dropwhile
 
 from msgspec.structs import replace
 
@@ -20,6 +20,8 @@ from winnow.replay.attempt import Subsequence
 
 # If the cuts of the pool have missed against such odds, the pool itself is tried.
 _CHANCE_TO_DOUBT_THE_POOL = 0.25
+_MISSES_FOR_A_HIT = 3  # among cuts of the right width, for a bug that always comes
+_MOST_SURPLUS = 60  # after so many further misses, the bug is taken to need dozens of inputs
 _MOST_USELESS_CUTS, _MOST_SPOILT_TRIALS = 4, 12
 
 
@@ -43,11 +45,11 @@ def _on_any_network(lead: Trial) -> Trial:
 
 
 def _imagined_causes(bench: Workbench, lead: Trial) -> ImaginedCauses | None:
-    """They do not serve for an input that only helps, nor if the cuts cannot be judged."""
+    """They are of no use for an input that only helps, or if cuts keep missing or are spoilt."""
     evidence, anywhere = bench.evidence, _on_any_network(lead)
     if bench.pacing.end_s < LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
         return None
-    if bench.acceptance.has_outdone_any:
+    if bench.acceptance.has_outdone_any or max(_surplus_of_misses(bench, lead)) > _MOST_SURPLUS:
         return None
     if sum(each.charges > 0 for each in evidence.trials.values()) > _MOST_SPOILT_TRIALS:
         return None
@@ -100,17 +102,22 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         if (not acceptance.is_misleading(each) if each.hits else each.has_setting_of(lead))
     ]
     missed = [each for each in trials if each.rank > lead.rank and not each.hits and each.misses]
-    if len(missed) > FEW_TRIES + len(bench.evidence.running):
+    surplus = _surplus_of_misses(bench, lead)
+    needs_dozens = max(surplus) > _MOST_SURPLUS
+    if needs_dozens:
+        # Most cuts miss anyway, so only a miss of all that some hits share shows that they mislead.
+        trials = [*(each for each in trials if not each.hits), *_agreeing_hits(trials, lead)]
+    elif len(missed) > FEW_TRIES + len(bench.evidence.running):
         # The hits of larger candidates mislead, as they do if the trace holds a second cause.
         trials = [each for each in trials if not each.hits or each.size.inputs < lead.size.inputs]
     standard = acceptance.standard_for_inputs(lead.size.inputs - 1)
     last_hit = max((each.rank for each in bench.evidence.leads), default=lead.rank)
-    fruitless = sum(each.misses for each in missed if each.rank > last_hit)
+    fruitless = max(surplus[-1], sum(each.misses for each in missed if each.rank > last_hit))
     weighing = trials, standard, pacing.input_cost_s / pacing.empty_cost_s, fruitless
     cutters = [Cutter(groups.pairs, *weighing)]
     if _has_no_cut(cutters[0]):
         cutters = [Cutter(groups.singles, *weighing)]
-    elif lead.size.inputs > FEW_INPUTS:
+    elif lead.size.inputs > FEW_INPUTS and not needs_dozens:
         cutters += [Cutter(parts, *weighing) for parts in groups.coarse]
     if _has_no_cut(cutters[0]):
         return
@@ -122,6 +129,32 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         cut = cut_of(bench, lead, kept, graces)
         is_brief = sum(gap.seconds for gap in cut.gaps) < pacing.last_timer_s / 8
         yield Proposal(replace(cut, gaps=()) if is_brief else cut, chance)
+
+
+def _surplus_of_misses(bench: Workbench, lead: Trial) -> list[int]:
+    """After each cut of a long trace, counts the latest misses that no hit among them excuses.
+
+    If any two dozen of many inputs will do, a cut that is far too wide still hits now and then.
+    Such a hit must not make the next cuts as wide again.
+    """
+    if bench.pacing.end_s < LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
+        return [0]
+    counts, excused = [0], round(_MISSES_FOR_A_HIT / bench.acceptance.rate**2)
+    for trial in dropwhile(lambda each: not each.hits, bench.evidence.trials.values()):
+        counts.append(max(counts[-1] + (-excused if trial.hits else bool(trial.misses)), 0))
+    return counts
+
+
+def _agreeing_hits(trials: list[Trial], lead: Trial) -> Iterator[Trial]:
+    """Yields the hits from the smallest up, until what they all share is known not to be enough."""
+    shared = set(lead.subsequence.inputs)
+    missed = [shared.intersection(it.subsequence.inputs) for it in trials if it.misses and not it.hits]
+    for hit in sorted((each for each in trials if each.hits), key=lambda each: each.size):
+        if len(fewer := shared.intersection(hit.subsequence.inputs)) < len(shared):
+            if any(fewer <= each for each in missed):
+                return
+            shared = fewer
+        yield hit
 
 
 def _has_no_cut(cutter: Cutter[int]) -> bool:
