@@ -36,6 +36,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [One simplest form](one-simplest-form.md)
 - [The rounds of a search](rounds-of-a-search.md)
 - [The search as one loop](one-loop.md)
+- [Cutting when the guesses are wrong](cutting-when-the-guesses-are-wrong.md)
 - [The tail of the search](the-tail-of-the-search.md)
 - [Rounds, and a bounded ending](rounds-and-a-bounded-ending.md)
 - [Starting controllers ahead](starting-ahead.md)

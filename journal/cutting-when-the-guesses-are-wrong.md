@@ -47,7 +47,7 @@ The objective hardly matters. We kept the entropy, and twice the mixing.
 - **What all the hits share need not be enough.** If any one restart will do, six hits share none. After a run of misses the shared part is tried by itself, and after a longer one the causes are drawn anew from the smallest hit.
 - **Causes that mixed their relations freely** made ten inputs on one object slower than the old cutter: 67 s against 59. Keeping each cause to fewer relations gave 56.
 - **With many replays running, the only even bet left is to leave out next to nothing.** So a cut now drops at least a fifth of the faults. On two cases that gave 44 s for 48 on 15 slots, and 28 s for 32 on 45. A long cut therefore counts as needed up to 45 running replays, where others do up to 12.
-- **That rule made a counter very slow.** A bug that needs any 24 moves fits no imagined cause, but a low rate explained all its misses. One such search took 255 s. It took 148 s once 60 misses beyond three for each hit handed it to the old cutter, with cuts that narrow by that count. And it took 99 s once hits were combined until their shared part had missed. Two other seeds went from 90 and 73 s to 71 s by that last step.
+- **That rule made a counter very slow.** A bug that needs any 24 moves fits no imagined cause, but a low rate explained all its misses. One such search took 255 s. It took 148 s once 60 misses beyond three for each hit handed it to the old cutter, with cuts that narrow by that count. And it took 99 s once hits were combined until their shared part had missed. Two other seeds went from 90 and 73 s to 71 s by that last step. A first version ignored that misses end sooner than hits, took ordinary bugs on 100 slots for counters, and failed `test_more_slots_shorten_the_wait`. The figures are of that version.
 - **Handing over to the old cutter at 60 inputs, and not at 12,** cost up to 2 s.
 
 ## Why searches with no clue had become dear

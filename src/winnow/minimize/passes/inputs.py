@@ -21,7 +21,7 @@ from winnow.replay.attempt import Subsequence
 # If the cuts of the pool have missed against such odds, the pool itself is tried.
 _CHANCE_TO_DOUBT_THE_POOL = 0.25
 _MISSES_FOR_A_HIT = 3  # among cuts of the right width, for a bug that always comes
-_MOST_SURPLUS = 60  # after so many further misses, the bug is taken to need dozens of inputs
+_MOST_SURPLUS = 46  # after so many further misses, the bug is taken to need dozens of inputs
 _MOST_USELESS_CUTS, _MOST_SPOILT_TRIALS = 4, 12
 
 
@@ -49,7 +49,7 @@ def _imagined_causes(bench: Workbench, lead: Trial) -> ImaginedCauses | None:
     evidence, anywhere = bench.evidence, _on_any_network(lead)
     if bench.pacing.end_s < LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
         return None
-    if bench.acceptance.has_outdone_any or max(_surplus_of_misses(bench, lead)) > _MOST_SURPLUS:
+    if bench.acceptance.has_outdone_any or _surplus_of_misses(bench, lead) is not None:
         return None
     if sum(each.charges > 0 for each in evidence.trials.values()) > _MOST_SPOILT_TRIALS:
         return None
@@ -103,7 +103,7 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     ]
     missed = [each for each in trials if each.rank > lead.rank and not each.hits and each.misses]
     surplus = _surplus_of_misses(bench, lead)
-    needs_dozens = max(surplus) > _MOST_SURPLUS
+    needs_dozens = surplus is not None
     if needs_dozens:
         # Most cuts miss anyway, so only a miss of all that some hits share shows that they mislead.
         trials = [*(each for each in trials if not each.hits), *_agreeing_hits(trials, lead)]
@@ -112,7 +112,7 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         trials = [each for each in trials if not each.hits or each.size.inputs < lead.size.inputs]
     standard = acceptance.standard_for_inputs(lead.size.inputs - 1)
     last_hit = max((each.rank for each in bench.evidence.leads), default=lead.rank)
-    fruitless = max(surplus[-1], sum(each.misses for each in missed if each.rank > last_hit))
+    fruitless = max(surplus or 0, sum(each.misses for each in missed if each.rank > last_hit))
     weighing = trials, standard, pacing.input_cost_s / pacing.empty_cost_s, fruitless
     cutters = [Cutter(groups.pairs, *weighing)]
     if _has_no_cut(cutters[0]):
@@ -131,24 +131,27 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         yield Proposal(replace(cut, gaps=()) if is_brief else cut, chance)
 
 
-def _surplus_of_misses(bench: Workbench, lead: Trial) -> list[int]:
-    """After each cut of a long trace, counts the latest misses that no hit among them excuses.
+def _surplus_of_misses(bench: Workbench, lead: Trial) -> int | None:
+    """Counts the latest misses that no hit among them excuses. None if they were never many.
 
     If any two dozen of many inputs will do, a cut that is far too wide still hits now and then.
     Such a hit must not make the next cuts as wide again.
     """
     if bench.pacing.end_s < LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
-        return [0]
+        return None
     counts, excused = [0], round(_MISSES_FOR_A_HIT / bench.acceptance.rate**2)
     for trial in dropwhile(lambda each: not each.hits, bench.evidence.trials.values()):
         counts.append(max(counts[-1] + (-excused if trial.hits else bool(trial.misses)), 0))
-    return counts
+    # Misses end sooner than hits, so each replay that is still running excuses one more.
+    return counts[-1] if max(counts) > _MOST_SURPLUS + len(bench.evidence.running) else None
 
 
 def _agreeing_hits(trials: list[Trial], lead: Trial) -> Iterator[Trial]:
     """Yields the hits from the smallest up, until what they all share is known not to be enough."""
     shared = set(lead.subsequence.inputs)
-    missed = [shared.intersection(it.subsequence.inputs) for it in trials if it.misses and not it.hits]
+    missed = [
+        shared.intersection(it.subsequence.inputs) for it in trials if it.misses and not it.hits
+    ]
     for hit in sorted((each for each in trials if each.hits), key=lambda each: each.size):
         if len(fewer := shared.intersection(hit.subsequence.inputs)) < len(shared):
             if any(fewer <= each for each in missed):
