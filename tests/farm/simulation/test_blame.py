@@ -36,9 +36,10 @@ async def _verdict_of(kind: str, world: World) -> tuple[JobVerdict | None, str]:
     [
         ("a", "unjudged", "the build failed only on a, which may be to blame: no libnew.so"),
         ("ab", "unjudged", "which may be to blame: no libnew.so"),
+        ("abc", "failed", "at fault"),
         ("abcd", "failed", "at fault"),
     ],
-    ids=["one machine", "two machines", "every machine"],
+    ids=["one machine", "two machines", "three of three", "every machine"],
 )
 def test_a_build_is_blamed_for_not_starting_only_if_three_machines_say_so(
     world: World, monkeypatch: pytest.MonkeyPatch, kind: str, accusers: str, name: str, words: str
@@ -48,7 +49,7 @@ def test_a_build_is_blamed_for_not_starting_only_if_three_machines_say_so(
         return UNSTARTED if any(each.machine is current_machine() for each in theirs) else None
 
     async def story() -> tuple[JobVerdict | None, str]:
-        world.workers += map(world.new_worker, "aabbcd")
+        world.workers += map(world.new_worker, "aabbcc" if accusers == "abc" else "aabbcd")
         await world.start(coordinators=2, workers=0)
         return await _verdict_of(kind, world)
 
