@@ -60,6 +60,29 @@ These were tuned on seeds 501 to 521.
 
 Of 21 of those failures, chosen for having missed before or not having been tried, the first three written guesses hit 15 within six rounds each.
 
+## The whole search
+
+**The target is not met.** It asks for good results from 90% of 30 failures of each controller, with 15 cores for five minutes. We measured four of each, once: seeds 801 to 804, recorded by `2683dbf`, on a 32-core machine that ran nothing else.
+Each search was `winnow minimize --max-seconds 360`, with 5 cores for Gannet and 3 for Osprey. That is 40% and 24% of the target's CPU time. An audit is 20 cold replays in real time, and 3 on the correct build.
+
+| Failure | Bug | `2683dbf` | `42f019ed` | Its audit |
+|---|---|---|---|---|
+| Osprey 801 | `late-watch` | no result | 6 events | **2 of 5**; the others ended in another violation |
+| Osprey 802 | `inherited-key` | certified | 2 events, repeated | 20 of 20 |
+| Osprey 803 | `early-repair` | certified | 6 events | 20 of 20 |
+| Osprey 804 | `late-watch` | no result | 6 events, repeated | 20 of 20 |
+| Gannet 801 | `unsent-delete` | certified, with 82 inputs | **no result** | |
+| Gannet 802 | `unsent-delete` | no result | **no result** | |
+| Gannet 803 | `unsent-delete` | no result | 6 events | 18 of 20, but the controller's notes **named no bug** |
+| Gannet 804 | `watch-gap` | no result | 6 events, repeated | not done within 340 s |
+
+So three of Osprey's results are good, one of them with no repeat, and none of Gannet's is shown to be. No audited result failed on the correct build. The release's results were not audited.
+The eight searches took 9,020 core-seconds at the release, and 6,099 now. Six of the new ones ran to their time limit.
+
+The two searches with no result made 90 replays each, on only 60% of their cores. Their logs were not kept. By the code, one miss of a replay that ran alone made the whole batch run alone, which takes five times 75 s. That is a guess.
+
+On the seeds used for tuning, `bench.searching.wide` has no such replays. There Gannet's 505, 511, 513 and 516 each reached 4 to 6 events, and no replay of their batches missed. Two of those searches were stopped before their ends, their batches skipped idle time, and none was audited.
+
 ## Correct builds
 
 Undoing a round is a series of inputs that the fuzzer never made, so it might break a correct controller. The first guesses of 23 failures (8 of Osprey, 4 of Gannet, 7 of Kestrel and 4 of Heron) were each played for 18 rounds with all bugs off. All 414 rounds passed.

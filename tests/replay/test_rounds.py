@@ -164,11 +164,14 @@ def test_the_story_and_the_page_show_one_round_and_say_that_it_repeats(
 
 
 def test_a_result_that_repeats_can_be_cut_like_any_trace(
-    certified: tuple[Trace, Certificate],
+    certified: tuple[Trace, Certificate], tmp_path: Path
 ) -> None:
-    numbers = tuple(sorted(each.number for each in outline_of(certified[0]).inputs))
-    assert len(numbers) == 5
-    assert judged(Replayer(certified[0]), Subsequence(numbers)).outcome == "reproduced"
+    result, log = certified[0], tmp_path / "log.trace"
+    whole = Subsequence(tuple(sorted(each.number for each in outline_of(result).inputs)))
+    assert len(whole.inputs) == 5
+    attempt = judged(Replayer(result), whole, log)
+    assert attempt.outcome == "reproduced"
+    audit_log(Cover(result.header, result.summary, {}), whole, attempt, log.read_bytes())
 
 
 def test_a_log_is_refused_if_an_earlier_round_had_other_inputs_or_its_plan_more_rounds(

@@ -19,6 +19,7 @@ from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
+from winnow.trace.scenarios.rounds import as_one_round
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.topologies.topology import Topology
@@ -38,6 +39,7 @@ class Outline(Struct, frozen=True):
 
 
 def outline_of(trace: Trace) -> Outline:
+    trace = as_one_round(trace)
     summary, header = trace.summary, trace.header
     violation = summary.violation
     if violation is None:

@@ -19,6 +19,7 @@ from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.replay.learn.leadership import has_steady_master, is_shared
 from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import Message, Trace
+from winnow.trace.scenarios.rounds import as_one_round
 from winnow.trace.targets.target import Fingerprints
 
 
@@ -36,6 +37,7 @@ class Study(Struct, frozen=True):
 
 
 def study_of(trace: Trace, overrides: Fingerprints) -> Study:
+    trace = as_one_round(trace)
     bursts = find_bursts(trace.records)
     marks = [mark for burst in bursts for mark in burst]
     lines = [mark.record for mark in marks]

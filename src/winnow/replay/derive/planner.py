@@ -25,6 +25,7 @@ from winnow.replay.roles import with_roles
 from winnow.replay.study import Study
 from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import ALL_PROCESSES, Line
+from winnow.trace.scenarios.rounds import as_one_round
 from winnow.trace.topologies.topology import Topology
 
 BurstRule = Callable[[list[Window], Habits], Iterable[Edge]]
@@ -53,7 +54,7 @@ class Planner:
     """
 
     def __init__(self, trace: Trace, study: Study) -> None:
-        self._trace = trace
+        self._trace = as_one_round(trace)
         self._study = study
         self.fingerprinter = Fingerprinter(study.profile)
         self._read: dict[int, Burst] = {}

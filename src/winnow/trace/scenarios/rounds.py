@@ -13,11 +13,11 @@ every third also takes the next factor for the waits.
 """
 
 from collections.abc import Hashable, Iterable, Mapping, Sequence
-from itertools import groupby
+from itertools import count, groupby
 
 from msgspec.structs import replace
 
-from winnow.trace.events import Input, Record
+from winnow.trace.events import Caught, Input, Record, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of, undo_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import Target
@@ -136,6 +136,27 @@ def start_of_last_round(records: Sequence[Record]) -> int:
     """The position in a replay's log after the last input of an earlier round, or 0."""
     inputs = ((at, each) for at, each in enumerate(records) if type(each) is Input)
     return max((at + 1 for at, each in inputs if is_of_an_earlier_round(each.number)), default=0)
+
+
+def as_one_round(trace: Trace) -> Trace:
+    """Gives ordinary numbers to the inputs of a log's earlier rounds, so that it can be minimized.
+
+    The logs of its own replays would otherwise seem to have rounds that they never played.
+    """
+    if trace.header.made_by != "replay" or not start_of_last_round(trace.records):
+        return trace
+    numbers = [each.number for each in trace.records if type(each) is Input]
+    first_free = 1 + max(each % _NUMBERS_FOR_A_ROUND for each in numbers)
+    new = dict(zip(filter(is_of_an_earlier_round, numbers), count(first_free)))
+
+    def renumbered(record: Record) -> Record:
+        if type(record) is Input and record.number in new:
+            return replace(record, number=new[record.number])
+        if type(record) is Caught and record.input_number in new:
+            return replace(record, input_number=new[record.input_number])
+        return record
+
+    return replace(trace, records=[*map(renumbered, trace.records)])
 
 
 def is_of_an_earlier_round(number: int) -> bool:
