@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from winnow.builds.layers import Layer
 from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.builds.trees import ProvidedTree
 from winnow.replay.driver import Replayer
+from winnow.replay.stepping import SteppingReplayer
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.processes.installs import install, tree_of
@@ -99,6 +101,17 @@ def test_a_replay_on_a_changed_working_tree_is_no_miss(project: Path, change: st
     subprocess.run(["sh", "-ec", change], cwd=project, check=True)
     attempt = Replayer(recorded).attempt()
     assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
+
+
+def test_a_debugger_can_attach_to_a_stepped_replay_that_reads_the_working_tree(
+    project: Path,
+) -> None:
+    script = f"""cat {project}/lib/word; grep TracerPid /proc/$$/status > {project}/tracer
+        set -- timeout 3 "$@" """
+    recorded = run(project.parent, _target(project, script), LINK_DOWN, SETTLE | {"wait": 4})
+    assert recorded.header.target.unfrozen
+    SteppingReplayer(recorded, None, Mock()).attempt()
+    assert (project / "tracer").read_text().split() == ["TracerPid:", "0"]
 
 
 @pytest.mark.parametrize("changed", ["lib/word", "dist/word", "lib/another-word"])

@@ -12,6 +12,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Literal
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Attempt
@@ -47,6 +48,7 @@ class SteppingReplayer(Replayer):
 
     def __init__(self, trace: Trace, target: Target | None, guide: Guide) -> None:
         super().__init__(trace, target, Options(real_time=True))
+        self._target = replace(self._target, unfrozen=UNSET)  # to check those would need tracing
         self._guide = guide
 
     def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:

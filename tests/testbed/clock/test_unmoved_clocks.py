@@ -87,6 +87,23 @@ def test_corked_data_arrives_before_its_reader_gives_up(bench: Bench, sending: s
     assert bench.poller.skipped_s > 50
 
 
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_a_timer_that_a_connection_has_from_its_listener_is_not_skipped_past(
+    bench: Bench, is_forked: bool
+) -> None:
+    code = f"""
+import os
+server.setsockopt(IPPROTO_TCP, TCP_CORK, 1)
+if {is_forked} and os.fork():
+    exit(bool(os.wait()[1]))
+caller = create_connection(address, timeout=3)
+called, _ = server.accept()
+called.send(b"x"); caller.recv(1); time.sleep(100)
+"""
+    bench.python(_CONNECTED + code)
+    assert bench.poller.skipped_s > 50
+
+
 def test_a_user_timeout_ends_a_stuck_connection_before_a_later_timer_does(bench: Bench) -> None:
     code = """
 caller.setsockopt(IPPROTO_TCP, TCP_USER_TIMEOUT, 500)

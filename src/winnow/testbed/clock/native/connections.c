@@ -113,12 +113,17 @@ static bool is_still_listening(const struct made_socket *made)
     return leads_to(AT_FDCWD, link, made->inode);
 }
 
-/* The number by which a process knows the socket, or -1. */
-static int descriptor_in(pid_t process, ino_t inode)
+static DIR *descriptors_of(pid_t process)
 {
     char path[32];
     snprintf(path, sizeof path, "/proc/%d/fd", process);
-    DIR *folder = opendir(path);
+    return opendir(path);
+}
+
+/* The number by which a process knows the socket, or -1. */
+static int descriptor_in(pid_t process, ino_t inode)
+{
+    DIR *folder = descriptors_of(process);
     int descriptor = -1;
     for (struct dirent *entry; folder && descriptor < 0 && (entry = readdir(folder));)
         if (leads_to(dirfd(folder), entry->d_name, inode))
@@ -165,13 +170,46 @@ static int tcp_state(int copy)
     return details.tcpi_state;
 }
 
-static enum verdict judge_timed(int copy)
+static bool holds_unsent_data(int copy)
 {
     int unsent_bytes = 0;
+    return tcp_state(copy) != TCP_CLOSE && !ioctl(copy, SIOCOUTQNSD, &unsent_bytes) && unsent_bytes;
+}
+
+static int port_of(int copy)
+{
+    struct sockaddr_in6 own = {0}; /* an address of IPv4 has its port in the same place */
+    getsockname(copy, (struct sockaddr *)&own, &(socklen_t){sizeof own});
+    return own.sin6_port;
+}
+
+/* A connection gets the options of its listener, and any process may have accepted it. */
+static bool does_a_connection_hold_unsent_data(int listener)
+{
+    bool does = false;
+    for (struct group *group = groups; group && !does; group = group->next) {
+        DIR *folder = descriptors_of(group->id);
+        for (struct dirent *entry; folder && !does && (entry = readdir(folder));) {
+            struct stat details;
+            if (fstatat(dirfd(folder), entry->d_name, &details, 0) || !S_ISSOCK(details.st_mode))
+                continue;
+            int copy = borrow_descriptor(group->id, atoi(entry->d_name));
+            does = holds_unsent_data(copy) && port_of(copy) == port_of(listener);
+            close(copy);
+        }
+        if (folder)
+            closedir(folder);
+    }
+    return does;
+}
+
+static enum verdict judge_timed(int copy)
+{
     if (copy < 0)
         return OF_NO_CONCERN;
-    ioctl(copy, SIOCOUTQNSD, &unsent_bytes);
-    return unsent_bytes && tcp_state(copy) != TCP_CLOSE ? AWAITS_THE_KERNEL : TO_BE_WATCHED;
+    bool is_timing = tcp_state(copy) == TCP_LISTEN ? does_a_connection_hold_unsent_data(copy)
+                                                   : holds_unsent_data(copy);
+    return is_timing ? AWAITS_THE_KERNEL : TO_BE_WATCHED;
 }
 
 /* Datagrams on a local socket are mostly for the system's log, and nobody waits for an answer. */
