@@ -120,3 +120,5 @@ Five of six replays of Faucet on one core were once voided for spells in which i
 The timekeeper's and the keeper's waits count as Winnow's, since Winnow waits for their answers. A lag still voids a violation that came before any input, and any run whose cores other programs took. A spell in which Winnow was stopped is a freeze as before.
 
 We did not excuse a spell merely because no connection between replicas was open just then: replicas may make a new one for each heartbeat. The first of these rules had already ended Faucet's voids, and four replays on one core gave no case for the others, so their gain is not measured.
+
+At first a real stop of 0.3 s could pass for a lag. The sum took in up to 30 ms of each thread from before the spell, and all that the timekeeper did for the controller meanwhile. It now leaves out the first, and counts the timekeeper only for as long as Winnow waited for it.

@@ -17,6 +17,7 @@ from winnow.cli.local.replay import replay
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
 from winnow.replay.rival import on_one_core
+from winnow.testbed.channels import core_waits
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.run import Run
 from winnow.trace.file import encode_trace
@@ -85,6 +86,19 @@ def test_a_wait_for_a_helper_that_waits_for_the_core_is_only_a_lag() -> None:
         poller.wait(0)
         helper.kill()
         assert poller.stalls.lagged_s and not poller.stalls.frozen_s
+
+
+def test_only_work_that_winnow_waited_for_within_a_stall_explains_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    busy_s = {"1": 1.0, "2": 1.0}
+    monkeypatch.setattr(core_waits, "_read", lambda path: busy_s.get(path.parent.name, 1.0))
+    monkeypatch.setattr("threading.get_native_id", lambda: 1)
+    waits = core_waits.CoreWaits()
+    waits.include(2, awaited_s=lambda: 0.0)
+    busy_s["1"] += 0.025  # before the stall
+    busy_s["2"] += 0.3  # for the controller, while Winnow was stopped
+    assert waits.within(0.025, 0.325) == pytest.approx(0)
 
 
 def test_replay_does_not_pass_if_its_only_violation_came_in_a_frozen_replay(

@@ -112,8 +112,8 @@ class Deployment:
             wiring.is_private,
             options.notes_opened_files,
         )
-        for helper in self.clock.pids + ([self.namespaces.pid] if self.namespaces else []):
-            self.poller.core_waits.include(helper)
+        if self.namespaces:
+            self.poller.core_waits.include(self.namespaces.pid)
         around = Surroundings(
             target,
             options,

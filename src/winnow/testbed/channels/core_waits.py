@@ -5,30 +5,44 @@ What is left of a stall is time in which Winnow was stopped, or the machine was.
 """
 
 import threading
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 _READ_EVERY_S = 0.03
 
 
+class _AwaitedThread:
+    def __init__(self, number: int, awaited_s: Callable[[], float]) -> None:
+        self._statistics = Path(f"/proc/{number}/task/{number}/schedstat")
+        self._awaited_s = awaited_s
+        self._totals_s = _read(self._statistics), awaited_s()
+
+    def take(self) -> float:
+        """For how long it can have held Winnow up since the last call."""
+        busy_s, awaited_s = self._totals_s
+        self._totals_s = _read(self._statistics) or busy_s, self._awaited_s()
+        return min(self._totals_s[0] - busy_s, self._totals_s[1] - awaited_s)
+
+
 class CoreWaits:
     def __init__(self) -> None:
-        self._totals_s: dict[Path, float] = {}
+        self._threads: list[_AwaitedThread] = []
         self._read_at_s = 0.0
         self.include(threading.get_native_id())
 
-    def include(self, thread: int) -> None:
-        statistics = Path(f"/proc/{thread}/task/{thread}/schedstat")
-        self._totals_s[statistics] = _read(statistics)
+    def include(self, thread: int, awaited_s: Callable[[], float] = time.monotonic) -> None:
+        """For a helper that also works unasked, `awaited_s` gives Winnow's total wait for it."""
+        self._threads.append(_AwaitedThread(thread, awaited_s))
 
-    def take(self, real_s: float) -> float:
-        """Returns the time that no earlier call has returned. Reading it takes time, so a call that
-        soon follows a reading leaves it to a later one.
+    def within(self, began_s: float, real_s: float) -> float:
+        """How much of the spell from `began_s` until now is explained. Reading that takes time, so
+        it is not done soon after a reading, when the spell must be short anyway.
         """
         if real_s - self._read_at_s < _READ_EVERY_S:
             return 0.0
-        before_s, self._read_at_s = self._totals_s, real_s
-        self._totals_s = {each: _read(each) or before_s[each] for each in before_s}
-        return sum(self._totals_s.values()) - sum(before_s.values())
+        before_s, self._read_at_s = began_s - self._read_at_s, real_s
+        return sum(max(each.take() - before_s, 0.0) for each in self._threads)
 
 
 def _read(statistics: Path) -> float:

@@ -140,7 +140,7 @@ class Poller:
         # one during the start-up, since the first input waits until the network has settled.
         self._has_carried_heartbeats |= bool(self.urgent)
         is_harmless = self.is_starting_up or not self._has_carried_heartbeats
-        queued_s = self.core_waits.take(real_s) if is_harmless else 0.0
+        queued_s = self.core_waits.within(real_s - gap_s, real_s) if is_harmless else 0.0
         if gap_s - queued_s > _STALL_S:
             self.stalls = self.stalls._replace(frozen_s=self.stalls.frozen_s + gap_s)
 

@@ -16,6 +16,7 @@ import socket
 import struct
 import subprocess
 import tempfile
+import time
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from functools import cache
@@ -58,6 +59,7 @@ class SkippingClock:
         self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
         self._listing: int | None = None  # a file in which the timekeeper lists the opened files
         self._listed = b""
+        self._awaited_s = 0.0  # how long Winnow has waited for the timekeeper's answers
         self._is_real_time = self._is_spoilt = self._has_adopted = False
         # The timekeeper makes this file if a process reads /proc/uptime. See native/uptime.c.
         self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
@@ -101,6 +103,7 @@ class SkippingClock:
                     pass_fds=[epoll],
                     start_new_session=True,  # Ctrl-C is for Winnow alone
                 )
+            self._poller.core_waits.include(self._timekeeper.pid, lambda: self._awaited_s)
             self._read_answer()
         except FileNotFoundError:
             self._give_up("Winnow's timekeeper was not built (it needs x86-64 and a C compiler)")
@@ -210,10 +213,13 @@ class SkippingClock:
         return self._ask(kind if may_skip else _WAIT_FOR_SLEEP, 0, 0, 0, *limits_ns)
 
     def _ask(self, *request: int) -> bool:
+        asked_s = time.monotonic()
         with suppress(OSError):
             self._socket.send(_REQUEST.pack(*request, self.has_signalled))
         self.has_signalled = False
-        return self._read_answer()
+        is_yes = self._read_answer()
+        self._awaited_s += time.monotonic() - asked_s
+        return is_yes
 
     def _read_answer(self) -> bool:
         try:
