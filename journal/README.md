@@ -44,6 +44,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Finding a crash's noise by experiment](finding-a-crashs-noise.md)
 - [A bug is its mistake](a-bug-is-its-mistake.md)
 - [Stronger faults](stronger-faults.md)
+- [A first try on Redis](a-first-try-on-redis.md)
 - [Sameness by the mistake](sameness-by-the-mistake.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [Hunting for false answers](hunting-false-answers.md)

@@ -119,3 +119,24 @@ builds of Faucet share 95% or more, and unlike controllers 15% at most. A compil
 `replay --step` could freeze the controller during a stop, or let it run. Its clock goes on either way, so a frozen one would wake
 to expired timers and hold an election. We let it run, and keep moving its messages. A stop can then still change the timing, so a
 stepped replay is never a miss, and inputs that race with each other go in together. Freezing was not built.
+
+## Later runs of the benchmark, the latest first
+
+At `3ae1f194`, `python -m bench.false_fixes judge --changes true same false` called **19 of 19** true fixes fixed, and found the bug still there in **19 of 19** unchanged builds. It did so in all 19 false fixes that it had judged when it was stopped.
+The check of a true fix took 69 to 494 s, and 151 s in the median. Three ran at once, on three crowded cores.
+
+At `aa0846d`, `python -m bench.false_fixes judge --changes same false true` ran on fresh results of the triggers of Kestrel's and Heron's 19 bugs. It called **19 of 19** true fixes fixed, and found the bug still there in **19 of 19** unchanged builds and **20 of 20** false fixes.
+The check of a true fix took 57 to 475 s, and 126 s in the median. Three ran at once, on six cores that other programs used too. Bugs that were only made rarer were not tried.
+
+At `a7ed621`, on fresh results of the triggers of Kestrel's and Heron's bugs, `python -m bench.false_fixes judge --changes true` called **18 of 18** true fixes fixed, and was stopped before the last. A check took 61 to 298 s, and 128 s in the median.
+Two ran at once, on three cores that the test suite used too. The run below came earlier.
+
+`python -m bench.false_fixes judge --changes true`, at `b6a6f2d`, on fresh results of the triggers of seven of Kestrel's and Heron's bugs. Two checks ran at once, each with two replays at a time, on three cores that were
+heavily overloaded by other programs. So the times are several times those of an idle machine, and cannot be compared with [the earlier ones](checking-a-fix.md): 30 of 30 true fixes called fixed, and a median of 57 s.
+
+| What | Measured |
+|---|---|
+| True fixes that were called fixed | **6 of 7**. The other was inconclusive, since the overload spoilt every replay of its long ending. None was "still there" |
+| A run at `d707d5e` under still more load, which was stopped after two checks | **1 of 2**. The other was inconclusive, also for overload |
+| The time for a check that passed | 140 to 480 s |
+| Checks that passed after 293 delays between inputs, as for a narrow race; after 57; with none | 3; 1; 2 |
