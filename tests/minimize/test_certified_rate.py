@@ -39,19 +39,17 @@ def test_a_bug_that_comes_one_time_in_three_is_not_certified_as_five_of_five(
 def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path) -> None:
     """It always crashes when time is skipped, and three times in five in real time."""
     code = f"""
-        import functools, socket
-        with socket.create_server(("127.0.0.1", 0)) as own:
-            sender = socket.create_connection(own.getsockname())
-            receiver, _ = own.accept()
+        import functools
+
+        def kernels_uptime_s():  # Winnow knows this file only by its plain path
+            with open("/proc/self/../uptime") as uptime:
+                return float(uptime.read().split()[0])
 
         def react(switch):
             if switch == 1:
-                sender.send(b".")
-                receiver.recv(1)
+                before_s = kernels_uptime_s()
                 time.sleep(0.4)
-                # TCP's own count of the milliseconds since it last sent data is never skipped.
-                details = sender.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 48)
-                assert struct.unpack_from("I", details, 44)[0] > 400 - 250 and is_lucky()
+                assert kernels_uptime_s() - before_s > 0.4 - 0.25 and is_lucky()
 
         @functools.cache  # once for a run, however many rounds it has
         def is_lucky():
