@@ -353,6 +353,6 @@ def _read_log(number: int, log: Trace, original: Cover, kept: Subsequence) -> Re
     recorded, seen = original.summary.violation, log.summary.violation
     is_same = recorded is not None and seen is not None and same_violation(recorded, seen)
     played = [record for record in log.records if isinstance(record, Input)]
-    inputs = inputs_used(played, kept.inputs, kept.repeat)
+    inputs = tuple(inputs_used(played, kept, log.header.topology, is_same))
     is_of_this_target = log.header.target == original.header.target
     return ReplayLog(number, log.header.run_id, inputs, is_same and is_of_this_target)
