@@ -65,6 +65,7 @@ class AttemptRow(Struct, frozen=True, omit_defaults=True):
     log: str | None = None
     ended_unix_s: float | None = None
     is_probe: bool = False
+    voided: bool = False
 
 
 class VerdictRow(Struct, frozen=True):

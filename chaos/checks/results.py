@@ -50,6 +50,8 @@ def _flaws(result: Result, job_log: JobLog) -> Iterator[str]:
 def _disagreements(result: Result, job_log: JobLog) -> Iterator[str]:
     """The five must be the whole of one batch. Picking five from more would flatter the result."""
     fresh = (row for row in job_log.attempts if row.in_batch and not row.is_probe)
+    # To replace a faulty worker's hit cannot flatter a result. To replace its miss could.
+    fresh = (row for row in fresh if not (row.voided and row.outcome == "reproduced"))
     rows = {(row.number, row.run_id): row for row in fresh}
     if not all((log.number, log.run_id) in rows for log in result.logs):
         yield "its logs are not those of a batch in the job's history"

@@ -230,6 +230,8 @@ def test_a_result_certified_after_a_revocation_has_no_replay_of_that_machine(
         assert not _history(world, job).reports, "it was certified before the revocation"
         await world.until(lambda: not world.job(job).is_open, within_s=1000)
         counted = {number for report in _history(world, job).reports for number in report.attempts}
+        voided = [row.number for row in _history(world, job).attempts if row.voided]
+        assert voided == hits_of_the_machine()
         assert counted.isdisjoint(hits_of_the_machine()), (
             f"the result was certified after the revocation, and attempts "
             f"{sorted(counted.intersection(hits_of_the_machine()))} of its five are that machine's"

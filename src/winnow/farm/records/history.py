@@ -165,6 +165,7 @@ class AttemptRow(Struct):
     log: str | None = None
     timing: Timing | None = None
     phases: Phases | None = None  # of `seconds`
+    voided: bool = False  # its worker was found faulty before its batch's verdict
 
 
 class ChoreRow(Struct):
@@ -219,6 +220,7 @@ class JobHistory(Struct):
 def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
     history = JobHistory(job_id)
     attempts: dict[int, AttemptRow] = {}
+    makers: dict[int, str] = {}
     for position, stamped in enumerate(map(decode, log)):
         entry, unix_s = stamped.entry, stamped.unix_s
         match entry:
@@ -229,6 +231,12 @@ def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
             case Permitted(number, worker, place):
                 attempts[number].worker = worker
                 attempts[number].machine = place.machine if place else None
+                makers[number] = place.worker if place else worker
+            case Discredited(worker, voids_open_batches=True):
+                judged = {each.subsequence for each in history.verdicts}
+                for row in (attempts[at] for at, maker in makers.items() if maker == worker):
+                    is_undecided = row.in_batch and row.subsequence not in judged
+                    row.voided |= is_undecided and row.outcome in ("reproduced", "missed")
             case Logged(number, blob):
                 attempts[number].log = blob
             case Timed(number, timing):
