@@ -108,6 +108,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [An identity for each store](an-identity-for-each-store.md)
 - [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
 - [An independent check of four of six](a-check-of-four-of-six.md)
+- [An independent check of agents, rounds and group commit](a-check-of-agents-and-rounds.md)
 - [Old machines that return together](old-machines-that-return-together.md)
 - [Cheaper small requests](cheaper-small-requests.md)
 
