@@ -66,8 +66,9 @@ class Batch(NamedTuple):
 
     @property
     def rank(self) -> tuple[float, bool, int, str]:
-        """The highest goes first."""
-        return self.cost.cores, self.cost.cores < 2 and self.is_bursty, self.cost.seconds, self.name
+        """The highest goes first. A long test goes with the heavy ones, so as not to end last."""
+        cores = max(self.cost.cores, 2 if self.cost.seconds > 2 * BATCH_S else 0)
+        return cores, cores < 2 and self.is_bursty, self.cost.seconds, self.name
 
 
 def read_table(path: Path = TABLE) -> dict[str, Cost]:

@@ -21,6 +21,11 @@ class _ByBatch(LoadScopeScheduling):  # type: ignore[misc]
     def _split_scope(self, nodeid: str) -> str:
         return batch_of(nodeid, _COSTS).name
 
+    def _reschedule(self, node: Any) -> None:
+        """A process must know its next test. A third could wait there while others are idle."""
+        if not self.workqueue or self._pending_of(self.assigned_work[node]) < 2:
+            super()._reschedule(node)
+
 
 class MainProcess:
     """Hands batches to the test processes, and collects what each test cost."""
