@@ -93,3 +93,10 @@ def test_five_minutes_on_15_slots_mostly_give_a_dependable_result_though_a_start
         best = run.until(mind_the_time).ledger.best
         dependable += best is not None and true_rate(bug, best.subsequence) > 0.95
     assert dependable >= 16
+
+
+def test_a_rare_bug_keeps_an_input_whose_work_an_earlier_round_can_do_or_states_its_doubt() -> None:
+    bug = replace(SHORT_AND_DEAR, done_by_a_round=frozenset([2]), rate=0.3)
+    results = [best for seed in range(20) if (best := SkippingRun(bug, seed).until().ledger.best)]
+    assert all(best.doubt or 2 in best.subsequence.inputs for best in results)
+    assert sum(2 in best.subsequence.inputs for best in results) >= 14

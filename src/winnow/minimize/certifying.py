@@ -36,6 +36,7 @@ LONE_REPLAYS = 2
 # A trace gets its batch once it is probably sure, and is reported at this chance of being so.
 _SURENESS_TO_REPORT = 0.95
 _HITS_BEFORE_A_BATCH = 3
+_MOST_LET_DOWNS = 3
 _FEW_EVENTS = 9  # which leaves room for a repeat, and for what undoes a round
 
 
@@ -52,7 +53,9 @@ class Certifying:
         trace repeated, if it misses too often and later rounds make up for that.
         """
         acceptance = self._bench.acceptance
-        if not acceptance.is_shaky:
+        # Forms that seem sure and then miss could follow each other for a long time.
+        let_downs = sum(it.has_batch and acceptance.is_unreliable(it) for it in acceptance.family)
+        if not acceptance.is_shaky and (let_downs < _MOST_LET_DOWNS or lead.has_batch):
             begun = (it for it in acceptance.family if it.has_batch and _hardly_differs(lead, it))
             for each in (*begun, lead):
                 if not acceptance.is_unreliable(each) and self.may_have_batch(each):
@@ -110,7 +113,8 @@ class Certifying:
             and not acceptance.is_hopeless
         )
         failed = self._failed_batches()
-        is_a_second_go = any(_adds_nothing_to(each, trial) for each in failed)
+        is_more = trial.repeats and self._bench.has_had_a_second_round
+        is_a_second_go = any(_adds_nothing_to(it, trial) and is_more <= it.repeats for it in failed)
         is_barred = is_a_second_go or acceptance.is_barred(trial)
         return len(failed) < _MOST_FAILED_BATCHES and is_worth_it and not is_barred
 
@@ -247,7 +251,6 @@ def _adds_nothing_to(failed: Trial, trial: Trial) -> bool:
     old, new = failed.subsequence, trial.subsequence
     return (
         (new.inputs, new.variant) == (old.inputs, old.variant)
-        and trial.repeats <= failed.repeats
         and new.seeds in ((), old.seeds)
         and trial.size.gaps_s <= failed.size.gaps_s
         and trial.size.complexity <= failed.size.complexity

@@ -5,6 +5,7 @@ enough replays to notice a loss of rate. Where the controller takes many seconds
 checks cannot be afforded, so a trace that is small enough and does well is left as it is.
 """
 
+import sys
 from typing import NamedTuple
 
 from winnow.minimize.outline import Outline
@@ -22,8 +23,10 @@ class Effort(NamedTuple):
     long_shots: int  # how many unlikely remedies are tried on one set of inputs
     tries_to_measure: int  # before the rate of unreliable inputs is stated
     contenders: int  # how many traces that may prove sure are replayed at a time
+    replays_of_contenders: int  # after so many in all, only likely ones get more
     # The search goes back to a short trace with more inputs at these odds that it does better.
     odds_to_go_back: float
+    most_inputs_to_cut: int  # of a trace to which it goes back from one that needs its rounds
     sets_of_orderings: int  # how many are tried with the same faults
     # A trace keeps its network if that has no more switches than this. It keeps its faults and
     # orderings as they are if it has no more events.
@@ -34,11 +37,13 @@ class Effort(NamedTuple):
 _IF_CHEAP = Effort(
     are_starts_dear=False,
     least_first_round_rate=0.35,
-    most_rate_to_remedy=1.0,
+    most_rate_to_remedy=0.88,
     long_shots=40,
     tries_to_measure=16,
-    contenders=40,
+    contenders=20,
+    replays_of_contenders=130,
     odds_to_go_back=200,
+    most_inputs_to_cut=sys.maxsize,
     sets_of_orderings=80,
     few_enough_switches=0,
     few_enough_events=0,
@@ -50,7 +55,9 @@ _IF_DEAR = Effort(
     long_shots=6,
     tries_to_measure=6,
     contenders=3,
-    odds_to_go_back=6,
+    replays_of_contenders=20,
+    odds_to_go_back=12,
+    most_inputs_to_cut=40,
     sets_of_orderings=35,
     few_enough_switches=20,
     few_enough_events=8,

@@ -42,6 +42,9 @@ def report_of(
     plain = _near_kin(bench, trial, first_rounds=True)
     is_shaky = trial.repeats or bench.acceptance_of(trial).is_unreliable(trial)
     is_random = is_shaky and has_missed_by_chance([it for each in plain for it in each.attempts])
+    # With dear starts, a larger trace that has never missed is not always measured.
+    untested = (not each.misses for each in bench.first_rounds.leads)
+    is_final_word = is_final and not (bench.effort.are_starts_dear and any(untested))
     # What is certified of a random bug is the luckiest of several, so its own rate flatters it.
     measured = kin if is_random and not trial.repeats else [trial]
     passing = ([at for at, it in each.logged.items() if _has_passed(it)] for each in near)
@@ -57,14 +60,25 @@ def report_of(
         original=bench.outline.original,
         rate=_rate_of(_is_hit(each) for each in real),
         skipping_rate=_rate_of(_is_hit(each) for each in _fair_replays(measured) if each.skipped_s),
-        is_random=is_random and is_final,
+        is_random=is_random and is_final_word,
         kinds=tuple(bench.candidates.inputs[at].kind for at in trial.subsequence.inputs),
         is_early=not is_final,
         passing=tuple(numbers[0] for numbers in passing if numbers),
-        doubt=bench.evidence_of(trial).guard.doubt(trial.subsequence),
+        doubt=bench.evidence_of(trial).guard.doubt(trial.subsequence)
+        or _doubt_of_rounds(bench, trial),
         round_rate=_rate_of(first_rounds) if trial.repeats else None,
     )
     return Reported(certificate)
+
+
+def _doubt_of_rounds(bench: Workbench, trial: Trial) -> str:
+    inputs = trial.subsequence.inputs
+    if any(each.subsequence.inputs == inputs for each in bench.first_rounds.leads):
+        return ""
+    return (
+        "This may be another bug than the recorded one: it never came in a first round, so it may "
+        "rest on how a round is undone. Once it is fixed, replay the original trace too."
+    )
 
 
 def best_uncertified(

@@ -271,12 +271,17 @@ class Search:
             is_likely = (
                 scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH and lead.events <= FEW_INPUTS
             )
-            if is_likely and not self._limits.is_local:
+            # A batch that may well fail waits for the remedies, since a search may fail only a few.
+            is_safe = finalist.repeats or not self._bench.acceptance.is_unreliable(finalist)
+            if is_likely and is_safe and not self._limits.is_local:
                 self._ask_for_a_result(finalist, scheduler)
             return self._busy(doing, lead)
         is_smallest = lead.size.inputs == self._bench.evidence.leads[0].size.inputs
-        is_smallest &= not finalist.repeats  # given all its rounds, fewer inputs might do
         why = "no input can go" if is_smallest else "with fewer inputs it comes back less often"
+        if is_smallest and finalist.repeats:
+            # Given all of the result's rounds, fewer inputs might do.
+            why = "no input could go in the rounds that were tried"
+            why = why if lead.repeats else "its first round needs each input"
         if finalist.subsequence.inputs != lead.subsequence.inputs:
             why = _NOT_THE_SMALLEST
         elif has_unjudged_cuts(self._bench, lead):

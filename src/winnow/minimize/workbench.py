@@ -14,6 +14,7 @@ It goes by all rounds while no trace of about the same size hits often enough in
 result then repeats, unless some change makes the first round hit after all.
 """
 
+import math
 from functools import cached_property
 from statistics import fmean
 
@@ -24,8 +25,8 @@ from winnow.minimize.cutting.input_groups import InputGroups
 from winnow.minimize.cutting.peeling import Peeler
 from winnow.minimize.effort import effort_for
 from winnow.minimize.entries import Ended, Entry, Started
-from winnow.minimize.evidence.acceptance import MANY_ORDERINGS, Acceptance
-from winnow.minimize.evidence.rates import DEPENDABLE
+from winnow.minimize.evidence.acceptance import MANY_ORDERINGS, NEARLY_DEPENDABLE, Acceptance
+from winnow.minimize.evidence.rates import DECIDED, DEPENDABLE
 from winnow.minimize.evidence.trials import FEW_INPUTS, Evidence, Trial
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
@@ -36,6 +37,7 @@ from winnow.trace.scenarios.rounds import can_repeat
 _MOST_ROUNDS, _MOST_INPUTS_IN_ROUNDS = 9, 120
 # If so many replays could not go on to a second round, and none could, rounds are not asked for.
 _TRIES_OF_A_SECOND_ROUND = 3
+_LEAST_RATE_TO_TELL = 0.2  # from none at all, within the replays that one trace may have
 _FEW_SWITCHES = 20  # they add next to nothing to the cost of a replay
 
 
@@ -55,7 +57,7 @@ class Workbench:
         self.openings: list[Subsequence] | None = None  # those in the words of the trace's author
         self._acceptances: dict[Evidence, Acceptance] = {}
         self._groups: InputGroups | None = None
-        self._has_had_a_second_round = False
+        self.has_had_a_second_round = False
         self._replays_cut_short = 0
 
     def _staged(self, scene: Subsequence) -> Subsequence:
@@ -80,7 +82,7 @@ class Workbench:
         if played.repeat == 1:
             self.pacing.learn(played, attempt)
         else:
-            self._has_had_a_second_round |= attempt.rounds > 1
+            self.has_had_a_second_round |= attempt.rounds > 1
             self._replays_cut_short += attempt.rounds == 1 and attempt.violation is None
 
     def forgive(self) -> None:
@@ -93,7 +95,7 @@ class Workbench:
         """The way of counting replays that the search goes by for now."""
         repeated = self.acceptance_by(self.all_rounds).lead
         plain = self.acceptance_by(self.first_rounds)
-        if repeated is None or not self._has_had_a_second_round:
+        if repeated is None or not self.has_had_a_second_round:
             return self.first_rounds
         if plain.lead is None or plain.rate < self.effort.least_first_round_rate:
             return self.all_rounds
@@ -107,8 +109,24 @@ class Workbench:
 
     def acceptance_by(self, evidence: Evidence) -> Acceptance:
         if evidence not in self._acceptances:
-            self._acceptances[evidence] = Acceptance(evidence, self.effort.odds_to_go_back)
+            leads = evidence.leads if evidence.counts_later_rounds else ()
+            refuted = {each for each in leads if self.first_rounds_to_refute(each) == 0}
+            self._acceptances[evidence] = Acceptance(evidence, self.effort.odds_to_go_back, refuted)
         return self._acceptances[evidence]
+
+    def first_rounds_to_refute(self, trial: Trial) -> int | None:
+        """How many more first rounds must miss to show that a trace lacks an input, whose work is
+        done by an earlier round or by its undoing. Such a trace may well show another bug.
+
+        None if there is no such doubt, or no trace with more inputs to go back to.
+        """
+        inputs, plain = set(trial.subsequence.inputs), self.first_rounds
+        larger = next((it for it in plain.leads if inputs.issubset(it.subsequence.inputs)), None)
+        if larger is None or not len(inputs) < larger.size.inputs <= self.effort.most_inputs_to_cut:
+            return None
+        rate = min(max(self.acceptance_by(plain).rate, _LEAST_RATE_TO_TELL), NEARLY_DEPENDABLE)
+        misses = sum(len(each.attempts) for each in plain.kin(trial))
+        return max(0, math.ceil(2 * DECIDED / -math.log(1 - rate)) - misses)
 
     def evidence_of(self, trial: Trial) -> Evidence:
         return self.all_rounds if trial.repeats else self.first_rounds
@@ -149,7 +167,7 @@ class Workbench:
         """For how many rounds a search may play this shortened trace on one controller."""
         count = min(_MOST_ROUNDS, _MOST_INPUTS_IN_ROUNDS // (len(candidate.inputs) or 1))
         is_in_vain = self._replays_cut_short >= _TRIES_OF_A_SECOND_ROUND
-        if count < 3 or not candidate.inputs or (is_in_vain and not self._has_had_a_second_round):
+        if count < 3 or not candidate.inputs or (is_in_vain and not self.has_had_a_second_round):
             return 1
         return count if can_repeat(self.candidates.lines_of(candidate).values()) else 1
 

@@ -19,6 +19,7 @@ family is *shaky*, and the lead is the simplest which does about as well as the 
 
 import math
 from collections import defaultdict
+from collections.abc import Set
 from itertools import filterfalse
 
 from winnow.minimize.entries import BATCH_SIZE
@@ -65,7 +66,11 @@ class Acceptance:
     It is made afresh whenever a replay has ended.
     """
 
-    def __init__(self, evidence: Evidence, odds_for_a_short_trace: float) -> None:
+    def __init__(
+        self, evidence: Evidence, odds_for_a_short_trace: float, refuted: Set[Trial] = frozenset()
+    ) -> None:
+        """`refuted` has the traces whose hits are known to rest on their earlier rounds."""
+        self._refuted = refuted
         self._odds_for_a_short_trace = odds_for_a_short_trace
         self._evidence = evidence
         by_inputs: dict[tuple[int, ...], list[Trial]] = defaultdict(list)
@@ -76,7 +81,9 @@ class Acceptance:
         self._sureness = chances_of_being_sure(
             {it: it in firsts or it.kind in _FAVOURED for it in evidence.leads}
         )
-        champion = self.champion = max(evidence.leads, key=proven_rate, default=None)
+        champion = self.champion = max(
+            filterfalse(refuted.__contains__, evidence.leads), key=proven_rate, default=None
+        )
         self._outdone = [each for it in families if self._is_outdone(it) for each in it]
         self.rate = rate_of([champion] if champion and self._outdone else evidence.leads)
         self._weak_rate = min(rate_of(self._outdone), DEPENDABLE.bad * self.rate)
@@ -116,6 +123,8 @@ class Acceptance:
         There are dozens of such traces, and their successes would suggest that the very input which
         they all lack is needless.
         """
+        if trial in self._refuted:
+            return True
         if not (self._outdone and trial.hits) or trial.rank >= self._outdone[0].rank:
             return False
         return not (trial in self._outdone or self.standard_for(trial).trusts(trial))
@@ -153,7 +162,8 @@ class Acceptance:
         is_late = trial.kind == NEAR_MISS and any(
             each.has_batch and each.rank < trial.rank for each in self._evidence.kin(trial)
         )
-        return trial.is_unsound or is_outdone or is_late or self._is_swamped(trial)
+        is_false = trial.is_unsound or trial in self._refuted
+        return is_false or is_outdone or is_late or self._is_swamped(trial)
 
     def _accepts(self, family: list[Trial]) -> bool:
         if not family:
@@ -170,7 +180,10 @@ class Acceptance:
     def _does_about_as_well(self, trial: Trial) -> bool:
         first = _first_of(self.family)
         if trial.size.leaves_more_to_chance(first.size) or trial.faults != first.faults:
-            return self.without_an_ordering.trusts(trial)
+            # To be rid of many orderings is worth some doubt about the rate.
+            is_of_use = first.ordering_count - trial.ordering_count > FEW_INPUTS / 2
+            standard = self.without_an_ordering
+            return standard._replace(proof=standard.proof / (2 if is_of_use else 1)).trusts(trial)
         return trial is first or not self.without_an_ordering.rules_out(trial)
 
     def _is_outdone(self, family: list[Trial]) -> bool:

@@ -8,7 +8,7 @@ machine spoils a trace that it has judged before, or one with no inputs.
 """
 
 from bisect import insort
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -167,6 +167,7 @@ class Evidence:
         self.running: dict[int, Trial] = {}
         self.outcomes: list[tuple[Trial, bool]] = []  # each judged replay, and whether it hit
         self.played: dict[int, Subsequence] = {}  # by those that are running, with their rounds
+        self.started_by: Counter[str] = Counter()  # replays, by the pass that asked for them
         self.spent_s = 0.0
         self.unsound_switches = 0  # of the largest small network that failed before any input
         self.strayed_after: set[int] = set()  # inputs after which another violation came
@@ -236,6 +237,7 @@ class Evidence:
             self._by_faults[trial.faults].append(trial)
         trial.pending[started.number] = None
         trial.started += 1
+        self.started_by[started.kind] += 1
         if started.in_batch:
             self._in_batches.add(started.number)
         if played == trial.as_result:

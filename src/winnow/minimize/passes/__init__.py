@@ -44,7 +44,10 @@ SIMPLIFYING: Stage = (
     [orderings.none, simplifying.plainer_setting, needed.each_less_one_with_time],
 )
 MEASURING: Stage = "measuring its rate", [measuring.measurement]
-STEADYING: Stage = "making it dependable", [steadying.remedies, measuring.contenders]
+STEADYING: Stage = (
+    "making it dependable",
+    [steadying.remedies, opening.further_guesses, measuring.contenders],
+)
 BUILDING_UP: Stage = (
     "shrinking the orderings",
     [measuring.contenders, orderings.built_up, orderings.an_input_instead],

@@ -41,6 +41,8 @@ def control(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     if acceptance.rate < LEAST_RATE:
         tries = max(tries, min(misses, MOST_TRIES))  # to learn soon whether the trace is hopeless
     yield _more_of(bench, lead, tries - counts_of(acceptance.family)[1])
+    if lead.repeats and (count := bench.first_rounds_to_refute(lead)):
+        yield Proposal(lead.subsequence, chance=0.3, tries=lead.tries + min(count, FEW_TRIES + 1))
     if (best := acceptance.champion) and best.misses and acceptance.has_outdone_any:
         yield Proposal(best.subsequence, chance=0.5, tries=bench.effort.tries_to_measure)
 
@@ -64,19 +66,23 @@ def follow_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 
 def contenders(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Replays the traces that may yet prove sure in their first round, and would then be a better
-    result: forms of the best inputs, and short traces from the opening. Most drop out at their
-    first miss.
+    result: forms of the best inputs, and short traces that came before them. Most drop out at their
+    first miss, and the long shots also once they have had their share of the replays.
     """
     acceptance, effort = bench.acceptance_by(bench.first_rounds), bench.effort
     has_no_sure_one = lead.repeats or acceptance.is_shaky
-    can_tell = lead.repeats or acceptance.rate <= effort.most_rate_to_remedy
+    has_room = bench.first_rounds.started_by[contenders.__name__] < effort.replays_of_contenders
+    can_tell = has_room and (lead.repeats or acceptance.rate <= effort.most_rate_to_remedy)
+    can_tell |= acceptance.rate < 0.5 and not effort.are_starts_dear  # few hit twice by luck
+    least_chance = LEAST_CHANCE_OF_A_REMEDY if has_room else 0.3
 
     def may_win(trial: Trial) -> bool:
         if trial.subsequence.inputs == lead.subsequence.inputs:
             is_better = has_no_sure_one or trial.size < lead.size
         else:
-            is_better = has_no_sure_one and trial.kind == OWN_WORDS and trial.events <= FEW_INPUTS
-        is_likely = acceptance.sureness_of(trial) >= LEAST_CHANCE_OF_A_REMEDY
+            is_better = has_no_sure_one and (trial.kind == OWN_WORDS or effort.are_starts_dear)
+            is_better &= lead.size.inputs <= trial.size.inputs <= FEW_INPUTS
+        is_likely = acceptance.sureness_of(trial) >= least_chance
         is_open = not (trial.is_spent or acceptance.is_barred(trial))
         return is_better and is_open and (is_likely or (can_tell and not trial.misses))
 

@@ -44,6 +44,18 @@ def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
         yield from (Proposal(each.candidate, tries=1) for each in cuts(bench, whole))
 
 
+def further_guesses(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Goes on with the short guesses for as long as only later rounds have reproduced the bug."""
+    if not bench.first_rounds.leads:
+        whole = bench.first_rounds.trial(bench.candidates.whole)
+        guessed = *_in_own_words(bench, whole), *first_guesses(bench, whole), whole.subsequence
+        short = [each for each in guessed if len(each.inputs) <= bench.effort.most_inputs_to_cut]
+        for each in short:
+            # The last is the likeliest to have all that a first round needs, but for luck.
+            tries = bench.effort.tries_to_measure // 2 if each is short[-1] else 1
+            yield Proposal(each, chance=0.05, is_remedy=True, tries=tries, is_aside=True)
+
+
 def longer_shots(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     """Proposes further replays for when no first guess has reproduced the bug, nor the whole trace.
 

@@ -73,11 +73,15 @@ def remedies(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     rate = 0.0 if lead.repeats else rate_of(bench.acceptance.family)
     if rate < 0.5:
         yield from (each._replace(kind=LIKELY_REMEDY) for each in lucky_rounds(bench, lead))
-    if rate > bench.effort.most_rate_to_remedy:
+    is_worth_long_shots = rate <= bench.effort.most_rate_to_remedy
+    if bench.effort.are_starts_dear and not is_worth_long_shots:
         return
     for likely in (what_was_dropped, larger_leads):
         yield from (each._replace(kind=likely.__name__) for each in likely(bench, lead))
-    if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY:
+    if lead.size.inputs > MAX_INPUTS_WITH_HISTORY and bench.acceptance.is_hopeless:
+        patient = more_time(bench, bench.anchor)
+        yield from (Proposal(it, 0.06, is_remedy=True, kind=more_time.__name__) for it in patient)
+    if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY and is_worth_long_shots:
         makers = one_seed_for_all, one_ordering, more_time, late_messages, aimed_input
         long_shots = (
             Proposal(
@@ -96,9 +100,9 @@ def remedies(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 def _within(
     bench: Workbench, kinds: set[str], count: int, proposals: Iterator[Proposal]
 ) -> Iterator[Proposal]:
-    """Yields the first `count` proposals, but no new one once a search has tried twice as many."""
+    """Yields the first `count` proposals, but no new one once a search has tried thrice as many."""
     trials = bench.first_rounds.trials
-    has_room = sum(each.kind in kinds for each in trials.values()) < 2 * count
+    has_room = sum(each.kind in kinds for each in trials.values()) < 3 * count
     return (each for each in islice(proposals, count) if has_room or each.candidate in trials)
 
 
@@ -136,7 +140,7 @@ def larger_leads(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     Such an input may be in the next larger trace that reproduced the bug, or have gone in together
     with the inputs that are left. At any rate it is in the largest trace that is cheap to replay.
     """
-    is_desperate = bool(bench.evidence.flaky) or rate_of([lead]) < 0.5
+    is_desperate = bool(bench.evidence.flaky) or rate_of(bench.acceptance.family) < 0.5
     larger = [
         each.subsequence
         for each in bench.first_rounds.leads
