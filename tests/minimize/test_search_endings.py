@@ -139,3 +139,16 @@ def test_no_single_input_can_go_from_the_result_of_a_window_in_time(tmp_path: Pa
             )
             hits = sum(winnow(*record)[0] == 1 for _ in range(3))
             assert hits < 3, f"it says that no input can go, but it fails 3 of 3 without {line}"
+
+
+def test_a_search_is_no_longer_hurried_once_its_best_trace_is_quick_to_certify() -> None:
+    class SlowWhileLong(Run):
+        def attempt(self, started: Started) -> Attempt:
+            real_s = 20.0 * len(started.subsequence.inputs)
+            seconds = real_s if started.in_batch else 1.0
+            return replace(super().attempt(started), seconds=seconds, skipped_s=real_s - seconds)
+
+    run = SlowWhileLong(Bug(30, (frozenset([0, 29]),)), seed=0)
+    ledger = run.until(lambda search: search.mind_the_time(400, 400 - run.now_s, 15)).ledger
+    assert ledger.best and ledger.finished
+    assert (ledger.best.inputs, ledger.finished.reason) == (2, "no input can go")

@@ -34,6 +34,7 @@ class Deadline:
         if self._ledger.best is not None:
             return None
         quick = (it for it in sound or hopeful if self.batch_time_s(it, slots) <= 1.5 * left_s)
+        quick = (each for each in quick if self._bench.lengths_s(each)[1] <= left_s)
         return max(quick, key=lambda each: each.hits - each.misses, default=None)
 
     def _safest_form(self, trial: Trial) -> Trial:

@@ -53,6 +53,7 @@ from winnow.minimize.scheduler import Ask, ReplayScheduler
 from winnow.minimize.workbench import Workbench
 
 _CERTIFYING = "certifying"
+_OUT_OF_TIME = "its time ran out"
 _NOT_THE_SMALLEST = "a smaller lead could not be certified"
 # If so many replays in a row prove nothing, the trouble is not going to pass by itself soon.
 _INCONCLUSIVE_TO_GIVE_UP = 40
@@ -164,8 +165,13 @@ class Search:
         needed_s = min(self.time_to_wrap_up_s(slots), budget_s / 2)
         if self.ledger.best is None and self._bench.lead.hits:
             needed_s = max(needed_s, self._deadline.ample_batch_time_s(self._bench.lead, slots))
+        # Time may have been short only for a long trace, which the search has since cut down.
+        spare_s = left_s - needed_s - 3 * self._bench.pacing.empty_cost_s
+        has_time_again = min(self._left_s, spare_s) > 0 and not self._unsealed
+        if self._reason_to_wrap_up == _OUT_OF_TIME and has_time_again:
+            self._reason_to_wrap_up, self._left_s = None, math.inf
         if left_s <= needed_s or self.is_wrapping_up:
-            self.wrap_up("its time ran out", left_s, slots)
+            self.wrap_up(_OUT_OF_TIME, left_s, slots)
 
     def time_to_wrap_up_s(self, slots: int) -> float:
         """How many seconds to set aside for certifying the best trace so far."""

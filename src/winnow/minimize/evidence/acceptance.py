@@ -77,6 +77,7 @@ class Acceptance:
         for each in evidence.leads:
             by_inputs[each.subsequence.inputs].append(each)
         families = list(by_inputs.values())  # like their members, from the simplest up
+        self._listed = [each for each in evidence.leads if not each.size.has_recorded_orderings]
         firsts = {_first_of(family) for family in families}
         self._sureness = chances_of_being_sure(
             {it: it in firsts or it.kind in _FAVOURED for it in evidence.leads}
@@ -202,18 +203,16 @@ class Acceptance:
         while another does well with a few more inputs in their place.
         """
         if trial.ordering_count > MANY_ORDERINGS:
-            most_events, others = MANY_ORDERINGS, filterfalse(DEPENDABLE.rules_out, self._sureness)
+            most_events, others = MANY_ORDERINGS, filterfalse(DEPENDABLE.rules_out, self._listed)
         elif trial.subsequence.extras:
             most_events, others = (
                 trial.ordering_count,
-                filterfalse(self.is_unreliable, self._sureness),
+                filterfalse(self.is_unreliable, self._listed),
             )
         else:
             return False
         return any(
-            each.size.inputs > trial.size.inputs
-            and not each.size.has_recorded_orderings
-            and each.events < trial.size.inputs + most_events
+            each.size.inputs > trial.size.inputs and each.events < trial.size.inputs + most_events
             for each in others
         )
 
