@@ -30,8 +30,8 @@ from winnow.trace.outcome import Reason
 # Every batch is one more chance to pass by luck, so a search may fail only so many.
 _MOST_FAILED_BATCHES = 6
 # The load of a search's own replays can bring a race about that a user's replay never meets. So on
-# one machine, so many replays run alone: before the batch if skipping makes them much shorter, and
-# otherwise as its first. If one misses, the whole batch runs alone.
+# one machine, so many replays must hit alone: before the batch if skipping makes them much shorter,
+# and otherwise as its first. If as many miss, the whole batch runs alone.
 LONE_REPLAYS = 2
 # A trace gets its batch once it is probably sure, and is reported at this chance of being so.
 _SURENESS_TO_REPORT = 0.95
@@ -58,7 +58,8 @@ class Certifying:
         if not acceptance.is_shaky and (let_downs < _MOST_LET_DOWNS or lead.has_batch):
             begun = (it for it in acceptance.family if it.has_batch and _hardly_differs(lead, it))
             for each in (*begun, lead):
-                if not acceptance.is_unreliable(each) and self.may_have_batch(each):
+                is_weak = acceptance.is_unreliable(each) or self.may_need_the_load(each)
+                if not is_weak and self.may_have_batch(each):
                     return each
         as_good = (it for it in acceptance.family if not acceptance.standard_for(it).rules_out(it))
         larger = (each for each in self._bench.evidence.leads if each.size > lead.size)
@@ -187,17 +188,22 @@ class Certifying:
         elif not standing.hits:
             scheduler.want(trial, 1, "measurement", trial.as_result.repeat)
         elif trial.has_batch or not must_wait:
-            has_missed = any(each.outcome != "reproduced" for each in standing.alone)
-            kind = ALONE if has_missed or within else ""
+            kind = ALONE if within or self.may_need_the_load(trial) else ""
             places = standing.batch_places
             scheduler.add(trial, trial.as_result, places, kind, in_batch=True, keep_log=True)
 
     def lone_replays(self, trial: Trial) -> tuple[int, int]:
         """How many more replays of this trace must run alone: before its batch, and within it."""
-        count = max(0, self._lone_replays - len(self._standing_of(trial).alone))
+        hits = sum(each.outcome == "reproduced" for each in self._standing_of(trial).alone)
+        count = 0 if self.may_need_the_load(trial) else max(0, self._lone_replays - hits)
         cost_s, real_time_s = self._bench.lengths_s(trial)
         go_before = (trial.repeats or cost_s < real_time_s / 2) and not trial.has_batch
         return (count, 0) if go_before else (0, count)
+
+    def may_need_the_load(self, trial: Trial) -> bool:
+        """Whether this trace has missed too often while no other replay ran beside it."""
+        alone = self._standing_of(trial).alone
+        return sum(each.outcome != "reproduced" for each in alone) >= LONE_REPLAYS
 
     def has_begun(self, trial: Trial) -> bool:
         """Whether this trace has its batch, or the replays that run alone before that."""

@@ -41,6 +41,7 @@ class Deadline:
         """Returns the trace repeated, unless it is probably sure or has its batch already."""
         certifying, repeated = self._certifying, self._certifying.repeated(trial)
         is_sure = self._bench.acceptance.sureness_of(trial) >= _SURE_ENOUGH
+        is_sure &= not certifying.may_need_the_load(trial)
         has_failed = trial.verdict == "flaky" or (trial.verdict is not None and not is_sure)
         is_plain = (is_sure or trial.has_batch) and not (
             has_failed or certifying.has_begun(repeated)
