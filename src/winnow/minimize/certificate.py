@@ -77,6 +77,8 @@ def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
 
 def assemble(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
     hits = [each for each in certificate.attempts if each.attempt.outcome == "reproduced"]
+    # A hit in a later round may rest on the rounds before, so the earliest is shown.
+    hits = [it for it in hits if it.attempt.rounds == min(each.attempt.rounds for each in hits)]
     # A replay stops at its violation, which in some may come before the last inputs.
     number = max((each.number for each in hits), key=lambda at: _inputs_in(logs[at], at))
     shown = parse_trace(logs[number], f"the log of attempt {number}")

@@ -64,6 +64,9 @@ class Certifying:
         as_good = (it for it in acceptance.family if not acceptance.standard_for(it).rules_out(it))
         larger = (each for each in self._bench.evidence.leads if each.size > lead.size)
         forms = [each for each in map(self.repeated, (lead, *as_good)) if self.may_have_batch(each)]
+        if forms and not forms[0].repeats:
+            # A failed batch bars all forms with fewer orderings, so those have their turn first.
+            forms.sort(key=lambda each: each.size)
         # The search stays with a short form that has its batch, unless that should be repeated.
         short = (each for each in forms if each.events <= max(lead.events, _FEW_EVENTS))
         begun = (each for each in short if each.has_batch and each.repeats >= forms[0].repeats)
@@ -109,9 +112,14 @@ class Certifying:
             replaced = self._standing_of(trial).replaced
             floods = sum(each.attempt.cause is Reason.FLOOD for each in replaced)
             return floods < MOST_REPLACED and trial.verdict != "flaky"
-        is_worth_it = DEPENDABLE.trusts(trial) or (
-            min(map(rate_of, (evidence.kin(trial), acceptance.family))) >= LEAST_RATE
-            and not acceptance.is_hopeless
+        is_sure_form = trial in acceptance.family and not acceptance.is_unreliable(trial)
+        is_worth_it = (
+            is_sure_form
+            or DEPENDABLE.trusts(trial)
+            or (
+                min(map(rate_of, (evidence.kin(trial), acceptance.family))) >= LEAST_RATE
+                and not acceptance.is_hopeless
+            )
         )
         failed = self._failed_batches()
         is_more = trial.repeats and self._bench.has_had_a_second_round
@@ -129,6 +137,12 @@ class Certifying:
 
         trials = (*self._bench.first_rounds.with_batches, *self._bench.all_rounds.with_batches)
         return [it for it in trials if it.verdict == "flaky" or is_failing(self._standing_of(it))]
+
+    def finish_failing_batches(self, scheduler: ReplayScheduler) -> None:
+        """Asks for the rest of each batch that has gone badly, so that it gets its verdict."""
+        for each in (*self._bench.first_rounds.with_batches, *self._bench.all_rounds.with_batches):
+            if each.misses and len(self._standing_of(each).replaced) < 3 * MOST_REPLACED:
+                self.ask_for_batch(each, scheduler)
 
     def _standing_of(self, trial: Trial) -> Standing:
         candidate = trial.as_result

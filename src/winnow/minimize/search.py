@@ -273,6 +273,8 @@ class Search:
         certifying, finalist = self._certifying, self._certifying.finalist(lead)
         if finalist.has_batch:
             certifying.ask_for_batch(finalist, scheduler)
+        if not self._limits.is_local:
+            certifying.finish_failing_batches(scheduler)
         if doing := scheduler.run(stages_for(self._bench, lead), lead):
             is_likely = (
                 scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH and lead.events <= FEW_INPUTS

@@ -424,7 +424,8 @@ def test_a_trace_whose_controller_mostly_floods_in_real_time_is_not_certified(
         job = await world.submit(TRACE, "key")
         await asyncio.sleep(300)
         told = await world.ask(lambda each: each.frontend.history(world.job(job)))
-        assert {each.verdict for each in told.verdicts} == {"flaky"}
+        assert {each.verdict for each in told.verdicts} - {"does-not-reproduce"} == {"flaky"}
+        assert world.job(job).result is None
 
     world.trusts_one_machine = False
     monkeypatch.setattr(StandinPerformer, "perform", perform)
