@@ -43,7 +43,7 @@ Sureness took the place of the rules for traces "left to chance", for outdone or
 
 **Results that repeat slipped to other bugs.** An independent check built a toy with one bug at 30%, and another at the fifth failure of a link. The search dropped an input and certified the second. A trace is now given up once its first rounds have missed too often beside a larger one that has hit in a first round, and a result that never hit in a first round states its doubt. Of 320 random models, 16 lacked an input before, and 5 after the first form of that rule.
 
-**Early batches for unreliable traces used up the six that may fail,** just before the cure was found. Only a sure or a repeating trace now gets its batch early.
+**Early batches for unreliable traces used up the six that may fail,** just before the cure was found. So did results along the way, which cost a bug of 50% its exact result in several searches of 200. Only a sure or a repeating trace now gets its batch early.
 
 **A first round's rate mixed the two clocks,** so that a bug which always came with time skipped had too high a rate. It is now of real time alone, and so mostly of five replays.
 
@@ -67,7 +67,7 @@ The first two columns are of the 20 seeds that were used in tuning, and "now" in
 - **Rounds earn the most:** every good result of a bug that tosses a coin, and two fifths of the replays of a rare one. Restraint and covering misses each save up to 6% of the replays, and the early batch up to a tenth of the wait.
 - The cure was found in 32 of 40 searches, and was in 10 of 20. Seven of the others repeat.
 - Sureness and the anchor cannot be switched off, and were not measured alone. Nor was the opening: the model has no burst or strong fault that gives the cause away, so about 60 of its replays go to finding the inputs.
-- A bug that comes every other time and cannot be repeated gets 194 exact results in 200 (`bench.minimizing.simulated --seed 2000`). **The other six fall back on a longer trace, which is then not shrunk.**
+- A bug that comes every other time and cannot be repeated gets 194 exact results in 200 (`bench.minimizing.simulated --seed 2000`). **The others fall back on a longer trace, which is then not shrunk.** On the seeds of its test it has 192, where 190 are needed.
 
 ### Kestrel's ten bugs at full size
 

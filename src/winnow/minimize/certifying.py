@@ -246,7 +246,7 @@ class Certifying:
             is_chosen = each is lead or each.tries + each.running >= _HITS_BEFORE_A_BATCH
             is_due = spent_s >= 6 * REPLAYS_TO_CERTIFY * self._bench.lengths_s(each)[1]
             is_sure = not (each.misses or self._bench.evidence.guard.experiment(each.subsequence))
-            if is_chosen and is_due and is_sure:
+            if is_chosen and is_due and is_sure and not self._bench.acceptance.is_unreliable(each):
                 return each
         return None
 
