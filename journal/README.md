@@ -53,7 +53,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Declared projects, and other guesses that went](declared-projects.md)
 - [Builds, and what reopens a bug](builds-and-reopening.md)
 - [The page that says why it fails](why-it-fails.md)
-- [The pages of a bug](bug-pages.md)
+- [The pages of a bug](bugs/pages.md)
 
 ## Fuzzing and nights
 
@@ -165,355 +165,355 @@ Their code is in commit 4488833.
 
 One file for each bug: how it showed, who found it, what caused it, how it was fixed, and which test shows it. Those that are still open are also among [the known issues](../docs/known-issues.md).
 
-- ["No input can go" was false for a bug with a window in time](bug-no-input-can-go-from-a-window-in-time.md)
-- ["No input can go" was said of an early result](bug-an-early-result-was-called-minimal.md)
-- [One machine could blame a correct build](bug-one-machine-blamed-a-build.md)
-- [A GitHub issue stayed closed although its bug was back](bug-an-issue-stayed-closed-though-its-bug-was-back.md)
-- [A `print` in an invariant spoilt the output of `--json`](bug-a-print-spoilt-the-json.md)
-- [A `winnow up` that was killed left nodes that `winnow down` could not see](bug-up-left-nodes-that-down-could-not-see.md)
-- [A backup or a restore that lacked blobs exited with 0](bug-incomplete-backups-exited-with-0.md)
-- [A backup that came before any coordinator had started missed a rotation](bug-a-backup-missed-a-fresh-rotation.md)
-- [A blob that had been given up was never looked for again, though a restore had put it back](bug-a-restored-blob-stayed-given-up.md)
-- [An added store was whole though it took no uploads](bug-an-added-store-was-whole-though-it-took-no-uploads.md)
-- [A bug that Winnow could no longer see was called fixed](bug-a-blinded-check-said-fixed.md)
-- [A bug that came back by the same shape was never replayed](bug-a-return-by-the-same-shape-was-never-replayed.md)
-- [A bug that came one time in three was certified as "5 of 5"](bug-five-hits-in-fifteen-were-five-of-five.md)
-- [A bug that had only moved was called fixed, with no word of what was tried](bug-a-moved-bug-was-called-fixed.md)
-- [A bug that hangs on a race between timers seldom comes back (open)](bug-races-between-timers-seldom-replay.md)
-- [A bug's page erased a newer ticket and owner](bug-an-old-page-erased-a-ticket.md)
-- [A build that could never start again passed its night, as if its machine were sick or busy](bug-a-build-that-spoilt-its-sandbox-passed-a-night.md)
-- [A build that crashed, hung or did no work was called fixed](bug-a-broken-build-was-called-fixed.md)
-- [A build with no majority passed for fixed](bug-a-build-with-no-majority-passed-for-fixed.md)
-- [A bundle of 33 kB took 2 GiB of a worker's memory](bug-a-bundle-took-a-workers-memory.md)
-- [A bundle's absolute links led to a later build](bug-a-bundles-links-led-to-a-later-build.md)
-- [A campaign that outgrew its trace had its honest workers taken for liars](bug-a-campaign-outgrew-its-trace.md)
-- [A changed input or a new `ready` in the target file passed for a fix](bug-a-new-target-file-hid-a-bug.md)
-- [A check of an old release closed a bug of the latest night's build](bug-a-former-name-kept-its-build-current.md)
-- [A check stayed with the wrong bug after a split, and was lost when a merge was undone](bug-a-check-stayed-behind-when-its-failure-left.md)
-- [A chosen winner breaks a lease by the time that it lost while it was paused](bug-a-paused-winner-breaks-a-lease.md)
-- [A clean check closed a bug in a build that had it, or that was older than it](bug-a-check-closed-a-bug-that-it-could-not-have-fixed.md)
-- [A clean check of the current build left a bug open, and did not say so](bug-a-fix-in-the-current-build-was-not-recorded.md)
-- [A clean run hid a failure whose trace the farm had not taken](bug-a-clean-run-hid-a-trace-that-was-turned-away.md)
-- [A command that had failed in the recording could fail in any way on a new build](bug-a-failed-command-could-fail-in-any-way.md)
-- [A command that was paused took the stores for silent](bug-a-paused-asker-took-the-stores-for-silent.md)
-- [A complaint that was too long for a message killed its sender](bug-a-long-complaint-killed-its-sender.md)
-- [A controller could hide files from the limit on its disk](bug-a-controller-hid-files-from-the-disk-limit.md)
-- [A controller could read other machines' keys, and after `winnow configure` the other secrets too](bug-a-replaced-secret-was-no-longer-hidden.md)
-- [A controller that goes by one of the kernel's rarer times failed while idle time was skipped](bug-the-kernels-other-times-are-not-skipped.md)
-- [A busy machine stretched a settle, and so hid a bug](bug-a-busy-machine-stretched-a-settle.md)
-- [A controller that loaded for long was taken to write without end](bug-a-slow-start-was-taken-for-endless-writing.md)
-- [A controller that the machine killed for lack of memory was said to have crashed](bug-a-kill-for-lack-of-memory-was-a-crash.md)
-- [A controller that went by `/proc/uptime` failed while idle time was skipped](bug-the-uptime-was-not-skipped.md)
-- [A controller that went by the times of files failed while idle time was skipped](bug-the-times-of-files-were-not-skipped.md)
-- [A coordinator that had lost only the blobs stopped its nights](bug-a-half-lost-coordinator-stops-its-nights.md)
-- [A coordinator that was told to stop answered its open requests with 500](bug-a-stopping-coordinator-answered-500.md)
-- [A copy that could not be opened counted as sound for ever, and its store said that it was whole](bug-a-copy-that-cannot-be-opened.md)
-- [A crash that needs the probe for a deadlock, and then an input, never came back](bug-a-crash-that-needs-the-probe-and-then-an-input.md)
-- [A crash that the closing probe set off could never be minimized](bug-the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
-- [A crash that the probe before a fault set off could never be minimized](bug-the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md)
-- [A deleted check passed for a fix](bug-a-deleted-check-passed-for-a-fix.md)
-- [A deleted trace blocked a true fix while a store was away](bug-a-deleted-trace-blocked-a-true-fix-while-a-store-was-away.md)
-- [A duplicate stayed with the old bug when its job was split off](bug-a-duplicate-stayed-behind-after-a-split.md)
-- [A failure was listed under another bug, with no word of doubt](bug-one-bug-hides-another.md)
-- [A file of settings hid an installed package from the Action](bug-settings-hid-an-installed-package.md)
-- [A file that a command named was left out of the build, if it was hidden or had a sign in its name](bug-a-named-file-was-left-out-for-its-name.md)
-- [A finalizer swallowed the limit on the time of a check](bug-a-finalizer-swallowed-the-limit-on-a-check.md)
-- [A finding held its worker while the stores were nearly full](bug-a-finding-holds-its-worker-on-full-stores.md)
-- [A finding that the farm refused after it had lost its disks was never sent again](bug-a-refused-finding-was-never-sent-again.md)
-- [A flood that lost TTL hid a loop that set it anew](bug-a-flood-hid-a-loop-that-set-the-ttl.md)
-- [A flow entry that timed out in silence was still held against the controller](bug-an-entry-timed-out-unseen.md)
-- [A forged settle could hide a command](bug-a-settle-could-hide-a-command.md)
-- [A fuzzing run passed although it had had no input](bug-a-run-passed-with-no-input.md)
-- [A half-started sandbox outlived its worker](bug-a-half-started-sandbox-outlived-its-worker.md)
-- [A held answer was forgotten with its coordinator, or counted only because its machine was busy](bug-a-held-answer-was-forgotten.md)
-- [A job could lock the builds of other jobs, which were then blamed](bug-a-job-locked-the-builds-of-others.md)
-- [A job could stand still for over 30 s after a loss, while the only worker that could serve it rested](bug-a-needed-worker-rests.md)
-- [A job failed if its bundle was cleared away between two replays](bug-a-bundle-was-cleared-away-under-a-waiting-job.md)
-- [A job of replays that was accepted during a sweep lost its trace](bug-the-retention-took-a-new-jobs-trace.md)
-- [A job stood still a minute after a loss](bug-a-job-stood-still-a-minute-after-a-loss.md)
-- [A job whose tasks could not be done kept trying at full speed, and did not say why](bug-an-outage-keeps-a-job-spinning.md)
-- [A job with costly replays could wait over 30 s for its turn while machines are lost](bug-a-costly-job-waits-over-30-s-for-its-turn.md)
-- [A laxer limit in a variable passed for a fix](bug-a-laxer-limit-in-a-variable-passes-for-a-fix.md)
-- [A line of slashes froze every coordinator](bug-a-line-of-slashes-froze-every-coordinator.md)
-- [A link to standard output had a bundle refused](bug-a-link-to-standard-output-refused-a-bundle.md)
-- [A linked folder was left out of a target in silence](bug-a-linked-folder-was-left-out.md)
-- [A log file from before a run was read as that run's output](bug-an-old-log-was-read-as-the-runs-own.md)
-- [A log that was emptied and filled again lost its first lines](bug-a-log-that-was-filled-anew-lost-its-first-lines.md)
-- [A log that was overwritten in place was not read](bug-a-log-that-was-overwritten-in-place-was-not-read.md)
-- [A long deadlock between two settles went unseen](bug-a-deadlock-between-two-settles-went-unseen.md)
-- [A machine that had once filled its quota never got a failing trace of over 1 MiB in again](bug-a-quota-kept-a-trace-out-for-ever.md)
-- [A merge forgot that its bugs were fixed, so `regress` stopped replaying them](bug-a-merge-forgot-that-bugs-were-fixed.md)
-- [A merge took a bug of the same shape and build out of the check](bug-a-merged-bug-of-the-same-shape-was-never-replayed.md)
-- [A merge with an open entry took a fixed bug out of `regress`](bug-a-merge-took-a-bug-out-of-regress.md)
-- [A merged bug was recorded as fixed, though one of its failures had just failed on that build](bug-a-fix-was-recorded-though-a-failure-remained.md)
-- [A merged bug's issue stayed open](bug-a-merged-bugs-issue-stayed-open.md)
-- [A move that an election lost by itself counted as the recorded bug](bug-a-move-lost-in-an-election-of-its-own.md)
-- [A new trace was acknowledged without its bundle, once that had been lost](bug-a-new-trace-was-saved-without-its-lost-bundle.md)
-- [A newline that was written after its JSON message was kept back](bug-a-newline-after-json-was-kept-back.md)
-- [A night blamed a sound controller, for a network or a failure that was not its own](bug-a-night-blames-a-sound-controller.md)
-- [A night ended before its last failing traces had arrived](bug-a-night-ended-before-its-last-traces-arrived.md)
-- [A night ended before its work was in, or stood still for one blob](bug-a-night-ends-too-soon.md)
-- [A night exited with 0 though its build had a bug](bug-a-night-passes-with-a-bug.md)
-- [A night of an earlier commit was counted as having had no clean runs](bug-old-nights-count-no-clean-runs.md)
-- [A night passed with a bug that it had just split off](bug-a-night-passed-the-bug-that-it-split-off.md)
-- [A night that could count no more situations said that new ones had stopped](bug-a-full-book.md)
-- [A night that ran out of time recorded a fix, and buried a failure that still failed](bug-a-fix-was-recorded-though-a-failure-was-not-judged.md)
-- [A night under a new name passed an open bug, and could take another program's bugs for its own](bug-a-night-under-a-new-name-passed-an-open-bug.md)
-- [A night was called clean though its runs were not made, or could not have failed](bug-a-night-passes-without-its-work.md)
-- [A night was clean although the command of its input could never be run](bug-a-night-was-clean-though-its-inputs-never-ran.md)
-- [A night was clean though the stores had no room for its failure](bug-a-night-was-clean-though-its-failure-was-turned-away.md)
-- [A night's key was accepted for another night, and a revoked token waited for ever](bug-a-nights-key-and-token.md)
-- [A node lost the bus and lived on, or died of one connection or one message](bug-a-node-lived-on-deaf.md)
-- [A partition lets datagrams through, and the run did not say so](bug-a-partition-lets-datagrams-through.md)
-- [A pause of one worker's machine made a sound build's night exit with 1](bug-a-paused-worker-failed-a-night.md)
-- [A playbook that had been interrupted left every node on the old release](bug-an-interrupted-playbook-restarted-nothing.md)
-- [A port that a running process kept closed took calls, which then hung](bug-a-closed-port-took-calls.md)
-- [A port that another program had taken was blamed on the controller](bug-a-taken-port-was-blamed-on-the-controller.md)
-- [A probe that ran out of CPU was called the controller's doing](bug-a-starved-probe-was-the-controllers-doing.md)
-- [A random name made one crash many, and a survived complaint made two crashes one](bug-a-random-name-made-one-crash-many.md)
-- [A recorded invariant in Python missed the files that the run wrote](bug-a-recorded-function-missed-the-runs-files.md)
-- [A recorded invariant missed a dump that it had asked for](bug-a-recorded-invariant-missed-a-fresh-dump.md)
-- [A relayed reset threw data away, or arrived as a clean end](bug-a-reset-lost-data-or-was-lost.md)
-- [A replaced store's old machine came back, and knocked out its replacement](bug-a-replaced-stores-old-machine-came-back.md)
-- [A replay that was made in several ways had only the time of one](bug-a-replay-in-several-ways-had-the-time-of-one.md)
-- [A replay's process crashed as it collected its parent's garbage](bug-a-replays-process-collected-its-parents-garbage.md)
-- [A replica that only waited for a core failed its campaign as "busy without a pause"](bug-a-crowded-replica-was-taken-to-spin.md)
-- [A replica that only wrote to a peer never learned that the peer had hung up](bug-a-writer-never-learned-of-a-hang-up.md)
-- [A replica that was deadlocked, or never came back from a restart, counted as finished](bug-a-deadlocked-replica-counted-as-finished.md)
-- [A replica with a ticking main loop was taken for deadlocked on a large network](bug-a-ticking-replica-was-taken-for-deadlocked.md)
-- [A restart that took much CPU was taken for spinning](bug-a-costly-restart-was-taken-for-spinning.md)
-- [A restart wiped out a deadlock, and the run was called clean](bug-a-restart-wiped-out-a-deadlock.md)
-- [A restarted controller that never spoke again was called clean](bug-a-restarted-controller-that-never-spoke-was-clean.md)
-- [A restarted leader excused a slow takeover](bug-a-restarted-leader-excused-a-slow-takeover.md)
-- [A restarted replica that was still loading was taken for deadlocked](bug-a-replica-that-was-still-loading-was-taken-for-deadlocked.md)
-- [A restore brought back deleted traces, and could lose one that it had put back](bug-a-restore-and-the-retention.md)
-- [A restore dropped copies that it had not replaced](bug-a-restore-dropped-copies-that-it-had-not-replaced.md)
-- [A restore from a store's own file left out its last writes](bug-a-restore-left-out-a-stores-last-writes.md)
-- [A restore to a new farm brought back the tokens that a rotation had voided](bug-a-restore-revived-voided-tokens.md)
-- [A result stated a rate that only the search's own load gave it](bug-a-rate-that-needed-the-searchs-own-load.md)
-- [A restore undid a machine's revocation, and to repeat that did not help](bug-a-restore-undid-a-revocation.md)
-- [A frozen store held up repair](bug-a-frozen-store-held-up-repair.md)
-- [A result that was certified after a revocation could rest on the revoked machine's hits](bug-revoked-machine-in-an-open-batch.md)
-- [A result's rate counted starved replays that hit, and not those that missed](bug-a-rate-counted-starved-hits.md)
-- [A retention of -1 days deleted every trace](bug-a-negative-retention-deleted-every-trace.md)
-- [A retention turned "still there" into "fixed", and stopped `regress`](bug-a-retention-closed-a-bug.md)
-- [A revoked token could download for as long as its coordinator was cut off](bug-a-revoked-token-read-from-a-cut-off-coordinator.md)
-- [A revoked token finished an upload, and got a job](bug-a-revoked-token-finished-its-upload.md)
-- [A rival won a replayed election that had been slow in the recording (open)](bug-a-rival-won-a-slow-election.md)
-- [A run in which the controller hung was made again until it passed](bug-a-hang-was-run-again-until-it-passed.md)
-- [A run that took too much was excused on no evidence, or blamed on too little](bug-a-held-run-was-excused-on-no-evidence.md)
-- [A run whose `members` command failed was called clean](bug-a-failed-members-command-passed-for-clean.md)
-- [A run whose controller did not start was made again until it passed](bug-a-failed-start-was-made-again-until-it-passed.md)
-- [A run whose controller filled its worker's disk was made again until it passed](bug-a-run-that-filled-the-disk-was-made-again.md)
-- [A run whose controller ran away with the memory was made again until it passed](bug-a-greedy-run-was-made-again-until-it-passed.md)
-- [A run whose invariant could not judge it was made again until it passed](bug-an-invariant-that-tripped-was-run-again.md)
-- [A sandboxed job outlived its kill](bug-a-job-outlived-its-kill.md)
-- [A search can slip to another bug without saying so](bug-a-search-slips-in-silence.md)
-- [A search could hang at its exit after two interrupts, or lose both](bug-a-second-interrupt-hangs-a-search.md)
-- [A search ignored Ctrl-C or SIGTERM that came while it started a replay](bug-a-search-ignored-a-signal.md)
-- [A search spent its whole budget and removed nothing, if most of the inputs were needed](bug-a-search-that-needed-most-inputs-removed-none.md)
-- [A search that certified nothing handed over no trace, though it had the log of a hit](bug-a-search-hands-over-no-trace-though-it-had-a-hit.md)
-- [A search that was set aside could lose the result that it had certified](bug-set-aside-with-a-result-in-hand.md)
-- [A sender that got 16 MiB ahead of its reader was cut off](bug-a-sender-that-got-ahead-was-cut-off.md)
-- [A short budget was set aside for a certificate before anything had been shrunk](bug-lone-replays-ate-a-short-budget.md)
-- [A signal can make a `connect` fail that would not have blocked](bug-a-signal-can-fail-a-diverted-connect.md)
-- [A smaller result that an earlier version had written was replaced by a larger one](bug-a-smaller-result-of-an-earlier-version-was-replaced.md)
-- [A sound controller lost its verdict when a partition of one channel kept a restarted process from getting ready](bug-half-a-partition-kept-a-process-from-getting-ready.md)
-- [A split deleted the bug that it was split from](bug-a-split-deleted-its-bug.md)
-- [A split took a fixed bug's result out of `regress`](bug-a-split-took-a-result-out-of-regress.md)
-- [A standalone file lacked the bundle of its invariants](bug-a-standalone-file-lacked-the-recorded-bundle.md)
-- [A standby excuses the only serving replica, though that is deadlocked](bug-a-standby-excuses-a-deadlocked-leader.md)
-- [A standby that reads nothing until it leads was taken for deadlocked](bug-a-silent-standby-was-taken-for-deadlocked.md)
-- [A starving job could have the one worker that it may not use stopped again and again](bug-pre-emption-frees-the-wrong-worker.md)
-- [A stolen admin token outlived `--rotate-secrets`](bug-tokens-outlived-a-rotation.md)
-- [A store that missed a restore doubled its blobs](bug-a-store-that-missed-a-restore-doubles-its-blobs.md)
-- [A store whose VM was reverted could vote without noticing](bug-a-reverted-store-could-vote.md)
-- [A store with a large ledger was killed, or given up, while it worked](bug-a-store-with-a-large-ledger-was-killed-at-work.md)
-- [A story said that an input followed a message which never came](bug-an-input-followed-a-message-that-never-came.md)
-- [A story said that timing did not matter, and two exports did not keep their promise](bug-a-story-and-two-exports-were-false.md)
-- [A target was judged with an earlier target's helper module](bug-a-helper-module-outlived-its-run.md)
-- [A target with large files never got a result](bug-large-files-got-no-result.md)
-- [A test of dead ends failed on a busy machine](bug-a-test-of-dead-ends-failed-under-load.md)
-- [A test of late violations needed an idle machine](bug-a-test-of-late-violations-needed-an-idle-machine.md)
-- [A test of ports counted on a machine with few farms](bug-a-test-of-ports-counted-on-an-empty-machine.md)
-- [A test of reverts no longer noticed a reverted store that went on voting](bug-a-test-of-reverts-had-lost-its-laggards.md)
-- [A test of the fuzzer failed by chance](bug-a-test-of-the-fuzzer-failed-by-chance.md)
-- [A test of the fuzzer failed when that found its toy's other bug first](bug-a-toy-had-a-second-bug-for-the-fuzzer.md)
-- [A test that is expected to fail was printed as failed](bug-an-expected-failure-was-printed-as-failed.md)
-- [A tombstone that a fast clock had dated deleted a restored trace](bug-a-fast-clocks-tombstone-deleted-a-restored-trace.md)
-- [A tombstone that was copied without its date deleted a restored trace](bug-a-copied-tombstone-looked-new.md)
-- [A trace that was named by its id came without its bundle](bug-a-trace-by-its-id-came-without-its-bundle.md)
-- [A variable led a recorded invariant to the new build's script](bug-a-variable-led-an-invariant-to-the-new-build.md)
-- [A webhook's receiver killed every coordinator](bug-a-webhooks-receiver-killed-every-coordinator.md)
-- [A worker of another release was given tasks](bug-a-worker-of-another-release-was-given-tasks.md)
-- [A worker on which the controller does not start holds a search still for over 30 s](bug-a-sick-worker-holds-a-search.md)
-- [A worker that had lost only the blobs kept taking tasks](bug-a-worker-without-the-blobs-kept-taking-tasks.md)
-- [A worker that had missed an upgrade still got tasks](bug-a-worker-that-missed-an-upgrade-got-tasks.md)
-- [A worker that hangs held up the same job again and again](bug-a-hanging-worker-held-up-a-job-again-and-again.md)
-- [A worker whose disk hung kept its task, and so its job, for ever](bug-a-hung-worker-keeps-its-task.md)
-- [A worker whose transfers all stalled took the stores to be in reach](bug-a-stalled-upload-counted-as-in-reach.md)
-- [A worker's full disk wiped out the hangs of its shift](bug-a-full-disk-wiped-out-a-shifts-hangs.md)
-- [A worker's notes said that a replay was for a certificate whenever its log was kept](bug-a-workers-notes-called-any-logged-replay-a-batch.md)
-- [Added stores could put two of a blob's three copies on one machine](bug-two-copies-on-one-machine.md)
-- [After a loss, jobs with large shares kept the others waiting for over 30 s](bug-large-shares-went-first-after-a-loss.md)
-- [After a restart, the retention deleted nothing until it had read its whole past again](bug-the-retention-stopped-after-a-restart.md)
-- [After a restore, a worker replayed the trace of a job that was gone](bug-a-worker-replayed-a-dropped-jobs-trace.md)
-- [After a restore, the retention deleted a trace that had just been submitted again](bug-a-restore-made-a-fresh-trace-old.md)
-- [After a second restore, an old tombstone could still delete a trace](bug-a-second-restore-is-in-reach-of-an-old-tombstone.md)
-- [After a slow search, the failures that looked like it belonged to no bug](bug-a-slow-search-left-its-look-alikes-unsorted.md)
-- [After an upgrade, the very same campaign or night was refused its key](bug-an-upgrade-made-a-key-another-requests.md)
-- [After the folder of installs was removed to free its room, the next job failed](bug-a-sandbox-kept-showing-removed-installs.md)
-- [After the retention was raised, the farm still deleted a trace by the old one](bug-a-longer-retention-still-deleted.md)
-- [An added invariant passed for a fix](bug-an-added-invariant-hid-a-bug.md)
-- [An added or changed `[[state]]` passed for a fix](bug-a-changed-state-hid-a-bug.md)
-- [An earlier build did not fit in a trace's header](bug-an-earlier-build-did-not-fit-in-the-header.md)
-- [An earlier version's result of another crash was kept in place of the true one](bug-an-earlier-versions-false-result-was-kept.md)
-- [An empty entry in PYTHONPATH showed controllers the folder of their worker](bug-pythonpath-showed-the-workers-folder.md)
-- [An error in one job could end a coordinator or a worker, or be met again for ever](bug-one-jobs-error-ends-a-node.md)
-- [An invariant that raised `CancelledError` looked like a violation](bug-a-cancelled-invariant-looked-like-a-violation.md)
-- [An invariant that was added to `rules.py` kept every fix from passing](bug-an-added-invariant-kept-every-fix-from-passing.md)
-- [An invariant that was checked only before the first input was not called idle](bug-an-invariant-that-ran-only-at-the-start-was-not-idle.md)
-- [An invariant whose script lay in the bundle came from the new build](bug-an-invariant-in-a-bundle-came-from-the-new-build.md)
-- [An invariant's command failed, and the run passed because it could not be tried again](bug-a-failed-command-was-forgotten.md)
-- [An invariant's command that loops for ever can pass for starved](bug-a-command-that-loops-can-pass-for-starved.md)
-- [An invariant's command that was only slow was taken to hang](bug-a-slow-command-was-taken-to-hang.md)
-- [An invariant's program was built from the new source](bug-a-checker-was-built-from-the-new-source.md)
-- [An old tombstone deleted a trace that had just been saved again](bug-an-old-tombstone-deleted-a-new-copy.md)
-- [An overloaded machine kept upsetting a sound controller, which was blamed for it](bug-an-overloaded-machine-kept-upsetting-a-sound-controller.md)
-- [An overloaded worker made a sound controller's campaign report a violation, or fail](bug-an-overloaded-worker-failed-a-campaign.md)
-- [An upgraded farm refused the nights of an earlier client](bug-an-earlier-clients-night-was-refused.md)
-- [Another crash was certified if a buffer buried the complaint, or a log file lacked its last newline](bug-a-buffer-buried-the-complaint.md)
-- [Another crash was certified if the controller logged JSON, or padded its lines](bug-crashes-in-json-or-padded-logs-were-all-one.md)
-- [Another crash was certified, because unfolding a line of JSON hid a part of it](bug-unfolding-a-log-line-hid-part-of-it.md)
-- [Another crash was certified, if harmless lines stood before or after its complaint](bug-a-complaint-was-hidden-by-the-lines-round-it.md)
-- [Any trouble of the old build excused any trouble of the new one](bug-any-trouble-of-the-old-build-excused-the-new.md)
-- [Campaigns starved searches that were each due less than a worker](bug-campaigns-starved-searches-with-small-shares.md)
-- [Choosing the winner of an election made sound controllers fail](bug-a-chosen-winner-broke-a-lease.md)
-- [Commands deleted or overwrote their own input, a smaller result, or other files](bug-commands-destroyed-their-input.md)
-- [Commands for a copy of a farm acted on the original](bug-a-copy-of-a-farm-acted-on-the-original.md)
-- [Deadlocked replicas were taken for standbys once their switches had connected anew](bug-deadlocked-replicas-were-taken-for-standbys.md)
-- [Different crashes were taken for one, and one crash for two](bug-different-crashes-were-taken-for-one.md)
-- [Each night that had ended took workers from all later ones](bug-ended-nights-take-workers.md)
-- [Every command seemed to succeed if Winnow's caller ignored its children](bug-every-command-seemed-to-succeed.md)
-- [Files that vanished under a store were missed ever later, while it said that it was whole](bug-vanished-blobs-were-missed-late.md)
-- [Half of a fix was taken out, and a night and `regress` did not notice](bug-half-of-a-fix-was-taken-out-unnoticed.md)
-- [In a restored farm, a store of an earlier release hid a missing copy](bug-an-old-store-hid-a-missing-copy.md)
-- [In a split made of partitions between pairs, the target's own invariants looked at nobody](bug-a-split-left-nobody-to-judge.md)
-- [Junk that a workers' machine has written is never removed](bug-junk-is-never-removed.md)
-- [Later results pushed a bug's return out of the check](bug-later-results-pushed-a-return-out-of-the-check.md)
-- [Linked plugins were left out of a build](bug-linked-plugins-were-left-out.md)
-- [Lines that were never flushed were missed](bug-lines-that-were-never-flushed-were-missed.md)
-- [Log lines were cut at 4,096 bytes before anything read them](bug-long-log-lines-were-cut.md)
-- [Merging an open bug into a fixed one closed both of their issues](bug-a-merge-closed-both-issues.md)
-- [One bug with no result stopped `winnow tickets` for all](bug-a-bug-with-no-result-stopped-all-tickets.md)
-- [One connection with no token wedged a coordinator](bug-one-connection-wedged-a-coordinator.md)
-- [One failure of a build with other replicas made `winnow fixed` refuse every build](bug-a-failure-with-other-replicas-refused-every-check.md)
-- [One flipped bit in a worker's unpacked bundle made a sound build fail its night](bug-a-damaged-bundle-failed-a-sound-build.md)
-- [One folder that one store could not list stopped repair on every store](bug-one-folder-stopped-all-repair.md)
-- [One key was accepted for other requests than its first](bug-one-key-served-other-requests.md)
-- [One kill of a worker's child process failed a sound build's night](bug-a-killed-child-failed-a-night.md)
-- [One machine could hand in a failure that ran a program of its own](bug-a-finding-could-bring-its-own-program.md)
-- [One machine could make a bug look fixed by rejecting the logs of hits](bug-one-machine-throws-hits-away.md)
-- [One machine could put a command of its own into a certified result](bug-one-machine-forges-a-result.md)
-- [One machine on which a build did not start kept a true fix from passing](bug-one-sick-machine-keeps-a-fix-from-passing.md)
-- [One machine's false first diagnosis made a new bug a duplicate](bug-a-false-first-diagnosis-hid-a-new-bug.md)
-- [One machine's key can flood the coordinators with messages](bug-one-machine-can-flood-the-bus.md)
-- [One machine's word could bring a fixed bug back](bug-one-forged-hit.md)
-- [One record that could not be read kept every later job's history in the ledger](bug-one-unreadable-record-stopped-all-archiving.md)
-- [One sick machine ended campaigns as failed](bug-one-sick-machine-failed-campaigns.md)
-- [One sick machine made a sound controller's timed night exit with 3](bug-a-sick-machine-spoilt-a-timed-night.md)
-- [One sick worker could leave a sound trace uncertified, or fail its job](bug-one-sick-worker-ends-a-job.md)
-- [One store whose disk had become read-only held up four sound ones](bug-a-read-only-disk-held-up-four-sound-stores.md)
-- [One store with a full or damaged disk held up four sound ones](bug-one-full-or-damaged-disk-held-up-four-sound-stores.md)
-- [One trace stopped every coordinator, for good](bug-one-trace-stopped-every-coordinator-for-good.md)
-- [Osprey's tests took its masters for granted](bug-ospreys-tests-took-its-masters-for-granted.md)
-- [Replays that could not run were taken for misses, and used a search up](bug-an-outage-ended-a-search.md)
-- [Restarting the workers with SIGTERM failed a night's campaigns](bug-a-polite-restart-failed-a-nights-shifts.md)
-- [Results failed with their bug switched off, and the benchmark could not say why](bug-a-benchmark-switched-off-the-wrong-bug.md)
-- [Some known failures of a renamed controller were skipped in silence](bug-a-renamed-controllers-other-failures-were-skipped.md)
-- [Stores called five sound disks empty or damaged, and asked for an operator](bug-sound-disks-were-called-damaged.md)
-- [Stores counted as whole though every copy of one of their blobs was damaged](bug-whole-with-a-lost-blob.md)
-- [Summing up a bug with millions of failures holds a coordinator's loop](bug-summing-up-a-bug-holds-a-coordinator.md)
-- [The Action blamed a change for an old bug, once the base had been merged into it](bug-the-action-blamed-a-change-that-had-merged-its-base.md)
-- [The Action kept a trace without its bundle](bug-the-action-kept-a-trace-without-its-bundle.md)
-- [The Action ran one installed program for every commit](bug-the-action-ran-one-installed-program-for-every-commit.md)
-- [The GitHub Action blamed an innocent change if its base had moved on](bug-the-action-blamed-a-change-whose-base-had-moved.md)
-- [The GitHub Action passed a new bug that hid behind a common one](bug-the-action-passes-a-hidden-bug.md)
-- [The GitHub Action passed every new bug if git could not read the checkout](bug-the-action-passed-when-git-failed.md)
-- [The answer to a repeated request for replays showed an ended job as queued](bug-a-repeated-request-shows-an-old-status.md)
-- [The check of a farm did not read some acknowledged traces back](bug-the-check-did-not-read-some-traces-back.md)
-- [The check of a fix kept three copies of the controller for each neighbour](bug-a-check-kept-a-copy-of-the-controller-for-each-neighbour.md)
-- [The check of a fix passes a bug that has moved out of its reach (open)](bug-what-the-check-of-a-fix-cannot-see.md)
-- [The check of a flood that decrements the TTL ran out of its budget](bug-a-flood-that-loses-ttl-ran-out-of-budget.md)
-- [The clock that skips idle time made sound controllers fail](bug-the-skipping-clock-crashed-sound-controllers.md)
-- [The coordinators' TLS key outlived a rotation](bug-a-tls-key-outlived-a-rotation.md)
-- [The issues of a renamed repository were no longer kept](bug-a-renamed-repository-lost-its-issues.md)
-- [The ordering of the first election lapsed before the replicas were up](bug-the-first-election-lapsed-before-the-replicas-were-up.md)
-- [The playbook restarted no store after one had moved](bug-the-playbook-waited-for-ever-after-a-store-had-moved.md)
-- [The playbook's machines did not work as the documents said](bug-the-playbook-and-its-documents.md)
-- [The probe before a fault covered only sixteen switches](bug-the-probe-before-a-fault-covered-sixteen-switches.md)
-- [The proxy changed how a stream over TLS ended](bug-the-end-of-a-tls-stream-was-changed.md)
-- [The pytest plugin passed a scenario whose command had failed](bug-pytest-passed-a-scenario-whose-command-failed.md)
-- [The pytest plugin passed over results that were links to nowhere](bug-pytest-passed-over-links-to-nowhere.md)
-- [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bug-a-winner-made-up-for-time-from-before-the-lease.md)
-- [The retention could delete a new bug's original just as its job ended](bug-the-retention-outran-the-sorting.md)
-- [The retention could not free any trace from before a restore that was undone](bug-an-undone-restore-left-copies-for-ever.md)
-- [The retention never freed a clean campaign's trace](bug-the-retention-never-freed-a-clean-campaigns-trace.md)
-- [The retention never freed a trace that a restore had brought back](bug-the-retention-never-freed-a-restored-trace.md)
-- [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bug-one-folder-storage-did-not-sync.md)
-- [The stores were whole on a bucket that refused writes](bug-whole-on-a-bucket-that-refused-writes.md)
-- [A damaged object in a bucket hid the sound copy that was submitted to mend it](bug-a-damaged-object-hid-a-sound-one.md)
-- [`winnow stores --go-on` passed over `--wait` and `--give-up`](bug-go-on-passed-over-the-wait.md)
-- [A rotation that broke off left the coordinators a certificate that nothing verified](bug-a-broken-rotation-left-a-strange-certificate.md)
-- [The stores were whole though every copy of a trace had vanished](bug-whole-though-every-copy-had-vanished.md)
-- [The webhook was not told that a bug came back, if an earlier return had been split off](bug-the-webhook-missed-a-return-after-a-split.md)
-- [Three sound stores wait for all five after a third fault has passed](bug-three-stores-wait-after-a-third-fault.md)
-- [Three stores waited for all five, if two were lost just as an epoch began](bug-three-stores-waited-after-a-loss-as-an-epoch-began.md)
-- [Three tests counted on winning a race of 5 ms](bug-three-tests-counted-on-winning-a-race.md)
-- [To revoke a machine with many workers could hold up one coordinator after another](bug-a-revocation-held-up-a-long-search.md)
-- [To revoke one machine revoked all whose names began alike](bug-one-revocation-took-every-host-with-a-like-name.md)
-- [Trouble with a file gave the wrong exit status, or threw a run away](bug-wrong-exit-statuses-and-runs-thrown-away.md)
-- [Two builds prepared the same files](bug-two-builds-prepared-the-same-files.md)
-- [Two complaints that differ only in a path were one crash, after a caught exception](bug-another-path-in-a-complaint-is-taken-for-noise.md)
-- [Two exits with different plain complaints were taken for one crash](bug-two-plain-complaints-were-one-crash.md)
-- [Two sick machines failed a sound campaign, and kept a true fix from passing](bug-two-sick-machines-failed-a-job.md)
-- [Two small uploads kept every trace out of a coordinator](bug-two-small-uploads-kept-every-trace-out.md)
-- [Two stores lost a NATS route for good, and all five said that they were whole](bug-a-route-between-two-stores-was-lost-for-good.md)
-- [Two stores that came back empty while a store was being added left a trace with one copy](bug-stores-with-the-old-list-left-one-copy.md)
-- [Two tests of deadlocks needed an idle machine](bug-two-tests-of-deadlocks-needed-an-idle-machine.md)
-- [Two tests of whole searches failed now and then](bug-two-tests-of-real-searches-failed-now-and-then.md)
-- [The test of a second night failed now and then](bug-the-test-of-a-second-night-failed-now-and-then.md)
-- [What an earlier commit had written was misread, and nothing noticed](bug-records-of-earlier-commits-were-misread.md)
-- [Winnow's own check of the invariants stopped the heartbeats](bug-a-slow-check-stopped-the-heartbeats.md)
-- [Winnow's own clone renamed a target that had no `name`](bug-a-clone-renamed-a-target.md)
-- [With a retention, a bug that was split off could never be called fixed](bug-a-retention-kept-a-split-bug-from-being-fixed.md)
-- [`--max-seconds` ended with no result for a bug that came every time](bug-a-short-budget-gave-no-result.md)
-- [`--revoke` reported success and shut nobody out, if a host's name looked like an identity](bug-a-host-named-like-an-identity-was-not-revoked.md)
-- [`--rotate-secrets` kept the TLS keys if `authority.key` was missing](bug-a-rotation-kept-the-tls-keys.md)
-- [`bisect --good` and the Action judged every commit by today's target file](bug-bisect-judged-every-commit-by-todays-target-file.md)
-- [`bisect --good` blamed an innocent commit](bug-bisect-blamed-an-innocent-commit.md)
-- [`bisect --good` destroyed uncommitted work when git had started it](bug-bisect-destroyed-uncommitted-work.md)
-- [`bisect --good` judged every commit with the newest one's submodules](bug-bisect-kept-the-newest-submodules.md)
-- [`fixed` passed a bug whose other failures it had not replayed](bug-fixed-skipped-a-bugs-other-failures.md)
-- [`fixed` passed the very same build, since its invariant looked in the wrong folder](bug-an-invariant-looked-in-the-wrong-folder.md)
-- [`fixed` stated a confidence that it did not have](bug-fixed-stated-a-false-confidence.md)
-- [`fuzz --keep-going` forgot failures that it had never reported](bug-keep-going-forgot-unreported-failures.md)
-- [`fuzz --keep-going` threw a failure away when its folder was full](bug-keep-going-lost-a-failure-on-a-full-disk.md)
-- [`make test` failed without packages that the README did not name](bug-make-test-failed-without-packages.md)
-- [`prepare` passed a laxer file on to a recorded invariant](bug-prepare-passed-on-a-laxer-file.md)
-- [`regress` passed a renamed controller with no bug replayed](bug-regress-passed-a-renamed-controller.md)
-- [`regress` replayed no bug of a controller that was checked out in another folder](bug-regress-passed-a-controller-in-another-folder.md)
-- [`regress` spent the time for its own bugs' originals on the bugs of other controllers](bug-other-controllers-took-the-originals-time.md)
-- [`status --wait` gave up just after a restore](bug-status-gave-up-after-a-restore.md)
-- [`verify` accepted a result that disagreed with itself](bug-verify-knew-inputs-only-by-number.md)
-- [`winnow backup` could destroy the only backup, and exit with 0](bug-a-backup-destroyed-the-one-before.md)
-- [`winnow bisect BUG` blamed an innocent build, and recorded that on the farm](bug-bisect-blamed-an-innocent-build.md)
-- [`winnow configure` passed over `--tls` in silence](bug-configure-passed-over-options.md)
-- [`winnow configure` replaced a farm's secrets](bug-configure-replaced-a-farms-secrets.md)
-- [`winnow fuzz --keep-going` threw away a failure of its first run](bug-a-nights-trial-run-was-thrown-away.md)
-- [`winnow restore` replaced a farm that was in use, without `--replace`](bug-a-restore-took-a-used-farm-for-new.md)
-- [`winnow tickets` erased a person's notes, and undid a person's title](bug-tickets-erased-what-people-wrote.md)
-- [`winnow tickets` left an issue closed, overruled a person, or changed another's issue](bug-tickets-turned-the-wrong-way.md)
-- [`winnow up` stopped a farm that was still checking a large ledger](bug-up-gave-up-on-a-large-ledger.md)
-- [pytest passed a scenario in which no input was ever judged](bug-pytest-passed-a-scenario-that-was-never-judged.md)
-- [pytest passed over a broken link such as `bugs-1.x`](bug-pytest-passed-over-a-link-with-a-dot.md)
+- ["No input can go" was false for a bug with a window in time](bugs/no-input-can-go-from-a-window-in-time.md)
+- ["No input can go" was said of an early result](bugs/an-early-result-was-called-minimal.md)
+- [One machine could blame a correct build](bugs/one-machine-blamed-a-build.md)
+- [A GitHub issue stayed closed although its bug was back](bugs/an-issue-stayed-closed-though-its-bug-was-back.md)
+- [A `print` in an invariant spoilt the output of `--json`](bugs/a-print-spoilt-the-json.md)
+- [A `winnow up` that was killed left nodes that `winnow down` could not see](bugs/up-left-nodes-that-down-could-not-see.md)
+- [A backup or a restore that lacked blobs exited with 0](bugs/incomplete-backups-exited-with-0.md)
+- [A backup that came before any coordinator had started missed a rotation](bugs/a-backup-missed-a-fresh-rotation.md)
+- [A blob that had been given up was never looked for again, though a restore had put it back](bugs/a-restored-blob-stayed-given-up.md)
+- [An added store was whole though it took no uploads](bugs/an-added-store-was-whole-though-it-took-no-uploads.md)
+- [A bug that Winnow could no longer see was called fixed](bugs/a-blinded-check-said-fixed.md)
+- [A bug that came back by the same shape was never replayed](bugs/a-return-by-the-same-shape-was-never-replayed.md)
+- [A bug that came one time in three was certified as "5 of 5"](bugs/five-hits-in-fifteen-were-five-of-five.md)
+- [A bug that had only moved was called fixed, with no word of what was tried](bugs/a-moved-bug-was-called-fixed.md)
+- [A bug that hangs on a race between timers seldom comes back (open)](bugs/races-between-timers-seldom-replay.md)
+- [A bug's page erased a newer ticket and owner](bugs/an-old-page-erased-a-ticket.md)
+- [A build that could never start again passed its night, as if its machine were sick or busy](bugs/a-build-that-spoilt-its-sandbox-passed-a-night.md)
+- [A build that crashed, hung or did no work was called fixed](bugs/a-broken-build-was-called-fixed.md)
+- [A build with no majority passed for fixed](bugs/a-build-with-no-majority-passed-for-fixed.md)
+- [A bundle of 33 kB took 2 GiB of a worker's memory](bugs/a-bundle-took-a-workers-memory.md)
+- [A bundle's absolute links led to a later build](bugs/a-bundles-links-led-to-a-later-build.md)
+- [A campaign that outgrew its trace had its honest workers taken for liars](bugs/a-campaign-outgrew-its-trace.md)
+- [A changed input or a new `ready` in the target file passed for a fix](bugs/a-new-target-file-hid-a-bug.md)
+- [A check of an old release closed a bug of the latest night's build](bugs/a-former-name-kept-its-build-current.md)
+- [A check stayed with the wrong bug after a split, and was lost when a merge was undone](bugs/a-check-stayed-behind-when-its-failure-left.md)
+- [A chosen winner breaks a lease by the time that it lost while it was paused](bugs/a-paused-winner-breaks-a-lease.md)
+- [A clean check closed a bug in a build that had it, or that was older than it](bugs/a-check-closed-a-bug-that-it-could-not-have-fixed.md)
+- [A clean check of the current build left a bug open, and did not say so](bugs/a-fix-in-the-current-build-was-not-recorded.md)
+- [A clean run hid a failure whose trace the farm had not taken](bugs/a-clean-run-hid-a-trace-that-was-turned-away.md)
+- [A command that had failed in the recording could fail in any way on a new build](bugs/a-failed-command-could-fail-in-any-way.md)
+- [A command that was paused took the stores for silent](bugs/a-paused-asker-took-the-stores-for-silent.md)
+- [A complaint that was too long for a message killed its sender](bugs/a-long-complaint-killed-its-sender.md)
+- [A controller could hide files from the limit on its disk](bugs/a-controller-hid-files-from-the-disk-limit.md)
+- [A controller could read other machines' keys, and after `winnow configure` the other secrets too](bugs/a-replaced-secret-was-no-longer-hidden.md)
+- [A controller that goes by one of the kernel's rarer times failed while idle time was skipped](bugs/the-kernels-other-times-are-not-skipped.md)
+- [A busy machine stretched a settle, and so hid a bug](bugs/a-busy-machine-stretched-a-settle.md)
+- [A controller that loaded for long was taken to write without end](bugs/a-slow-start-was-taken-for-endless-writing.md)
+- [A controller that the machine killed for lack of memory was said to have crashed](bugs/a-kill-for-lack-of-memory-was-a-crash.md)
+- [A controller that went by `/proc/uptime` failed while idle time was skipped](bugs/the-uptime-was-not-skipped.md)
+- [A controller that went by the times of files failed while idle time was skipped](bugs/the-times-of-files-were-not-skipped.md)
+- [A coordinator that had lost only the blobs stopped its nights](bugs/a-half-lost-coordinator-stops-its-nights.md)
+- [A coordinator that was told to stop answered its open requests with 500](bugs/a-stopping-coordinator-answered-500.md)
+- [A copy that could not be opened counted as sound for ever, and its store said that it was whole](bugs/a-copy-that-cannot-be-opened.md)
+- [A crash that needs the probe for a deadlock, and then an input, never came back](bugs/a-crash-that-needs-the-probe-and-then-an-input.md)
+- [A crash that the closing probe set off could never be minimized](bugs/the-closing-probe-set-off-a-crash-that-no-search-could-find.md)
+- [A crash that the probe before a fault set off could never be minimized](bugs/the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md)
+- [A deleted check passed for a fix](bugs/a-deleted-check-passed-for-a-fix.md)
+- [A deleted trace blocked a true fix while a store was away](bugs/a-deleted-trace-blocked-a-true-fix-while-a-store-was-away.md)
+- [A duplicate stayed with the old bug when its job was split off](bugs/a-duplicate-stayed-behind-after-a-split.md)
+- [A failure was listed under another bug, with no word of doubt](bugs/one-bug-hides-another.md)
+- [A file of settings hid an installed package from the Action](bugs/settings-hid-an-installed-package.md)
+- [A file that a command named was left out of the build, if it was hidden or had a sign in its name](bugs/a-named-file-was-left-out-for-its-name.md)
+- [A finalizer swallowed the limit on the time of a check](bugs/a-finalizer-swallowed-the-limit-on-a-check.md)
+- [A finding held its worker while the stores were nearly full](bugs/a-finding-holds-its-worker-on-full-stores.md)
+- [A finding that the farm refused after it had lost its disks was never sent again](bugs/a-refused-finding-was-never-sent-again.md)
+- [A flood that lost TTL hid a loop that set it anew](bugs/a-flood-hid-a-loop-that-set-the-ttl.md)
+- [A flow entry that timed out in silence was still held against the controller](bugs/an-entry-timed-out-unseen.md)
+- [A forged settle could hide a command](bugs/a-settle-could-hide-a-command.md)
+- [A fuzzing run passed although it had had no input](bugs/a-run-passed-with-no-input.md)
+- [A half-started sandbox outlived its worker](bugs/a-half-started-sandbox-outlived-its-worker.md)
+- [A held answer was forgotten with its coordinator, or counted only because its machine was busy](bugs/a-held-answer-was-forgotten.md)
+- [A job could lock the builds of other jobs, which were then blamed](bugs/a-job-locked-the-builds-of-others.md)
+- [A job could stand still for over 30 s after a loss, while the only worker that could serve it rested](bugs/a-needed-worker-rests.md)
+- [A job failed if its bundle was cleared away between two replays](bugs/a-bundle-was-cleared-away-under-a-waiting-job.md)
+- [A job of replays that was accepted during a sweep lost its trace](bugs/the-retention-took-a-new-jobs-trace.md)
+- [A job stood still a minute after a loss](bugs/a-job-stood-still-a-minute-after-a-loss.md)
+- [A job whose tasks could not be done kept trying at full speed, and did not say why](bugs/an-outage-keeps-a-job-spinning.md)
+- [A job with costly replays could wait over 30 s for its turn while machines are lost](bugs/a-costly-job-waits-over-30-s-for-its-turn.md)
+- [A laxer limit in a variable passed for a fix](bugs/a-laxer-limit-in-a-variable-passes-for-a-fix.md)
+- [A line of slashes froze every coordinator](bugs/a-line-of-slashes-froze-every-coordinator.md)
+- [A link to standard output had a bundle refused](bugs/a-link-to-standard-output-refused-a-bundle.md)
+- [A linked folder was left out of a target in silence](bugs/a-linked-folder-was-left-out.md)
+- [A log file from before a run was read as that run's output](bugs/an-old-log-was-read-as-the-runs-own.md)
+- [A log that was emptied and filled again lost its first lines](bugs/a-log-that-was-filled-anew-lost-its-first-lines.md)
+- [A log that was overwritten in place was not read](bugs/a-log-that-was-overwritten-in-place-was-not-read.md)
+- [A long deadlock between two settles went unseen](bugs/a-deadlock-between-two-settles-went-unseen.md)
+- [A machine that had once filled its quota never got a failing trace of over 1 MiB in again](bugs/a-quota-kept-a-trace-out-for-ever.md)
+- [A merge forgot that its bugs were fixed, so `regress` stopped replaying them](bugs/a-merge-forgot-that-bugs-were-fixed.md)
+- [A merge took a bug of the same shape and build out of the check](bugs/a-merged-bug-of-the-same-shape-was-never-replayed.md)
+- [A merge with an open entry took a fixed bug out of `regress`](bugs/a-merge-took-a-bug-out-of-regress.md)
+- [A merged bug was recorded as fixed, though one of its failures had just failed on that build](bugs/a-fix-was-recorded-though-a-failure-remained.md)
+- [A merged bug's issue stayed open](bugs/a-merged-bugs-issue-stayed-open.md)
+- [A move that an election lost by itself counted as the recorded bug](bugs/a-move-lost-in-an-election-of-its-own.md)
+- [A new trace was acknowledged without its bundle, once that had been lost](bugs/a-new-trace-was-saved-without-its-lost-bundle.md)
+- [A newline that was written after its JSON message was kept back](bugs/a-newline-after-json-was-kept-back.md)
+- [A night blamed a sound controller, for a network or a failure that was not its own](bugs/a-night-blames-a-sound-controller.md)
+- [A night ended before its last failing traces had arrived](bugs/a-night-ended-before-its-last-traces-arrived.md)
+- [A night ended before its work was in, or stood still for one blob](bugs/a-night-ends-too-soon.md)
+- [A night exited with 0 though its build had a bug](bugs/a-night-passes-with-a-bug.md)
+- [A night of an earlier commit was counted as having had no clean runs](bugs/old-nights-count-no-clean-runs.md)
+- [A night passed with a bug that it had just split off](bugs/a-night-passed-the-bug-that-it-split-off.md)
+- [A night that could count no more situations said that new ones had stopped](bugs/a-full-book.md)
+- [A night that ran out of time recorded a fix, and buried a failure that still failed](bugs/a-fix-was-recorded-though-a-failure-was-not-judged.md)
+- [A night under a new name passed an open bug, and could take another program's bugs for its own](bugs/a-night-under-a-new-name-passed-an-open-bug.md)
+- [A night was called clean though its runs were not made, or could not have failed](bugs/a-night-passes-without-its-work.md)
+- [A night was clean although the command of its input could never be run](bugs/a-night-was-clean-though-its-inputs-never-ran.md)
+- [A night was clean though the stores had no room for its failure](bugs/a-night-was-clean-though-its-failure-was-turned-away.md)
+- [A night's key was accepted for another night, and a revoked token waited for ever](bugs/a-nights-key-and-token.md)
+- [A node lost the bus and lived on, or died of one connection or one message](bugs/a-node-lived-on-deaf.md)
+- [A partition lets datagrams through, and the run did not say so](bugs/a-partition-lets-datagrams-through.md)
+- [A pause of one worker's machine made a sound build's night exit with 1](bugs/a-paused-worker-failed-a-night.md)
+- [A playbook that had been interrupted left every node on the old release](bugs/an-interrupted-playbook-restarted-nothing.md)
+- [A port that a running process kept closed took calls, which then hung](bugs/a-closed-port-took-calls.md)
+- [A port that another program had taken was blamed on the controller](bugs/a-taken-port-was-blamed-on-the-controller.md)
+- [A probe that ran out of CPU was called the controller's doing](bugs/a-starved-probe-was-the-controllers-doing.md)
+- [A random name made one crash many, and a survived complaint made two crashes one](bugs/a-random-name-made-one-crash-many.md)
+- [A recorded invariant in Python missed the files that the run wrote](bugs/a-recorded-function-missed-the-runs-files.md)
+- [A recorded invariant missed a dump that it had asked for](bugs/a-recorded-invariant-missed-a-fresh-dump.md)
+- [A relayed reset threw data away, or arrived as a clean end](bugs/a-reset-lost-data-or-was-lost.md)
+- [A replaced store's old machine came back, and knocked out its replacement](bugs/a-replaced-stores-old-machine-came-back.md)
+- [A replay that was made in several ways had only the time of one](bugs/a-replay-in-several-ways-had-the-time-of-one.md)
+- [A replay's process crashed as it collected its parent's garbage](bugs/a-replays-process-collected-its-parents-garbage.md)
+- [A replica that only waited for a core failed its campaign as "busy without a pause"](bugs/a-crowded-replica-was-taken-to-spin.md)
+- [A replica that only wrote to a peer never learned that the peer had hung up](bugs/a-writer-never-learned-of-a-hang-up.md)
+- [A replica that was deadlocked, or never came back from a restart, counted as finished](bugs/a-deadlocked-replica-counted-as-finished.md)
+- [A replica with a ticking main loop was taken for deadlocked on a large network](bugs/a-ticking-replica-was-taken-for-deadlocked.md)
+- [A restart that took much CPU was taken for spinning](bugs/a-costly-restart-was-taken-for-spinning.md)
+- [A restart wiped out a deadlock, and the run was called clean](bugs/a-restart-wiped-out-a-deadlock.md)
+- [A restarted controller that never spoke again was called clean](bugs/a-restarted-controller-that-never-spoke-was-clean.md)
+- [A restarted leader excused a slow takeover](bugs/a-restarted-leader-excused-a-slow-takeover.md)
+- [A restarted replica that was still loading was taken for deadlocked](bugs/a-replica-that-was-still-loading-was-taken-for-deadlocked.md)
+- [A restore brought back deleted traces, and could lose one that it had put back](bugs/a-restore-and-the-retention.md)
+- [A restore dropped copies that it had not replaced](bugs/a-restore-dropped-copies-that-it-had-not-replaced.md)
+- [A restore from a store's own file left out its last writes](bugs/a-restore-left-out-a-stores-last-writes.md)
+- [A restore to a new farm brought back the tokens that a rotation had voided](bugs/a-restore-revived-voided-tokens.md)
+- [A result stated a rate that only the search's own load gave it](bugs/a-rate-that-needed-the-searchs-own-load.md)
+- [A restore undid a machine's revocation, and to repeat that did not help](bugs/a-restore-undid-a-revocation.md)
+- [A frozen store held up repair](bugs/a-frozen-store-held-up-repair.md)
+- [A result that was certified after a revocation could rest on the revoked machine's hits](bugs/revoked-machine-in-an-open-batch.md)
+- [A result's rate counted starved replays that hit, and not those that missed](bugs/a-rate-counted-starved-hits.md)
+- [A retention of -1 days deleted every trace](bugs/a-negative-retention-deleted-every-trace.md)
+- [A retention turned "still there" into "fixed", and stopped `regress`](bugs/a-retention-closed-a-bug.md)
+- [A revoked token could download for as long as its coordinator was cut off](bugs/a-revoked-token-read-from-a-cut-off-coordinator.md)
+- [A revoked token finished an upload, and got a job](bugs/a-revoked-token-finished-its-upload.md)
+- [A rival won a replayed election that had been slow in the recording (open)](bugs/a-rival-won-a-slow-election.md)
+- [A run in which the controller hung was made again until it passed](bugs/a-hang-was-run-again-until-it-passed.md)
+- [A run that took too much was excused on no evidence, or blamed on too little](bugs/a-held-run-was-excused-on-no-evidence.md)
+- [A run whose `members` command failed was called clean](bugs/a-failed-members-command-passed-for-clean.md)
+- [A run whose controller did not start was made again until it passed](bugs/a-failed-start-was-made-again-until-it-passed.md)
+- [A run whose controller filled its worker's disk was made again until it passed](bugs/a-run-that-filled-the-disk-was-made-again.md)
+- [A run whose controller ran away with the memory was made again until it passed](bugs/a-greedy-run-was-made-again-until-it-passed.md)
+- [A run whose invariant could not judge it was made again until it passed](bugs/an-invariant-that-tripped-was-run-again.md)
+- [A sandboxed job outlived its kill](bugs/a-job-outlived-its-kill.md)
+- [A search can slip to another bug without saying so](bugs/a-search-slips-in-silence.md)
+- [A search could hang at its exit after two interrupts, or lose both](bugs/a-second-interrupt-hangs-a-search.md)
+- [A search ignored Ctrl-C or SIGTERM that came while it started a replay](bugs/a-search-ignored-a-signal.md)
+- [A search spent its whole budget and removed nothing, if most of the inputs were needed](bugs/a-search-that-needed-most-inputs-removed-none.md)
+- [A search that certified nothing handed over no trace, though it had the log of a hit](bugs/a-search-hands-over-no-trace-though-it-had-a-hit.md)
+- [A search that was set aside could lose the result that it had certified](bugs/set-aside-with-a-result-in-hand.md)
+- [A sender that got 16 MiB ahead of its reader was cut off](bugs/a-sender-that-got-ahead-was-cut-off.md)
+- [A short budget was set aside for a certificate before anything had been shrunk](bugs/lone-replays-ate-a-short-budget.md)
+- [A signal can make a `connect` fail that would not have blocked](bugs/a-signal-can-fail-a-diverted-connect.md)
+- [A smaller result that an earlier version had written was replaced by a larger one](bugs/a-smaller-result-of-an-earlier-version-was-replaced.md)
+- [A sound controller lost its verdict when a partition of one channel kept a restarted process from getting ready](bugs/half-a-partition-kept-a-process-from-getting-ready.md)
+- [A split deleted the bug that it was split from](bugs/a-split-deleted-its-bug.md)
+- [A split took a fixed bug's result out of `regress`](bugs/a-split-took-a-result-out-of-regress.md)
+- [A standalone file lacked the bundle of its invariants](bugs/a-standalone-file-lacked-the-recorded-bundle.md)
+- [A standby excuses the only serving replica, though that is deadlocked](bugs/a-standby-excuses-a-deadlocked-leader.md)
+- [A standby that reads nothing until it leads was taken for deadlocked](bugs/a-silent-standby-was-taken-for-deadlocked.md)
+- [A starving job could have the one worker that it may not use stopped again and again](bugs/pre-emption-frees-the-wrong-worker.md)
+- [A stolen admin token outlived `--rotate-secrets`](bugs/tokens-outlived-a-rotation.md)
+- [A store that missed a restore doubled its blobs](bugs/a-store-that-missed-a-restore-doubles-its-blobs.md)
+- [A store whose VM was reverted could vote without noticing](bugs/a-reverted-store-could-vote.md)
+- [A store with a large ledger was killed, or given up, while it worked](bugs/a-store-with-a-large-ledger-was-killed-at-work.md)
+- [A story said that an input followed a message which never came](bugs/an-input-followed-a-message-that-never-came.md)
+- [A story said that timing did not matter, and two exports did not keep their promise](bugs/a-story-and-two-exports-were-false.md)
+- [A target was judged with an earlier target's helper module](bugs/a-helper-module-outlived-its-run.md)
+- [A target with large files never got a result](bugs/large-files-got-no-result.md)
+- [A test of dead ends failed on a busy machine](bugs/a-test-of-dead-ends-failed-under-load.md)
+- [A test of late violations needed an idle machine](bugs/a-test-of-late-violations-needed-an-idle-machine.md)
+- [A test of ports counted on a machine with few farms](bugs/a-test-of-ports-counted-on-an-empty-machine.md)
+- [A test of reverts no longer noticed a reverted store that went on voting](bugs/a-test-of-reverts-had-lost-its-laggards.md)
+- [A test of the fuzzer failed by chance](bugs/a-test-of-the-fuzzer-failed-by-chance.md)
+- [A test of the fuzzer failed when that found its toy's other bug first](bugs/a-toy-had-a-second-bug-for-the-fuzzer.md)
+- [A test that is expected to fail was printed as failed](bugs/an-expected-failure-was-printed-as-failed.md)
+- [A tombstone that a fast clock had dated deleted a restored trace](bugs/a-fast-clocks-tombstone-deleted-a-restored-trace.md)
+- [A tombstone that was copied without its date deleted a restored trace](bugs/a-copied-tombstone-looked-new.md)
+- [A trace that was named by its id came without its bundle](bugs/a-trace-by-its-id-came-without-its-bundle.md)
+- [A variable led a recorded invariant to the new build's script](bugs/a-variable-led-an-invariant-to-the-new-build.md)
+- [A webhook's receiver killed every coordinator](bugs/a-webhooks-receiver-killed-every-coordinator.md)
+- [A worker of another release was given tasks](bugs/a-worker-of-another-release-was-given-tasks.md)
+- [A worker on which the controller does not start holds a search still for over 30 s](bugs/a-sick-worker-holds-a-search.md)
+- [A worker that had lost only the blobs kept taking tasks](bugs/a-worker-without-the-blobs-kept-taking-tasks.md)
+- [A worker that had missed an upgrade still got tasks](bugs/a-worker-that-missed-an-upgrade-got-tasks.md)
+- [A worker that hangs held up the same job again and again](bugs/a-hanging-worker-held-up-a-job-again-and-again.md)
+- [A worker whose disk hung kept its task, and so its job, for ever](bugs/a-hung-worker-keeps-its-task.md)
+- [A worker whose transfers all stalled took the stores to be in reach](bugs/a-stalled-upload-counted-as-in-reach.md)
+- [A worker's full disk wiped out the hangs of its shift](bugs/a-full-disk-wiped-out-a-shifts-hangs.md)
+- [A worker's notes said that a replay was for a certificate whenever its log was kept](bugs/a-workers-notes-called-any-logged-replay-a-batch.md)
+- [Added stores could put two of a blob's three copies on one machine](bugs/two-copies-on-one-machine.md)
+- [After a loss, jobs with large shares kept the others waiting for over 30 s](bugs/large-shares-went-first-after-a-loss.md)
+- [After a restart, the retention deleted nothing until it had read its whole past again](bugs/the-retention-stopped-after-a-restart.md)
+- [After a restore, a worker replayed the trace of a job that was gone](bugs/a-worker-replayed-a-dropped-jobs-trace.md)
+- [After a restore, the retention deleted a trace that had just been submitted again](bugs/a-restore-made-a-fresh-trace-old.md)
+- [After a second restore, an old tombstone could still delete a trace](bugs/a-second-restore-is-in-reach-of-an-old-tombstone.md)
+- [After a slow search, the failures that looked like it belonged to no bug](bugs/a-slow-search-left-its-look-alikes-unsorted.md)
+- [After an upgrade, the very same campaign or night was refused its key](bugs/an-upgrade-made-a-key-another-requests.md)
+- [After the folder of installs was removed to free its room, the next job failed](bugs/a-sandbox-kept-showing-removed-installs.md)
+- [After the retention was raised, the farm still deleted a trace by the old one](bugs/a-longer-retention-still-deleted.md)
+- [An added invariant passed for a fix](bugs/an-added-invariant-hid-a-bug.md)
+- [An added or changed `[[state]]` passed for a fix](bugs/a-changed-state-hid-a-bug.md)
+- [An earlier build did not fit in a trace's header](bugs/an-earlier-build-did-not-fit-in-the-header.md)
+- [An earlier version's result of another crash was kept in place of the true one](bugs/an-earlier-versions-false-result-was-kept.md)
+- [An empty entry in PYTHONPATH showed controllers the folder of their worker](bugs/pythonpath-showed-the-workers-folder.md)
+- [An error in one job could end a coordinator or a worker, or be met again for ever](bugs/one-jobs-error-ends-a-node.md)
+- [An invariant that raised `CancelledError` looked like a violation](bugs/a-cancelled-invariant-looked-like-a-violation.md)
+- [An invariant that was added to `rules.py` kept every fix from passing](bugs/an-added-invariant-kept-every-fix-from-passing.md)
+- [An invariant that was checked only before the first input was not called idle](bugs/an-invariant-that-ran-only-at-the-start-was-not-idle.md)
+- [An invariant whose script lay in the bundle came from the new build](bugs/an-invariant-in-a-bundle-came-from-the-new-build.md)
+- [An invariant's command failed, and the run passed because it could not be tried again](bugs/a-failed-command-was-forgotten.md)
+- [An invariant's command that loops for ever can pass for starved](bugs/a-command-that-loops-can-pass-for-starved.md)
+- [An invariant's command that was only slow was taken to hang](bugs/a-slow-command-was-taken-to-hang.md)
+- [An invariant's program was built from the new source](bugs/a-checker-was-built-from-the-new-source.md)
+- [An old tombstone deleted a trace that had just been saved again](bugs/an-old-tombstone-deleted-a-new-copy.md)
+- [An overloaded machine kept upsetting a sound controller, which was blamed for it](bugs/an-overloaded-machine-kept-upsetting-a-sound-controller.md)
+- [An overloaded worker made a sound controller's campaign report a violation, or fail](bugs/an-overloaded-worker-failed-a-campaign.md)
+- [An upgraded farm refused the nights of an earlier client](bugs/an-earlier-clients-night-was-refused.md)
+- [Another crash was certified if a buffer buried the complaint, or a log file lacked its last newline](bugs/a-buffer-buried-the-complaint.md)
+- [Another crash was certified if the controller logged JSON, or padded its lines](bugs/crashes-in-json-or-padded-logs-were-all-one.md)
+- [Another crash was certified, because unfolding a line of JSON hid a part of it](bugs/unfolding-a-log-line-hid-part-of-it.md)
+- [Another crash was certified, if harmless lines stood before or after its complaint](bugs/a-complaint-was-hidden-by-the-lines-round-it.md)
+- [Any trouble of the old build excused any trouble of the new one](bugs/any-trouble-of-the-old-build-excused-the-new.md)
+- [Campaigns starved searches that were each due less than a worker](bugs/campaigns-starved-searches-with-small-shares.md)
+- [Choosing the winner of an election made sound controllers fail](bugs/a-chosen-winner-broke-a-lease.md)
+- [Commands deleted or overwrote their own input, a smaller result, or other files](bugs/commands-destroyed-their-input.md)
+- [Commands for a copy of a farm acted on the original](bugs/a-copy-of-a-farm-acted-on-the-original.md)
+- [Deadlocked replicas were taken for standbys once their switches had connected anew](bugs/deadlocked-replicas-were-taken-for-standbys.md)
+- [Different crashes were taken for one, and one crash for two](bugs/different-crashes-were-taken-for-one.md)
+- [Each night that had ended took workers from all later ones](bugs/ended-nights-take-workers.md)
+- [Every command seemed to succeed if Winnow's caller ignored its children](bugs/every-command-seemed-to-succeed.md)
+- [Files that vanished under a store were missed ever later, while it said that it was whole](bugs/vanished-blobs-were-missed-late.md)
+- [Half of a fix was taken out, and a night and `regress` did not notice](bugs/half-of-a-fix-was-taken-out-unnoticed.md)
+- [In a restored farm, a store of an earlier release hid a missing copy](bugs/an-old-store-hid-a-missing-copy.md)
+- [In a split made of partitions between pairs, the target's own invariants looked at nobody](bugs/a-split-left-nobody-to-judge.md)
+- [Junk that a workers' machine has written is never removed](bugs/junk-is-never-removed.md)
+- [Later results pushed a bug's return out of the check](bugs/later-results-pushed-a-return-out-of-the-check.md)
+- [Linked plugins were left out of a build](bugs/linked-plugins-were-left-out.md)
+- [Lines that were never flushed were missed](bugs/lines-that-were-never-flushed-were-missed.md)
+- [Log lines were cut at 4,096 bytes before anything read them](bugs/long-log-lines-were-cut.md)
+- [Merging an open bug into a fixed one closed both of their issues](bugs/a-merge-closed-both-issues.md)
+- [One bug with no result stopped `winnow tickets` for all](bugs/a-bug-with-no-result-stopped-all-tickets.md)
+- [One connection with no token wedged a coordinator](bugs/one-connection-wedged-a-coordinator.md)
+- [One failure of a build with other replicas made `winnow fixed` refuse every build](bugs/a-failure-with-other-replicas-refused-every-check.md)
+- [One flipped bit in a worker's unpacked bundle made a sound build fail its night](bugs/a-damaged-bundle-failed-a-sound-build.md)
+- [One folder that one store could not list stopped repair on every store](bugs/one-folder-stopped-all-repair.md)
+- [One key was accepted for other requests than its first](bugs/one-key-served-other-requests.md)
+- [One kill of a worker's child process failed a sound build's night](bugs/a-killed-child-failed-a-night.md)
+- [One machine could hand in a failure that ran a program of its own](bugs/a-finding-could-bring-its-own-program.md)
+- [One machine could make a bug look fixed by rejecting the logs of hits](bugs/one-machine-throws-hits-away.md)
+- [One machine could put a command of its own into a certified result](bugs/one-machine-forges-a-result.md)
+- [One machine on which a build did not start kept a true fix from passing](bugs/one-sick-machine-keeps-a-fix-from-passing.md)
+- [One machine's false first diagnosis made a new bug a duplicate](bugs/a-false-first-diagnosis-hid-a-new-bug.md)
+- [One machine's key can flood the coordinators with messages](bugs/one-machine-can-flood-the-bus.md)
+- [One machine's word could bring a fixed bug back](bugs/one-forged-hit.md)
+- [One record that could not be read kept every later job's history in the ledger](bugs/one-unreadable-record-stopped-all-archiving.md)
+- [One sick machine ended campaigns as failed](bugs/one-sick-machine-failed-campaigns.md)
+- [One sick machine made a sound controller's timed night exit with 3](bugs/a-sick-machine-spoilt-a-timed-night.md)
+- [One sick worker could leave a sound trace uncertified, or fail its job](bugs/one-sick-worker-ends-a-job.md)
+- [One store whose disk had become read-only held up four sound ones](bugs/a-read-only-disk-held-up-four-sound-stores.md)
+- [One store with a full or damaged disk held up four sound ones](bugs/one-full-or-damaged-disk-held-up-four-sound-stores.md)
+- [One trace stopped every coordinator, for good](bugs/one-trace-stopped-every-coordinator-for-good.md)
+- [Osprey's tests took its masters for granted](bugs/ospreys-tests-took-its-masters-for-granted.md)
+- [Replays that could not run were taken for misses, and used a search up](bugs/an-outage-ended-a-search.md)
+- [Restarting the workers with SIGTERM failed a night's campaigns](bugs/a-polite-restart-failed-a-nights-shifts.md)
+- [Results failed with their bug switched off, and the benchmark could not say why](bugs/a-benchmark-switched-off-the-wrong-bug.md)
+- [Some known failures of a renamed controller were skipped in silence](bugs/a-renamed-controllers-other-failures-were-skipped.md)
+- [Stores called five sound disks empty or damaged, and asked for an operator](bugs/sound-disks-were-called-damaged.md)
+- [Stores counted as whole though every copy of one of their blobs was damaged](bugs/whole-with-a-lost-blob.md)
+- [Summing up a bug with millions of failures holds a coordinator's loop](bugs/summing-up-a-bug-holds-a-coordinator.md)
+- [The Action blamed a change for an old bug, once the base had been merged into it](bugs/the-action-blamed-a-change-that-had-merged-its-base.md)
+- [The Action kept a trace without its bundle](bugs/the-action-kept-a-trace-without-its-bundle.md)
+- [The Action ran one installed program for every commit](bugs/the-action-ran-one-installed-program-for-every-commit.md)
+- [The GitHub Action blamed an innocent change if its base had moved on](bugs/the-action-blamed-a-change-whose-base-had-moved.md)
+- [The GitHub Action passed a new bug that hid behind a common one](bugs/the-action-passes-a-hidden-bug.md)
+- [The GitHub Action passed every new bug if git could not read the checkout](bugs/the-action-passed-when-git-failed.md)
+- [The answer to a repeated request for replays showed an ended job as queued](bugs/a-repeated-request-shows-an-old-status.md)
+- [The check of a farm did not read some acknowledged traces back](bugs/the-check-did-not-read-some-traces-back.md)
+- [The check of a fix kept three copies of the controller for each neighbour](bugs/a-check-kept-a-copy-of-the-controller-for-each-neighbour.md)
+- [The check of a fix passes a bug that has moved out of its reach (open)](bugs/what-the-check-of-a-fix-cannot-see.md)
+- [The check of a flood that decrements the TTL ran out of its budget](bugs/a-flood-that-loses-ttl-ran-out-of-budget.md)
+- [The clock that skips idle time made sound controllers fail](bugs/the-skipping-clock-crashed-sound-controllers.md)
+- [The coordinators' TLS key outlived a rotation](bugs/a-tls-key-outlived-a-rotation.md)
+- [The issues of a renamed repository were no longer kept](bugs/a-renamed-repository-lost-its-issues.md)
+- [The ordering of the first election lapsed before the replicas were up](bugs/the-first-election-lapsed-before-the-replicas-were-up.md)
+- [The playbook restarted no store after one had moved](bugs/the-playbook-waited-for-ever-after-a-store-had-moved.md)
+- [The playbook's machines did not work as the documents said](bugs/the-playbook-and-its-documents.md)
+- [The probe before a fault covered only sixteen switches](bugs/the-probe-before-a-fault-covered-sixteen-switches.md)
+- [The proxy changed how a stream over TLS ended](bugs/the-end-of-a-tls-stream-was-changed.md)
+- [The pytest plugin passed a scenario whose command had failed](bugs/pytest-passed-a-scenario-whose-command-failed.md)
+- [The pytest plugin passed over results that were links to nowhere](bugs/pytest-passed-over-links-to-nowhere.md)
+- [The replay of a clean trace broke a lease, if the leader was cut off in two steps](bugs/a-winner-made-up-for-time-from-before-the-lease.md)
+- [The retention could delete a new bug's original just as its job ended](bugs/the-retention-outran-the-sorting.md)
+- [The retention could not free any trace from before a restore that was undone](bugs/an-undone-restore-left-copies-for-ever.md)
+- [The retention never freed a clean campaign's trace](bugs/the-retention-never-freed-a-clean-campaigns-trace.md)
+- [The retention never freed a trace that a restore had brought back](bugs/the-retention-never-freed-a-restored-trace.md)
+- [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bugs/one-folder-storage-did-not-sync.md)
+- [The stores were whole on a bucket that refused writes](bugs/whole-on-a-bucket-that-refused-writes.md)
+- [A damaged object in a bucket hid the sound copy that was submitted to mend it](bugs/a-damaged-object-hid-a-sound-one.md)
+- [`winnow stores --go-on` passed over `--wait` and `--give-up`](bugs/go-on-passed-over-the-wait.md)
+- [A rotation that broke off left the coordinators a certificate that nothing verified](bugs/a-broken-rotation-left-a-strange-certificate.md)
+- [The stores were whole though every copy of a trace had vanished](bugs/whole-though-every-copy-had-vanished.md)
+- [The webhook was not told that a bug came back, if an earlier return had been split off](bugs/the-webhook-missed-a-return-after-a-split.md)
+- [Three sound stores wait for all five after a third fault has passed](bugs/three-stores-wait-after-a-third-fault.md)
+- [Three stores waited for all five, if two were lost just as an epoch began](bugs/three-stores-waited-after-a-loss-as-an-epoch-began.md)
+- [Three tests counted on winning a race of 5 ms](bugs/three-tests-counted-on-winning-a-race.md)
+- [To revoke a machine with many workers could hold up one coordinator after another](bugs/a-revocation-held-up-a-long-search.md)
+- [To revoke one machine revoked all whose names began alike](bugs/one-revocation-took-every-host-with-a-like-name.md)
+- [Trouble with a file gave the wrong exit status, or threw a run away](bugs/wrong-exit-statuses-and-runs-thrown-away.md)
+- [Two builds prepared the same files](bugs/two-builds-prepared-the-same-files.md)
+- [Two complaints that differ only in a path were one crash, after a caught exception](bugs/another-path-in-a-complaint-is-taken-for-noise.md)
+- [Two exits with different plain complaints were taken for one crash](bugs/two-plain-complaints-were-one-crash.md)
+- [Two sick machines failed a sound campaign, and kept a true fix from passing](bugs/two-sick-machines-failed-a-job.md)
+- [Two small uploads kept every trace out of a coordinator](bugs/two-small-uploads-kept-every-trace-out.md)
+- [Two stores lost a NATS route for good, and all five said that they were whole](bugs/a-route-between-two-stores-was-lost-for-good.md)
+- [Two stores that came back empty while a store was being added left a trace with one copy](bugs/stores-with-the-old-list-left-one-copy.md)
+- [Two tests of deadlocks needed an idle machine](bugs/two-tests-of-deadlocks-needed-an-idle-machine.md)
+- [Two tests of whole searches failed now and then](bugs/two-tests-of-real-searches-failed-now-and-then.md)
+- [The test of a second night failed now and then](bugs/the-test-of-a-second-night-failed-now-and-then.md)
+- [What an earlier commit had written was misread, and nothing noticed](bugs/records-of-earlier-commits-were-misread.md)
+- [Winnow's own check of the invariants stopped the heartbeats](bugs/a-slow-check-stopped-the-heartbeats.md)
+- [Winnow's own clone renamed a target that had no `name`](bugs/a-clone-renamed-a-target.md)
+- [With a retention, a bug that was split off could never be called fixed](bugs/a-retention-kept-a-split-bug-from-being-fixed.md)
+- [`--max-seconds` ended with no result for a bug that came every time](bugs/a-short-budget-gave-no-result.md)
+- [`--revoke` reported success and shut nobody out, if a host's name looked like an identity](bugs/a-host-named-like-an-identity-was-not-revoked.md)
+- [`--rotate-secrets` kept the TLS keys if `authority.key` was missing](bugs/a-rotation-kept-the-tls-keys.md)
+- [`bisect --good` and the Action judged every commit by today's target file](bugs/bisect-judged-every-commit-by-todays-target-file.md)
+- [`bisect --good` blamed an innocent commit](bugs/bisect-blamed-an-innocent-commit.md)
+- [`bisect --good` destroyed uncommitted work when git had started it](bugs/bisect-destroyed-uncommitted-work.md)
+- [`bisect --good` judged every commit with the newest one's submodules](bugs/bisect-kept-the-newest-submodules.md)
+- [`fixed` passed a bug whose other failures it had not replayed](bugs/fixed-skipped-a-bugs-other-failures.md)
+- [`fixed` passed the very same build, since its invariant looked in the wrong folder](bugs/an-invariant-looked-in-the-wrong-folder.md)
+- [`fixed` stated a confidence that it did not have](bugs/fixed-stated-a-false-confidence.md)
+- [`fuzz --keep-going` forgot failures that it had never reported](bugs/keep-going-forgot-unreported-failures.md)
+- [`fuzz --keep-going` threw a failure away when its folder was full](bugs/keep-going-lost-a-failure-on-a-full-disk.md)
+- [`make test` failed without packages that the README did not name](bugs/make-test-failed-without-packages.md)
+- [`prepare` passed a laxer file on to a recorded invariant](bugs/prepare-passed-on-a-laxer-file.md)
+- [`regress` passed a renamed controller with no bug replayed](bugs/regress-passed-a-renamed-controller.md)
+- [`regress` replayed no bug of a controller that was checked out in another folder](bugs/regress-passed-a-controller-in-another-folder.md)
+- [`regress` spent the time for its own bugs' originals on the bugs of other controllers](bugs/other-controllers-took-the-originals-time.md)
+- [`status --wait` gave up just after a restore](bugs/status-gave-up-after-a-restore.md)
+- [`verify` accepted a result that disagreed with itself](bugs/verify-knew-inputs-only-by-number.md)
+- [`winnow backup` could destroy the only backup, and exit with 0](bugs/a-backup-destroyed-the-one-before.md)
+- [`winnow bisect BUG` blamed an innocent build, and recorded that on the farm](bugs/bisect-blamed-an-innocent-build.md)
+- [`winnow configure` passed over `--tls` in silence](bugs/configure-passed-over-options.md)
+- [`winnow configure` replaced a farm's secrets](bugs/configure-replaced-a-farms-secrets.md)
+- [`winnow fuzz --keep-going` threw away a failure of its first run](bugs/a-nights-trial-run-was-thrown-away.md)
+- [`winnow restore` replaced a farm that was in use, without `--replace`](bugs/a-restore-took-a-used-farm-for-new.md)
+- [`winnow tickets` erased a person's notes, and undid a person's title](bugs/tickets-erased-what-people-wrote.md)
+- [`winnow tickets` left an issue closed, overruled a person, or changed another's issue](bugs/tickets-turned-the-wrong-way.md)
+- [`winnow up` stopped a farm that was still checking a large ledger](bugs/up-gave-up-on-a-large-ledger.md)
+- [pytest passed a scenario in which no input was ever judged](bugs/pytest-passed-a-scenario-that-was-never-judged.md)
+- [pytest passed over a broken link such as `bugs-1.x`](bugs/pytest-passed-over-a-link-with-a-dot.md)

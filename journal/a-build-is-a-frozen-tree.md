@@ -4,11 +4,11 @@
 
 Four known issues had one root: a run shared its build's folders with the rest of the machine.
 
-- [A path in a bundle's script led to the working tree](bug-a-bundles-links-led-to-a-later-build.md), so an old trace ran new code.
-- [Damage to an install failed a correct build](bug-a-damaged-bundle-failed-a-sound-build.md) wherever a controller could write there, since the two looked alike.
+- [A path in a bundle's script led to the working tree](bugs/a-bundles-links-led-to-a-later-build.md), so an old trace ran new code.
+- [Damage to an install failed a correct build](bugs/a-damaged-bundle-failed-a-sound-build.md) wherever a controller could write there, since the two looked alike.
   Bundles and installs had a mechanism each, a list of hashes and a zip file, and only workers used them.
-- [Writes under `writable` counted against no limit](bug-a-controller-hid-files-from-the-disk-limit.md).
-- [The check of a fix stored the controller's files for each neighbour](bug-a-check-kept-a-copy-of-the-controller-for-each-neighbour.md).
+- [Writes under `writable` counted against no limit](bugs/a-controller-hid-files-from-the-disk-limit.md).
+- [The check of a fix stored the controller's files for each neighbour](bugs/a-check-kept-a-copy-of-the-controller-for-each-neighbour.md).
 
 ## The design
 

@@ -38,7 +38,7 @@ Each is one to four runs beside the build before it.
 | **Detours** (`detours.c`). A `stat` of an old file is not stopped. Those were 15,000 of Osprey's 27,000 stops | Osprey's timekeeper 0.95 > 0.46 and 0.61 s, and Kestrel's 0.22 > 0.18 s |
 | **Lent bytecode,** since taken out, for a Python controller's own files | about 0.09 s of a Kestrel replay of 1 s |
 
-[Trapping the processor's counter](bug-the-kernels-other-times-are-not-skipped.md) cost up to 5% of a small replay, and is included above.
+[Trapping the processor's counter](bugs/the-kernels-other-times-are-not-skipped.md) cost up to 5% of a small replay, and is included above.
 
 ## What went wrong
 

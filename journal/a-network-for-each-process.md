@@ -3,7 +3,7 @@
 ## The problem
 
 All processes shared the machine's loopback, and a seccomp filter [diverted each `connect`](sitting-between-processes.md) to the proxy. Tests showed three wrong answers:
-[datagrams crossed partitions](bug-a-partition-lets-datagrams-through.md), [a signal failed a `connect`](bug-a-signal-can-fail-a-diverted-connect.md), and another program could take a port and get
+[datagrams crossed partitions](bugs/a-partition-lets-datagrams-through.md), [a signal failed a `connect`](bugs/a-signal-can-fail-a-diverted-connect.md), and another program could take a port and get
 the controller blamed. Every call also arrived from 127.0.0.1, so three GoBGP speakers, which know their peers by address, could not peer.
 
 ## One namespace for what?

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A store was known by its address. `addresses.py` guessed from the others' configurations which of two machines was the rightful one, and [guessed wrong both ways](bug-a-replaced-stores-old-machine-came-back.md#what-is-left):
+A store was known by its address. `addresses.py` guessed from the others' configurations which of two machines was the rightful one, and [guessed wrong both ways](bugs/a-replaced-stores-old-machine-came-back.md#what-is-left):
 an old machine with an empty disk got in, and a rightful one could be kept out.
 
 ## The options

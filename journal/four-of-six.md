@@ -2,8 +2,8 @@
 
 ## The problem
 
-With three acknowledgements of five, two quorums share one store. If that one was [reverted by a few seconds](bug-a-reverted-store-could-vote.md), writes were lost.
-And since a pause looks like a revert, [a third fault stopped a farm](bug-three-stores-wait-after-a-third-fault.md) that had lost two stores, for as long as they stayed away. Four of six share two.
+With three acknowledgements of five, two quorums share one store. If that one was [reverted by a few seconds](bugs/a-reverted-store-could-vote.md), writes were lost.
+And since a pause looks like a revert, [a third fault stopped a farm](bugs/three-stores-wait-after-a-third-fault.md) that had lost two stores, for as long as they stayed away. Four of six share two.
 
 ## The options
 

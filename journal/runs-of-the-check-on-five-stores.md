@@ -15,26 +15,26 @@ These ran on one machine that other programs overloaded too. All but those that 
 | 770404, with TLS and an upgrade from `b24dd87f` under load: two lost, full disks, a blackout | `4ca97e38` | 71 | 2,396 | 11.8 s | none |
 | 770303, with seven stores and an upgrade from `b24dd87f` under load | `71f637ce` | 42 | 1,892 | 16.4 s | none |
 | 770202, with a trace of 168,372 events, which came down to its 10 planted inputs | `71f637ce` | 61 | 844 | 13.2 s, and 24.7 s between two of its few writes | none |
-| 770101, with TLS: a split, a revert, bad disks, a third fault | `71f637ce` | 40 | 2,138 | 13.1 s with two lost | the known issue of a third fault (34 s with no write). Beside it, [a night passed whose worker could not upload a failure](bug-a-clean-run-hid-a-trace-that-was-turned-away.md) |
+| 770101, with TLS: a split, a revert, bad disks, a third fault | `71f637ce` | 40 | 2,138 | 13.1 s with two lost | the known issue of a third fault (34 s with no write). Beside it, [a night passed whose worker could not upload a failure](bugs/a-clean-run-hid-a-trace-that-was-turned-away.md) |
 | 551873, with TLS and half the load: two lost, a split, a blackout, a revert, an old disk. The independent check's script, run by a mend's author | `bac11c78` | 23 | 1,241 | 15.2 s | none by the load. Beside it, the known issues of a third fault (35 s with no write) and of a bug that needs more inputs showed again. A true fix got no verdict while its workers' processes were killed every 3 s, since its longest replay never ended |
 | 267772, with TLS and half the load: two lost, a sick worker, a restore | `b24dd87f` | 34 | 2,341 | 20.1 s | none |
 | 992062, with the light load: bad disks, a revert, wrong clocks, hostile workers and clients | `b24dd87f` | 67 | 1,280 | not judged | none |
-| 96214 and 117961, each with half the load, and beside it GitHub's issues, splits and checks of fixes | `b24dd87f` | 46 | 2,227 | 14.9 s | none by the load. Beside it, [a split deleted its bug](bug-a-split-deleted-its-bug.md), a killed process cost a true fix its verdict, and [a merged bug's issue stayed open](bug-a-merged-bugs-issue-stayed-open.md). Those are mended |
+| 96214 and 117961, each with half the load, and beside it GitHub's issues, splits and checks of fixes | `b24dd87f` | 46 | 2,227 | 14.9 s | none by the load. Beside it, [a split deleted its bug](bugs/a-split-deleted-its-bug.md), a killed process cost a true fix its verdict, and [a merged bug's issue stayed open](bugs/a-merged-bugs-issue-stayed-open.md). Those are mended |
 | 379488, with TLS and half the load: two lost, a blackout, wrong clocks, bad disks, a sick worker, a restore | `83f1922` | 108, of which 61 were of clocks | 3,629 | **44.6 s** | the 30 s, with one sick worker. Its cause was not found |
-| 734348, with half the load: sick workers, polite restarts, stores paused in turns | `83f1922` | 24 | 1,683 | **39.0 s** | the 30 s, with [one sick worker](bug-a-sick-worker-holds-a-search.md); and a coordinator that was told to stop answered with a bare 500, which is mended |
+| 734348, with half the load: sick workers, polite restarts, stores paused in turns | `83f1922` | 24 | 1,683 | **39.0 s** | the 30 s, with [one sick worker](bugs/a-sick-worker-holds-a-search.md); and a coordinator that was told to stop answered with a bare 500, which is mended |
 | 257446, with the light load: hostile workers, clients and controllers | `83f1922` | 14 | 1,036 | not judged | one coordinator took no trace for 15 s, while a second farm shared its two cores. That was not followed up |
 | 976011, with the light load: an upgrade from `d608b4d`, nights in a row, a revert | `83f1922` | 22 | 660 | not judged | the same bare 500; and during the upgrade one version of a job had two answers. In those that were read, the newer coordinator had only added new fields |
 | 11220, on a bucket, with half the load and a restore, by a mend's author | `83f1922` | 21 | 2,909 | 17.9 s | none |
 | 9166, with a flood, by a mend's author, with the second checker too | `75eb544` | 8 | 984 | 13.5 s | none |
-| 108218, with TLS and half the load: two lost, a blackout, bad disks, a revert, stores paused in turns | `d608b4d` | 44 | 2,042 | **44.5 s** | the 30 s, by [the price of noticing a revert](bug-three-stores-wait-after-a-third-fault.md) |
+| 108218, with TLS and half the load: two lost, a blackout, bad disks, a revert, stores paused in turns | `d608b4d` | 44 | 2,042 | **44.5 s** | the 30 s, by [the price of noticing a revert](bugs/three-stores-wait-after-a-third-fault.md) |
 | 207370, on a bucket, with half the load: the bucket frozen, killed and cut off, and a restore | `d608b4d` | 22 | 2,257 | 14.0 s | none |
-| 300030, with a flood | `d608b4d` | 8 | 817 | 12.8 s | one search used up its replays and kept 20 needless inputs, by [a cause that is mended](bug-a-search-that-needed-most-inputs-removed-none.md) |
+| 300030, with a flood | `d608b4d` | 8 | 817 | 12.8 s | one search used up its replays and kept 20 needless inputs, by [a cause that is mended](bugs/a-search-that-needed-most-inputs-removed-none.md) |
 | 70710: dead routes, lost quorums, full disks, a sick worker | `a7ed621` | 14 | 1,977 | 19.4 s | none |
 | 70653, with TLS: two lost, a blackout, hung disks, stores paused in turns | `a7ed621` | 27 | 3,477 | **29.0 s** | none |
-| 90702, by a mend's author: workers without blobs, with hung disks, and sick | just before `8547a7f` | | | **31.3 s** | the 30 s, by [a cause that is mended for lost workers](bug-a-costly-job-waits-over-30-s-for-its-turn.md) |
-| 90701, by the same | `71bca6b` | | | **34.7 s**, and 65.5 s when the set-up made every worker sick | the 30 s, by [a cause that is mended](bug-a-job-stood-still-a-minute-after-a-loss.md) |
+| 90702, by a mend's author: workers without blobs, with hung disks, and sick | just before `8547a7f` | | | **31.3 s** | the 30 s, by [a cause that is mended for lost workers](bugs/a-costly-job-waits-over-30-s-for-its-turn.md) |
+| 90701, by the same | `71bca6b` | | | **34.7 s**, and 65.5 s when the set-up made every worker sick | the 30 s, by [a cause that is mended](bugs/a-job-stood-still-a-minute-after-a-loss.md) |
 | 90617, with TLS: workers without blobs, a split, NATS paused in turns | `341afeb` | 18 | 1,995 | **32.7 s** | the 30 s, probably by the same cause |
-| 90616: two lost, full disks, stores paused in turns | `341afeb` | 25 | 1,548 | **51.3 s**, and 32.0 and 31.3 s while most workers rested | the 30 s. The longest is [the price of noticing a revert](bug-three-stores-wait-after-a-third-fault.md) |
+| 90616: two lost, full disks, stores paused in turns | `341afeb` | 25 | 1,548 | **51.3 s**, and 32.0 and 31.3 s while most workers rested | the 30 s. The longest is [the price of noticing a revert](bugs/three-stores-wait-after-a-third-fault.md) |
 | 90613 to 90615, with the light load: bad disks, reverts, clocks, a restore, hostile input | `bc02fc9` | 229 | 4,779 | not judged | none |
 | 90611, with TLS, for 13 minutes | `bc02fc9` | 15 | 3,552 | 13.9 s | the farm did not become healthy, since workers kept resting for want of CPU |
 

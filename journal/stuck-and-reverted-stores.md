@@ -29,7 +29,7 @@ At 2851bd2, 62 of 62 were mended, and the watchdog never had to act.
 
 ## The revert
 
-The choice below was [later changed](bug-a-reverted-store-could-vote.md), in favour of safety.
+The choice below was [later changed](bugs/a-reverted-store-could-vote.md), in favour of safety.
 
 A VM that is reverted with its memory is a voter that has forgotten. `--seed 302 --rounds revert-a-store` lost 9 accepted jobs at efcab87, and broke six checks. The plot needs no hypervisor: the frozen store is the snapshot, and a twin with its address lives through the time that is undone.
 
@@ -74,4 +74,4 @@ The model takes Raft on trust, has no clock, and leaves out blobs, compaction, t
 
 ## Left as it is
 
-Stores that are lost between the start of an epoch and its first election still make the farm wait. That moment is under a second, at the end of a cold start that needs all five anyway, and closing it would take a second way of founding a cluster. That way [was added later](bug-three-stores-waited-after-a-loss-as-an-epoch-began.md).
+Stores that are lost between the start of an epoch and its first election still make the farm wait. That moment is under a second, at the end of a cold start that needs all five anyway, and closing it would take a second way of founding a cluster. That way [was added later](bugs/three-stores-waited-after-a-loss-as-an-epoch-began.md).

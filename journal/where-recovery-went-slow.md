@@ -99,7 +99,7 @@ by its last word. Each is now counted by itself, in one function for `winnow nig
 
 ## A connection that never came back
 
-**This has [since been mended](bug-a-route-between-two-stores-was-lost-for-good.md).** In a run of all the tests at 3cfbf5b, `test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up` failed. Stores 1 and 2 woke from a pause, were whole half a second later, and the test then killed
+**This has [since been mended](bugs/a-route-between-two-stores-was-lost-for-good.md).** In a run of all the tests at 3cfbf5b, `test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up` failed. Stores 1 and 2 woke from a pause, were whole half a second later, and the test then killed
 stores 3 and 4. The three that were left answered no read in 120 s. The test is unchanged. Twenty more runs of it, side by side, all passed, so the fault is rare.
 
 What the logs show:

@@ -27,7 +27,7 @@ class Options(Struct, frozen=True):
     # Whether to end with that run's probe for a deadlock all the same, since it may cause the bug.
     # Such a crash can then be minimized; that gain was not measured. It is off because a search can
     # spare the wait. A replay turns it on if the recorded crash followed a probe. See
-    # journal/bug-the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md.
+    # journal/bugs/the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md.
     probes: bool = False
     # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False

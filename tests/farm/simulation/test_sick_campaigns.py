@@ -265,7 +265,7 @@ def test_a_sick_machine_that_vanishes_before_its_retries_fails_no_campaign(
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-junk-is-never-removed.md"
+                strict=True, raises=AssertionError, reason="journal/bugs/junk-is-never-removed.md"
             ),
         ),
     ],

@@ -50,7 +50,7 @@ def stores(
     ] = False,
     # This ends the alarm about blobs of which no copy is left, which would hold up every rolling
     # upgrade. It is off because a backup may still have them. Turn it on once none has. See
-    # journal/bug-whole-though-every-copy-had-vanished.md.
+    # journal/bugs/whole-though-every-copy-had-vanished.md.
     give_up: Annotated[
         bool,
         typer.Option("--give-up", help="Stop looking for the blobs that are called LOST now."),

@@ -1,0 +1,14 @@
+# A controller that went by `/proc/uptime` failed while idle time was skipped
+
+**How it showed.** A sound toy compared `/proc/uptime` with its clock. `winnow record` exited with 1, and with `--real-time` with 0.
+
+**Found by.** The project's own earlier notes.
+
+**Cause.** The kernel writes that file by the machine's clock, and the controller's is ahead of that.
+
+**Fix.** A process that opens `/proc/uptime` is given a file of the timekeeper's, which follows the controller's clock, even if it is kept open. If the process cannot open that, as when it has changed its user, it gets the kernel's file and no more time is skipped.
+What was skipped until then still shows, and so it does if the file is opened by another path. [The kernel's other times](the-kernels-other-times-are-not-skipped.md) are not mended.
+
+**Test.** `test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed` and `test_nor_is_one_that_keeps_the_uptime_open_and_reads_it_again` in `tests/testbed/clock/test_false_alarms.py`.
+
+**Cost.** While idle time may be skipped, each `open` stops its process once, as each `stat` does. A process that works its own age out from the uptime and its start in `/proc` used to seem too young. If it was restarted, it now seems too old.
