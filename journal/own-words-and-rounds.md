@@ -83,6 +83,46 @@ The two searches with no result made 90 replays each, on only 60% of their cores
 
 On the seeds used for tuning, `bench.searching.wide` has no such replays. There Gannet's 505, 511, 513 and 516 each reached 4 to 6 events, and no replay of their batches missed. Two of those searches were stopped before their ends, their batches skipped idle time, and none was audited.
 
+## The figures
+
+**The target is still not met,** least of all on Gannet. This is one run of `2683dbf` against the code of `7875c27a`, on a 32-core machine that ran nothing else.
+
+- The release fuzzed seeds 22001 to 22014 for 150 s. We took the first six failures of each controller, which were those of 22001 to 22006.
+- Each search was `python -m bench.found minimize FOLDER --no-audit --options='--max-seconds 300'`, with `--cores-each` 5 for Gannet and 3 for Osprey. That is a third and a fifth of the target's CPU time.
+- The builds ran side by side on separate cores, and not in turns. Each had four searches going at a time.
+- Each result of at most a dozen events had 20 cold replays in real time, and 3 on the correct build. Each replay had its own file of notes, whereas `bench.found audit` shares one, which Gannet reads back. The rules for a good result were those of `bench.found`.
+
+| | Osprey, `2683dbf` | Osprey, `7875c27a` | Gannet, `2683dbf` | Gannet, `7875c27a` |
+|---|---|---|---|---|
+| Certified, of 6 | 3 | 5 | 1 | 3 |
+| Good | 1 | 5 | 0 | 2 |
+| Good with no repeat | 1 | 3 | 0 | 1 |
+| Core-seconds of all six searches | 3,242 | 2,486 | 4,316 | **5,204** |
+| The same, for each good result | 3,242 | 497 | | 2,602 |
+
+| Failure | Bug | `2683dbf` | Core-seconds | `7875c27a` | Core-seconds |
+|---|---|---|---|---|---|
+| Osprey 22001 | `inherited-key` | no result | 616 | 2 events, repeated | 584 |
+| Osprey 22002 | `inherited-key` | 937 events | 427 | 3 events, repeated | 291 |
+| Osprey 22003 | `early-repair` | no result | 745 | 6 events | 137 |
+| Osprey 22004 | `inherited-key` | 103 events | 578 | **no result** | 833 |
+| Osprey 22005 | `inherited-key` | no result | 329 | 2 events | 296 |
+| Osprey 22006 | `inherited-key` | 10 events | 547 | 3 events | 345 |
+| Gannet 22001 | `watch-gap` | no result | 477 | **no result** | 1,275 |
+| Gannet 22002 | `watch-gap` | no result | 1,425 | **no result** | 1,102 |
+| Gannet 22003 | `watch-gap` | no result | 803 | 6 events, repeated | 737 |
+| Gannet 22004 | none noted | no result | 609 | **no result** | 742 |
+| Gannet 22005 | `unsent-delete` | 46 events | 340 | 6 events | 501 |
+| Gannet 22006 | `unsent-delete` | no result | 662 | **13 events,** repeated | 847 |
+
+Every audited result came back in 20 of 20, but for Gannet 22003, which had 19 of 19 when the run's time ended. The notes of every hit named the recorded bug, and none of 24 replays failed on a correct build.
+
+The samples are small, and five of Osprey's six are of one bug. The four new searches with no result made 48 to 100 replays. Their logs were not kept, so we do not know where they stuck.
+
+Three more searches of Gannet ran on two cores of a busy machine for 300 s, once one lone miss no longer made a whole batch run alone. Seed 505 was certified, and so was a new recording of 802. No lone replay missed in any of the three, so they do not show what that change gains.
+**Seed 506 was not certified,** though its repeated form had four events and no replay of it missed. Four of its batch hit in 78 to 93 s, and the fifth had been running for over 160 s when the time ran out.
+The time set aside for a batch goes by the mean length of a hit, so it probably allows too little for a replay that needs many rounds.
+
 ## Correct builds
 
 Undoing a round is a series of inputs that the fuzzer never made, so it might break a correct controller. The first guesses of 23 failures (8 of Osprey, 4 of Gannet, 7 of Kestrel and 4 of Heron) were each played for 18 rounds with all bugs off. All 414 rounds passed.
