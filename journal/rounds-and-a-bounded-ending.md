@@ -95,4 +95,4 @@ The logs of Gannet's two were not kept. We then fixed two things that could expl
 
 - The ending is bounded by counts of remedies, of their replays and of batches, and not by a fixed number of turns. A bug at 75% still takes about 270 replays, of which over half look for a cure.
 - The search is no smaller than it was.
-- It has not been tried on a stack that it never met, nor on 30 fresh failures of each controller.
+- It has not been tried on 30 fresh failures of each controller. [Redis](a-first-try-on-redis.md) is the only new stack that it has met.

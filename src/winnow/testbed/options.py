@@ -43,4 +43,6 @@ class Options(Struct, frozen=True):
     orders_timers: bool = False
     # Whether `SkippingClock.opened_files` is to know the files that the run opens. It is off
     # because the controller is then traced, even in real time, and stopped at each file.
+    # `open_run` turns it on for recordings, and for replays of those that read a working tree, so
+    # that no replay passes on later code. See journal/a-build-is-a-frozen-tree.md.
     notes_opened_files: bool = False
