@@ -19,8 +19,8 @@ from prometheus_client.samples import Sample
 from bench.corpus import kestrel
 from bench.disguise import disguised
 from bench.farm.rig import percentile
-from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.client import Client
+from winnow.farm.frontend.api.shapes import CampaignRequest
 from winnow.trace.file import read_trace
 
 # The traces arrive at a farm that is already busy.

@@ -27,8 +27,8 @@ from bench.corpus import kestrel
 from bench.farm.rig import farm_or_local, machine
 from bench.meanwhile import scrape
 from bench.morning.fuzzed import culprit
-from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.client import Client, FarmError
+from winnow.farm.frontend.api.shapes import CampaignRequest
 from winnow.farm.jobs import Job, State
 from winnow.minimize.certificate import verify
 from winnow.trace.topologies.topology_file import load_topology

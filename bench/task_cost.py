@@ -16,7 +16,7 @@ import msgspec
 
 from bench.corpus import BUGS, SIZES, Case, make_case
 from bench.farm.rig import machine
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Task, Work
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer

@@ -131,7 +131,7 @@ class Machine:
 def pids_of(main_pid: int, part: Part) -> list[int]:
     if part == "main":
         return _launcher_of(main_pid) or [main_pid]
-    word = b"nats-server" if part == "nats" else b"winnow.farm.blobs"
+    word = b"nats-server" if part == "nats" else b"winnow.farm.storage.blobs"
     found = []
     for pid in _descendants(main_pid):
         with contextlib.suppress(OSError):

@@ -26,14 +26,14 @@ class Sabotage(NamedTuple):
 
 _CALM = ("clock-skew:worker",) * 4
 _ANSWER_BEFORE_SAVING = (
-    Edit("farm/api/routing.py", "await farm.prove(farm.storage.require_writable())", ""),
+    Edit("farm/frontend/api/routing.py", "await farm.prove(farm.storage.require_writable())", ""),
     Edit(
-        "farm/frontend.py",
+        "farm/frontend/desk.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",
         "data = msgspec.msgpack.encode(plan); blob = hashing.blob_id(data)",
     ),
     Edit(
-        "farm/frontend.py",
+        "farm/frontend/desk.py",
         'async with self.claiming(key, "campaign"):',
         "async def save(): await self._put(data); [await self._create(job) for job in runs]\n"
         "        asyncio.create_task(save())\n"
@@ -42,7 +42,7 @@ _ANSWER_BEFORE_SAVING = (
     ),
 )
 
-_OWN_CLOCK = (Edit("farm/store/clock.py", "if not self.is_set.is_set():", "if True:"),)
+_OWN_CLOCK = (Edit("farm/storage/access/clock.py", "if not self.is_set.is_set():", "if True:"),)
 
 SABOTAGES = {
     "a-controller-may-take-all": Sabotage(
@@ -58,52 +58,58 @@ SABOTAGES = {
     "stores-do-not-sync": Sabotage(
         "traces-survive",
         ("blackout",),
-        (Edit("farm/blobs/folder.py", "os.fsync(", "bool("),),
+        (Edit("farm/storage/blobs/folder.py", "os.fsync(", "bool("),),
     ),
     "the-ledger-is-not-synced": Sabotage(
         "accepted-work-is-kept",
         ("blackout",),
         (
-            Edit("farm/launcher/copy.py", "synchronous = FULL", "synchronous = OFF"),
-            Edit("farm/blobs/folder.py", "os.fsync(", "bool("),
+            Edit("farm/storage/ledger/copy.py", "synchronous = FULL", "synchronous = OFF"),
+            Edit("farm/storage/blobs/folder.py", "os.fsync(", "bool("),
         ),
     ),
     "a-cold-start-takes-any-disk": Sabotage(
         "accepted-work-is-kept",
         ("destroy-the-holders",) * 3,
-        (Edit("farm/launcher/quorum.py", "return max(held,", "return min(held,"),),
+        (Edit("farm/storage/ledger/quorum.py", "return max(held,", "return min(held,"),),
     ),
     "a-reverted-store-votes": Sabotage(
         "status-moves-forward",
         ("revert-a-store",),
-        (Edit("farm/launcher/witnesses.py", "raise WentBackError(", "WentBackError("),),
+        (Edit("farm/storage/ledger/witnesses.py", "raise WentBackError(", "WentBackError("),),
     ),
     "a-stuck-launcher-is-left-alone": Sabotage(
         "farm-recovers",
         ("freeze-launchers-for-good",),
-        (Edit("farm/launcher/watchdog.py", "silent_s += 1", "pass"),),
+        (Edit("farm/storage/ledger/watchdog.py", "silent_s += 1", "pass"),),
     ),
     "a-store-is-whole-too-soon": Sabotage(
         "stores-have-no-holes",
         ("power-cut-a-catch-up",) * 3,
-        (Edit("farm/launcher/blob_supervisor.py", "if self._access.has_bucket:", "if True:"),),
+        (
+            Edit(
+                "farm/storage/ledger/blob_supervisor.py", "if self._access.has_bucket:", "if True:"
+            ),
+        ),
     ),
     "a-blob-has-two-copies": Sabotage(
         "whole-stores-agree",
         _CALM,
         (
             Edit(
-                "farm/blobs/client.py", "access.has_bucket else COPIES", "access.has_bucket else 2"
+                "farm/storage/blobs/client.py",
+                "access.has_bucket else COPIES",
+                "access.has_bucket else 2",
             ),
-            Edit("farm/blobs/placement.py", "plan.lacking[key] = holders", "pass"),
-            Edit("farm/blobs/placement.py", "plan.scarce.add(key)", "pass"),
+            Edit("farm/storage/blobs/placement.py", "plan.lacking[key] = holders", "pass"),
+            Edit("farm/storage/blobs/placement.py", "plan.scarce.add(key)", "pass"),
         ),
     ),
     "a-backup-trusts-any-three": Sabotage(
         "backups-are-complete",
         _CALM * 2 + ("back-up-among-faults",) * 2,
         (
-            Edit("farm/blobs/client.py", "doubtful < COPIES", "len(listings) >= COPIES"),
+            Edit("farm/storage/blobs/client.py", "doubtful < COPIES", "len(listings) >= COPIES"),
             Edit("farm/operate/backup.py", "missing=_still", "missing=[] and _still"),
         ),
     ),
@@ -145,7 +151,7 @@ SABOTAGES = {
     "replays-ignore-their-build": Sabotage(
         "replays-add-up",
         _CALM * 8,
-        (Edit("farm/frontend.py", "stored.blob if stored else None", "None"),),
+        (Edit("farm/frontend/desk.py", "stored.blob if stored else None", "None"),),
     ),
     "a-batch-of-three": Sabotage(
         "results-are-certified",
@@ -203,7 +209,7 @@ SABOTAGES = {
         ("isolate:coordinator", "pause:coordinator") * 2,
         (
             Edit(
-                "farm/frontend.py",
+                "farm/frontend/desk.py",
                 "        await self._catalog.refresh()\n        job = self._catalog.find(job_id)",
                 "        job = self._catalog.find(job_id)",
             ),
@@ -218,7 +224,7 @@ SABOTAGES = {
     "keys-are-ignored": Sabotage(
         "requests-act-once",
         _CALM * 4,
-        (Edit("farm/api/common.py", "key or uuid.uuid4().hex", "uuid.uuid4().hex"),),
+        (Edit("farm/frontend/api/common.py", "key or uuid.uuid4().hex", "uuid.uuid4().hex"),),
     ),
     "nobody-takes-over": Sabotage(
         "jobs-end-right",
@@ -230,7 +236,7 @@ SABOTAGES = {
         ("empty-disk:store",),
         (
             Edit(
-                "farm/launcher/voter.py",
+                "farm/storage/ledger/voter.py",
                 "if report.leads:",
                 "if report.leads and self.copy.head.version:",
             ),
@@ -255,7 +261,11 @@ SABOTAGES = {
     "the-list-of-jobs-crashes": Sabotage(
         "answers-are-documented",
         _CALM * 2,
-        (Edit("farm/api/reading.py", "if len(found) == limit", "if 1 / (limit - 60) == 0"),),
+        (
+            Edit(
+                "farm/frontend/api/reading.py", "if len(found) == limit", "if 1 / (limit - 60) == 0"
+            ),
+        ),
     ),
     "a-coordinator-trusts-its-clock": Sabotage("traces-survive", ("one-wrong-clock",), _OWN_CLOCK),
     "a-night-ends-by-one-clock": Sabotage(
@@ -297,7 +307,7 @@ SABOTAGES = {
         ("revoke-and-restart",),
         (
             Edit(
-                "farm/api/common.py",
+                "farm/frontend/api/common.py",
                 "holder is not None or not tokens.was_read_within(math.inf)",
                 "holder is not None and to_change",
             ),
@@ -331,7 +341,7 @@ SABOTAGES = {
         ("run-out-of-room",) * 2,
         (
             Edit(
-                "farm/api/common.py",
+                "farm/frontend/api/common.py",
                 "raise self.refusal(",
                 "await asyncio.sleep(5.5); raise self.refusal(",
             ),

@@ -22,7 +22,7 @@ A revert that nobody notices was tried only in one process, as told below.
 
 ## What reading the protocol found
 
-Each of these was reproduced at `86ce91bd`, with real voters in one process (`tests/farm/launcher/voters.py`).
+Each of these was reproduced at `86ce91bd`, with real voters in one process (`tests/farm/storage/ledger/voters.py`).
 
 | What was done | What happened | Since then |
 |---|---|---|

@@ -5,7 +5,7 @@
 At 4488833 the stores were five NATS servers behind a launcher that tried to tell a good disk from an old one. It stamped each disk ten
 times a second, spread the stamps by UDP, read NATS's block files, and cut its Raft logs. An independent check got past it in five ways.
 
-| Case | What happened | Why it cannot now | Test, in `tests/farm/launcher/` |
+| Case | What happened | Why it cannot now | Test, in `tests/farm/storage/ledger/` |
 |---|---|---|---|
 | 1. An old disk passes for new | Two stores are down, and the launchers of two more are frozen while their disks are copied. NATS goes on acknowledging, and the stamps stand still. After a restore of the copies, 3 of 197 and 32 of 167 traces were gone. Dropping the UDP did the same, and so did restoring only `jetstream/` | No disk is ever judged. A frozen launcher acknowledges nothing, and a cold start hears all five | `test_epochs.py`, both of `case_1` |
 | 2. Five whole stores that differ | 55 traces were on one store, and 34 on the other four. Stores were compared by their sequence numbers | Every answer carries a digest of the whole content, and three must match | `test_copy.py`, `case_2` |

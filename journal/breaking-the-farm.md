@@ -30,7 +30,7 @@ which the nemesis sets wrong. With whole hours, the true time can be worked out 
 | 5 | `/metrics` answered 401, which its OpenAPI description left out | | `test_requests_made_from_the_openapi_description_get_the_answers_that_it_describes` |
 | 6 | As root with no namespaces, and with Python under `/root`, every job failed | `auto` chose the sandbox `user:nobody`. Its trial passed, since `setpriv` starts the first Python with root's rights. No controller could start | The trial starts Python once more. `test_a_user_who_may_not_run_winnow_s_python_is_no_sandbox` |
 | 7 | On separate machines, two stores were destroyed. Work resumed in 5 s, but 6 of 39 jobs started nothing for 34 to 59 s | Bug 4 again, by another way: they were charged while their workers waited to save a certificate's log. The cure of bug 4 knew only of the ledger | A task costs its replay and at most 1.5 s more, whatever held it up. `test_no_job_pays_for_the_time_that_its_worker_waited_for_a_blob` |
-| 8 | With two stores cut off, nothing could be read or written for all 36 s (seed 13, `lose-two`) | Two of the other three had come out of an earlier partition with writes that were never committed. NATS undoes those one by one, for minutes, and the two were called whole meanwhile | The launcher drops them at once, and a store that is behind is not whole: [overruled-writes.md](overruled-writes.md). `tests/farm/launcher/test_dead_ends.py` |
+| 8 | With two stores cut off, nothing could be read or written for all 36 s (seed 13, `lose-two`) | Two of the other three had come out of an earlier partition with writes that were never committed. NATS undoes those one by one, for minutes, and the two were called whole meanwhile | The launcher drops them at once, and a store that is behind is not whole: [overruled-writes.md](overruled-writes.md). `tests/farm/storage/ledger/test_dead_ends.py` |
 | 9 | A job that was taken over started its next replay 35.4 s after the loss (seed 12) | Its status shows a result at 10.3 s and no attempt until 35.4 s: assembling the result had used up its place at the front | A job goes first until a worker says that one of its replays has started, after the loss of a worker too. `test_a_job_that_is_taken_over_starts_a_replay_whatever_chore_comes_first`, `test_a_job_that_loses_its_only_replay_does_not_wait_for_its_next_turn` |
 | 10 | Seen only under sabotage: a job whose blob was missing from every store was tried 315 times in 7 minutes, and the campaigns behind it crawled | The worker took the blame, so the job was never charged and stayed the hungriest, and each try made a worker rest. 64 such jobs would also have kept all others in the queue | Nobody is blamed. The job says what it waits for, gives up its place, and tries again ever more seldom, with a survey, since a replay would use up one of its 5,000 attempts. In a simulated 1,000 s, 501 tries became fewer than 20. `test_a_job_without_its_trace_says_so_holds_up_nobody_and_ends_once_it_is_back`, `test_jobs_without_their_traces_keep_no_other_in_the_queue` |
 | 11 | With bug 8 mended, two stores were lost, and a job that nobody took over started nothing for 33 s; another for 36 s (`split-then-lose-two`, seed 101) | A stall of 11 to 13 s, and then its ordinary turn, which in a large group was up to 60 s by itself | For a minute after a store or a coordinator is lost, whoever has waited 10 s goes first. Doing so at all times would give a flood a turn for each of its jobs. `test_after_a_loss_a_job_with_a_small_share_waits_for_no_whole_turn` |

@@ -69,7 +69,7 @@ left alone, and a server gets 2 s to stop for a dead end or after an inspection.
 
 ## Evidence
 
-`tests/farm/launcher/test_dead_ends.py` makes 300 overruled entries by freezing each side in turn. Then it thaws the two and
+`tests/farm/storage/ledger/test_dead_ends.py` makes 300 overruled entries by freezing each side in turn. Then it thaws the two and
 watches their reports, or first kills two of the other three for good, or kills all five and starts three. Before the change the
 first two fail. The third passed, to our surprise: the good store restarts too, and so has a fresh snapshot to send. The round `split-then-lose-two` does the same with a real partition under load.
 

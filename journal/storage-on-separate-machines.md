@@ -45,7 +45,7 @@ block. Watching the files showed more. The refill backs up into the route that t
 for a minute, *and* the ledger's replica got a message only every half minute. That fix passed its run by luck.
 
 Now a server that does not answer is left alone while it writes to any stream. A stream that gets nothing for five minutes is still
-stuck, so ingest cannot hide a real hang for ever (`tests/farm/launcher/test_watch.py`).
+stuck, so ingest cannot hide a real hang for ever (`tests/farm/storage/ledger/test_watch.py`).
 
 | With the cap | Held at the wipe | Puts | Whole after | Restarts |
 |---|---|---|---|---|
@@ -103,7 +103,7 @@ that was full the farm refused everything, however empty the second was. And wor
 of a full group at all: they would have filled its reserve until its servers stopped.
 
 Now a full group is passed over, coordinators tell the workers which those are, and the ledger may use half of the first group's reserve
-(`tests/farm/store/test_placement.py`). The full farm above got a second group, all five on one spare VM. It accepted traces again as soon as those were
+(`tests/farm/storage/access/test_placement.py`). The full farm above got a second group, all five on one spare VM. It accepted traces again as soon as those were
 serving, and all 74 of a short run went there.
 
 A read used to search the groups one after another, so a silent group would have held up the blobs of the others. It now asks all at once.

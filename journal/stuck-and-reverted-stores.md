@@ -53,12 +53,12 @@ No real VM has been reverted. The first sign is tested on real stores, and the o
 
 ## The model
 
-`tests/farm/launcher/epochs.pml` has five stores, unlimited crashes, bad disks, reverts, hangs, failed starts and the operator's word. Spin checks that no answer lacks an acknowledged write, that no such write is overwritten, and that all five come to run once the faults end.
+`tests/farm/storage/ledger/epochs.pml` has five stores, unlimited crashes, bad disks, reverts, hangs, failed starts and the operator's word. Spin checks that no answer lacks an acknowledged write, that no such write is overwritten, and that all five come to run once the faults end.
 Each of twelve rules is taken out in turn, and Spin must then find a loss or a standstill.
 
 The first version did not finish even for one write. It became small by sorting the stores after each step, since they are alike; by keeping one bit for a NATS log; and by letting an old disk differ from an empty one only at a fence.
 
-The test suite's eight checks have up to 3 million states each. Wider bounds were checked once, and `python -m tests.farm.launcher.test_model BOUNDS` repeats that:
+The test suite's eight checks have up to 3 million states each. Wider bounds were checked once, and `python -m tests.farm.storage.ledger.test_model BOUNDS` repeats that:
 
 | Bounds | States | Seconds |
 |---|---|---|

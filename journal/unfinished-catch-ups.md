@@ -25,7 +25,7 @@ them and the kernel writes them back.
 The first version of that run showed stores serving with messages missing, which alarmed us. The fault was the run's: it had moved the
 store to the image without a sync, so the cut also took what NATS had synced before.
 
-But the alarm led us to ask what else an unsynced block can look like, and `tests/farm/launcher/test_unfinished.py` builds four shapes:
+But the alarm led us to ask what else an unsynced block can look like, and `tests/farm/storage/ledger/test_unfinished.py` builds four shapes:
 
 | What the power cut left | Before |
 |---|---|

@@ -9,7 +9,7 @@ from bench.farm.delays import describe_causes
 from bench.farm.fleet import Sighting
 from bench.farm.standin import Planted, standin_trace
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryLedger
+from tests.farm.storage.access.memory import MemoryLedger
 from tests.minimize.planted import Bug
 
 WORKERS, JOBS, INPUTS = 100, 40, 100

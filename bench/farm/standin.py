@@ -17,7 +17,7 @@ from tests.minimize.planted import Bug
 from winnow.diagnosis.record import FIRST_GUESS, Diagnosis
 from winnow.farm import messages
 from winnow.farm.messages import Outcome, Replay, Task
-from winnow.farm.store.interface import Blobs
+from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge
 from winnow.minimize.outline import Outline

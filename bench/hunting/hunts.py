@@ -19,7 +19,7 @@ from msgspec import Struct
 from bench.found.subjects import SUBJECTS, UNKNOWN, Heron, Subject
 from bench.hunting.noting_child import NotingSandbox, prepare_fuzzer
 from bench.second_controller.cases import Case
-from winnow.farm.api.shapes import NightRequest
+from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.jobs import Job
 from winnow.farm.operate.one_process import OneProcessNight
 from winnow.night.book import Book

@@ -23,8 +23,8 @@ from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
 from winnow.farm.jobs import Job, group_of
 from winnow.farm.records.catalog import append_settled
-from winnow.farm.store.client import connect
-from winnow.farm.store.interface import EMPTY
+from winnow.farm.storage.access.client import connect
+from winnow.farm.storage.access.interface import EMPTY
 from winnow.report.page.explanation import explain
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace

@@ -14,13 +14,13 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.blobs.remote import CallFailedError, RemoteStore, Stock
 from winnow.farm.config import BucketConfig, StoreConfig
 from winnow.farm.operate import configure
 from winnow.farm.operate.ports import claim_block
 from winnow.farm.service import tls_context
-from winnow.farm.store.calls import Answer, Head, Reply
+from winnow.farm.storage.access.calls import Answer, Head, Reply
+from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.storage.blobs.remote import CallFailedError, RemoteStore, Stock
 
 STORES = ("store1", "store2", "store3", "store4", "store5")
 
@@ -67,7 +67,7 @@ class BlobRig:
     async def start(self, *names: str) -> None:
         self.farm.save(self.folder / "config")
         for name in names:
-            command = [sys.executable, "-m", "winnow.farm.blobs", "--name", name]
+            command = [sys.executable, "-m", "winnow.farm.storage.blobs", "--name", name]
             command += ["--config", str(self.folder / "config" / configure.STORE_FILE)]
             with (self.folder / f"{name}.log").open("ab") as log:
                 self._servers[name] = subprocess.Popen(

@@ -22,10 +22,10 @@ import time
 from pathlib import Path
 
 from bench.storage.blob_rig import STORES, BlobRig, S3Server, blob_servers, stocks_of
-from winnow.farm.blobs.client import StoredBlobs
-from winnow.farm.blobs.folder import BlobFolder
-from winnow.farm.blobs.remote import by_preference
-from winnow.farm.blobs.sealed import Key, first_line, seal
+from winnow.farm.storage.blobs.client import StoredBlobs
+from winnow.farm.storage.blobs.folder import BlobFolder
+from winnow.farm.storage.blobs.remote import by_preference
+from winnow.farm.storage.blobs.sealed import Key, first_line, seal
 from winnow.trace.hashing import blob_id, manifest_of
 
 TRACE_BYTES = 3 * 10**6

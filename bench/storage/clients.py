@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from winnow.farm.config import Access, AnyConfig, load_config
-from winnow.farm.store.client import ReplicatedStorage, connect
+from winnow.farm.storage.access.client import ReplicatedStorage, connect
 
 TRACE_BYTES = 3 * 2**20
 

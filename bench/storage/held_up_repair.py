@@ -14,7 +14,7 @@ from pathlib import Path
 
 from bench.storage.blob_rig import STORES, blob_servers
 from bench.storage.rig import until
-from winnow.farm.blobs.remote import by_preference
+from winnow.farm.storage.blobs.remote import by_preference
 
 BLOBS = 600
 WATCHED_S = 75

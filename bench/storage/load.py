@@ -6,7 +6,7 @@ import random
 import time
 from dataclasses import dataclass, field
 
-from winnow.farm.store.interface import (
+from winnow.farm.storage.access.interface import (
     EMPTY,
     ConflictError,
     DamagedError,

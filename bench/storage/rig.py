@@ -16,9 +16,9 @@ from msgspec import structs
 from winnow.farm.operate import configure
 from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.operate.readiness import bring_up
-from winnow.farm.store.calls import Caller, Report
-from winnow.farm.store.client import ReplicatedStorage, connect
-from winnow.farm.store.interface import UnavailableError, UnknownOutcomeError
+from winnow.farm.storage.access.calls import Caller, Report
+from winnow.farm.storage.access.client import ReplicatedStorage, connect
+from winnow.farm.storage.access.interface import UnavailableError, UnknownOutcomeError
 
 STORES = ("store1", "store2", "store3", "store4", "store5")
 

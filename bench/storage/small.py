@@ -16,8 +16,8 @@ import uvloop
 
 from bench.storage.load import spread
 from bench.storage.rig import Rig, patiently, running_stores
-from winnow.farm.blobs.client import connect_blobs
-from winnow.farm.store.interface import EMPTY
+from winnow.farm.storage.access.interface import EMPTY
+from winnow.farm.storage.blobs.client import connect_blobs
 
 BLOB_BYTES = 50_000
 

@@ -17,8 +17,8 @@ from bench.storage.clients import in_processes
 from bench.storage.crowd import GET_READY_S, PROCESSES, fetch_in_a_crowd
 from bench.storage.probe import probing
 from bench.storage.rig import Rig, patiently, running_stores
-from winnow.farm.store.interface import EMPTY
-from winnow.farm.store.lease import Lease
+from winnow.farm.storage.access.interface import EMPTY
+from winnow.farm.storage.access.lease import Lease
 
 CLIENTS = 3  # processes, as there are coordinators
 

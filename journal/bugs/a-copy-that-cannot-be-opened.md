@@ -8,4 +8,4 @@
 
 **Fix.** Every error counts against a copy, except the three that are about the process (out of descriptors or of memory). A copy that cannot be put aside, and a folder whose check did not finish, are *unusable*: they leave the store's listing, the next store in the blob's order makes the third copy, and the store is not whole and names them. They are checked again every few seconds, so an error that passes costs no more than that.
 
-**Test.** `tests/farm/blobs/test_damaged_file_system.py::test_a_farm_that_calls_itself_whole_can_lose_two_machines`, and in `test_wholeness.py` the tests of a scrub that meets an error and of a name that cannot be opened.
+**Test.** `tests/farm/storage/blobs/test_damaged_file_system.py::test_a_farm_that_calls_itself_whole_can_lose_two_machines`, and in `test_wholeness.py` the tests of a scrub that meets an error and of a name that cannot be opened.

@@ -8,6 +8,6 @@
 
 **Fix.** The farm cannot tell which was meant, so such an entry covers both: that identity, and every key that was made for a host of that name.
 
-**Test.** `tests/farm/launcher/test_server.py::test_so_is_the_key_of_an_unlisted_host_whose_name_looks_like_an_identity`.
+**Test.** `tests/farm/storage/ledger/test_server.py::test_so_is_the_key_of_an_unlisted_host_whose_name_looks_like_an_identity`.
 
 **Cost.** Such a host can be taken back only with a key that is made under another name.

@@ -8,4 +8,4 @@
 
 **Fix.** The two messages that carry an error's text cut it short when they are made. A name that the file system refuses is the bundle's fault. The bus no longer raises for a message that is too large.
 
-**Test.** `tests/farm/worker/test_hostile_bundles.py::test_a_bundle_with_a_very_long_name_kills_no_worker`, and in `tests/farm/api/test_intruders.py`, `test_a_finding_with_a_very_long_flaw_stops_no_coordinator` and `test_a_complaint_always_fits_in_a_message`.
+**Test.** `tests/farm/worker/test_hostile_bundles.py::test_a_bundle_with_a_very_long_name_kills_no_worker`, and in `tests/farm/frontend/api/test_intruders.py`, `test_a_finding_with_a_very_long_flaw_stops_no_coordinator` and `test_a_complaint_always_fits_in_a_message`.

@@ -10,4 +10,4 @@ ended the whole node instead. So did a message that was too large for the bus, w
 **Fix.** Every long-lived task is started through `farm/tasks.py`, and the process ends if one does. Any error of one connection now costs only that connection. `publish` drops
 a message that it cannot send, and logs one that is too large. An answer on a store's port that cannot be decoded counts as a store that fails, where it ended whoever had asked. A blob server that stops working before its first answer is replaced, like one that hangs later.
 
-**Test.** `tests/farm/store/test_bus.py`, `tests/farm/store/test_calls.py`, `tests/farm/test_tasks.py`, and `tests/farm/launcher/test_hangs.py::test_a_blob_server_that_hangs_before_its_first_answer_is_replaced`
+**Test.** `tests/farm/storage/access/test_bus.py`, `tests/farm/storage/access/test_calls.py`, `tests/farm/test_tasks.py`, and `tests/farm/storage/ledger/test_hangs.py::test_a_blob_server_that_hangs_before_its_first_answer_is_replaced`

@@ -8,6 +8,6 @@
 
 **Fix.** While it waits for reports, the asker measures how late it wakes up. If a report is missing and the asker has lost half a second in all, it asks every store again. To wait longer for the first answers would not do, since they may be as old as the pause.
 
-**Test.** `tests/farm/launcher/test_epochs.py::test_the_word_gives_up_no_store_because_the_operators_own_machine_stood_still`, and `test_a_store_is_not_taken_for_silent_because_its_asker_was_held_up` in `tests/farm/store/test_calls.py`.
+**Test.** `tests/farm/storage/ledger/test_epochs.py::test_the_word_gives_up_no_store_because_the_operators_own_machine_stood_still`, and `test_a_store_is_not_taken_for_silent_because_its_asker_was_held_up` in `tests/farm/storage/access/test_calls.py`.
 
 **Cost.** An overloaded machine may take three times as long to find that a store is silent. It asks three times at most, since a store must not wait for a silent one for ever, so an asker that is held up all three times can still miss an answer.

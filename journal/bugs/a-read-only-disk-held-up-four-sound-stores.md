@@ -8,4 +8,4 @@
 
 **Fix.** If that fails, it reads the file and SQLite's journal with no lock and no write.
 
-**Test.** `tests/farm/launcher/test_unfit_stores.py::test_nor_does_one_whose_disk_has_become_read_only`, after a stop and after a kill.
+**Test.** `tests/farm/storage/ledger/test_unfit_stores.py::test_nor_does_one_whose_disk_has_become_read_only`, after a stop and after a kill.

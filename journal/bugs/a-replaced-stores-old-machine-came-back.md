@@ -30,7 +30,7 @@ Three more faults came to light, the first in an independent check of the fix:
 - A store that was to move counted as needed only while it was confirming writes. So it left during an election, and stopped the farm if two others were away. Now it is enough that it stays in touch with two others. That also keeps in two stores that have moved, if the only other one that runs has an old configuration.
 - `winnow stores --go-on` and a restore stopped all the other stores before one that stays out refused to take part, so a farm that worked was left waiting. Now they refuse before they stop any, and name the store. To leave it out unasked would drop its last writes, should it be the rightful machine.
 
-**Test.** `tests/farm/launcher/test_replaced.py` has real stores, and `test_addresses.py` beside it has the rule. See also `test_a_store_does_not_answer_the_greetings_of_a_replaced_machine`.
+**Test.** `tests/farm/storage/ledger/test_replaced.py` has real stores, and `test_addresses.py` beside it has the rule. See also `test_a_store_does_not_answer_the_greetings_of_a_replaced_machine`.
 
 **Cost.** Each store asks the first five for their reports twice a second. A new store waits until most of the others list it if the old one is still at work, or if it brings along a disk that only an earlier release has used. A store of an earlier release that moves is not heard by an upgraded one until that lists it. A blob server starts up to 3 s later if other machines are silent. A store that is cut off from the others, or whose launcher hangs, refuses uploads after 10 s.
 
@@ -49,7 +49,7 @@ An independent check of that fix found two faults for callers of an earlier rele
 
 Having the store send the blob on by itself was built first. It needed more code, let a worker use the stores' own slots on other stores, and was no faster.
 
-**Test.** `tests/farm/blobs/test_counting.py`, and `test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob`.
+**Test.** `tests/farm/storage/blobs/test_counting.py`, and `test_an_old_machine_of_an_earlier_release_counts_as_no_copy_of_a_blob`.
 
 **Cost.** Nothing for a node of this release that has the stores' addresses. Any other pays until it is upgraded or restarted, in every rolling upgrade from an earlier release too, since each of its copies is read back twice more. With five stores and the caller on four busy cores, a small upload took 48 ms in place of 12, and four callers of 5 MB each saved 2.7 GB a minute in place of 5.2. With the stores overloaded, a third to a fifth got through. While a store is frozen or cut off, each of its uploads may wait until the caller asks another, which it does after a second and one more for each 30 MB. An upload is refused if the other copies are not confirmed within 12 s and one more for each 5 MB, as when the stores cannot reach each other's blob servers. So a store that was given an old configuration by mistake does not count its replaced peer towards the three.
 

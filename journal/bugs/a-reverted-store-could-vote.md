@@ -20,7 +20,7 @@
 
 We turned down one cheaper rule, by which a store that had stood still would stay once three peers remembered nothing more of it. A write that it vouched for just before a revert is in no peer's memory of it, so that rule is not safe.
 
-**Test.** `tests/farm/launcher/test_witnesses.py` has each case. The model `epochs.pml` has pauses now, and loses a write without either of the first two rules. It has no clock, so it shows that a store must notice, and the tests show that it does.
+**Test.** `tests/farm/storage/ledger/test_witnesses.py` has each case. The model `epochs.pml` has pauses now, and loses a write without either of the first two rules. It has no clock, so it shows that a store must notice, and the tests show that it does.
 
 **Cost.** A store that was paused votes again only after it has checked its ledger, and is whole only after it has read its blobs back. The farm loses availability only with three faults at once. If one store is paused while two are down,
 or two while one is down, it waits for all five, or for its operator. So it does if a partition of over 100 s heals with only three stores left. If three or more are paused, it makes a cold start by itself.

@@ -8,4 +8,4 @@
 
 **Fix.** The one function that receives bodies repeats the check of the token at their end, for the API and for the pages' forms.
 
-**Test.** `tests/farm/api/test_intruders.py::test_a_revoked_token_cannot_finish_an_upload_that_it_had_begun`
+**Test.** `tests/farm/frontend/api/test_intruders.py::test_a_revoked_token_cannot_finish_an_upload_that_it_had_begun`

@@ -16,6 +16,6 @@ Three older releases do the same. Winnow asked only whether three stores were in
 - With only three stores left no server can be restarted. The third store then passes hellos and committed messages on between the other two, and commits as usual.
   Of two stores that lack the bus's route, the later sends its coordinators and workers to another store.
 
-**Test.** `tests/farm/launcher/test_routes.py`. A test that only paused whole farms, `test_every_route_comes_back_after_stores_were_paused`, could pass by luck, and is not kept.
+**Test.** `tests/farm/storage/ledger/test_routes.py`. A test that only paused whole farms, `test_every_route_comes_back_after_stores_were_paused`, could pass by luck, and is not kept.
 
 **Cost.** Twelve small messages a second from each store. A store that restarts its server does not vote until it has returned, which takes two seconds with a small ledger.

@@ -12,6 +12,6 @@ A path that stalled only after more than that was at first still missed. A large
 
 An independent check of that fix found that a path which merely closes each connection after a few MB kept its workers out for good, though every download got through. Now a rehearsal goes on over another connection, as a download does.
 
-**Test.** `tests/farm/blobs/test_client.py::test_stores_are_out_of_reach_if_every_transfer_stalls`, `test_or_if_transfers_stall_only_after_100_kb`, `test_or_if_downloads_stall_only_after_a_whole_chunk`, `test_but_not_if_connections_are_closed_after_a_whole_chunk`, and `test_a_link_that_is_only_slow_is_not_taken_for_one_that_stalls`.
+**Test.** `tests/farm/storage/blobs/test_client.py::test_stores_are_out_of_reach_if_every_transfer_stalls`, `test_or_if_transfers_stall_only_after_100_kb`, `test_or_if_downloads_stall_only_after_a_whole_chunk`, `test_but_not_if_connections_are_closed_after_a_whole_chunk`, and `test_a_link_that_is_only_slow_is_not_taken_for_one_that_stalls`.
 
 **Cost.** While a transfer lasts for over a second, its worker sends and gets 48 KiB more each second. A late stall is noticed only after about 30 s, so it costs the task that met it. Such a worker then does not take even the tasks whose files are small enough for its path. After any outage of the stores, a worker whose transfer failed moves that many bytes once more before it takes a task.

@@ -8,4 +8,4 @@
 
 **Fix.** The server hangs up on every connection as it stops, so a client sees just what it does after SIGKILL.
 
-**Test.** `tests/farm/api/test_stopping.py::test_a_request_that_is_under_way_gets_no_status_that_would_call_it_failed`
+**Test.** `tests/farm/frontend/api/test_stopping.py::test_a_request_that_is_under_way_gets_no_status_that_would_call_it_failed`

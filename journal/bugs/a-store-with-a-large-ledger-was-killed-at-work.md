@@ -14,7 +14,7 @@ so the store answered nobody, and left its source waiting.
 - A whole ledger is fetched into a file of its own, with no journal. The old one is set aside only afterwards, and a rename puts the new one in its place.
 - A step of a cold start no longer has a limit of an hour.
 
-**Test.** `tests/farm/launcher/test_a_large_ledger.py` slows the disk down. `test_hangs.py::test_a_launcher_that_is_stuck_or_dead_is_replaced` has a thread that gets nowhere.
+**Test.** `tests/farm/storage/ledger/test_a_large_ledger.py` slows the disk down. `test_hangs.py::test_a_launcher_that_is_stuck_or_dead_is_replaced` has a thread that gets nowhere.
 
 It was also run once on a real ledger of 4.9 GB, with 1,575,000 rows, which had been dropped from the page cache before each start. The five stores shared one disk, and three cores with several other farms. No store was killed.
 

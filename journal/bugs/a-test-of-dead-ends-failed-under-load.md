@@ -8,4 +8,4 @@
 
 **Fix.** If either of the two servers has been replaced by the time the split is complete, the split is made again on new stores. So all three tests begin with both dead ends in place. Their limits and their workload are unchanged, and a failure is never tried again. A first fix let the test go on with replaced servers, and an independent check found that it then passed with nothing to test.
 
-**Test.** `tests/farm/launcher/test_dead_ends.py`
+**Test.** `tests/farm/storage/ledger/test_dead_ends.py`

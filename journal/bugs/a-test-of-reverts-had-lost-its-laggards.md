@@ -8,4 +8,4 @@
 
 **Fix.** Only the laggards' NATS servers are frozen, and the revert is made again if one was replaced meanwhile. That alone was not enough: the laggards have met the twin, so they take store3 for a stranger, and end such a quorum themselves after 6 s. So the test also demands that store3 has ended all its reverted processes, and has no new server. It now fails with that store3. If the laggards also trust strangers, it fails with a stale read.
 
-**Test.** `tests/farm/launcher/test_reverts.py::test_a_reverted_store_makes_no_quorum_with_two_laggards`
+**Test.** `tests/farm/storage/ledger/test_reverts.py::test_a_reverted_store_makes_no_quorum_with_two_laggards`

@@ -8,6 +8,6 @@
 
 **Fix.** Such a store is not whole, says why, and does not count as one that can save a trace. With a bucket it needs no such word, and nothing changes.
 
-**Test.** `tests/farm/launcher/test_added.py`.
+**Test.** `tests/farm/storage/ledger/test_added.py`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** The form says what it showed, and only the fields that the visitor has changed are written.
 
-**Test.** `tests/farm/web/test_pages.py::test_a_new_title_from_an_old_page_leaves_a_newer_ticket_and_owner_alone`.
+**Test.** `tests/farm/frontend/web/test_pages.py::test_a_new_title_from_an_old_page_leaves_a_newer_ticket_and_owner_alone`.

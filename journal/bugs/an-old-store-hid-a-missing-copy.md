@@ -8,6 +8,6 @@
 
 **Fix.** A store now says that it sees such names. One that does not is passed over for those blobs, so the next store makes the third copy. If fewer than three can hold a blob, they are not whole. A restore that old stores refuse says that they must be upgraded.
 
-**Test.** `tests/farm/blobs/test_wholeness.py::test_a_store_of_an_earlier_release_is_passed_over_for_a_restored_blob`
+**Test.** `tests/farm/storage/blobs/test_wholeness.py::test_a_store_of_an_earlier_release_is_passed_over_for_a_restored_blob`
 
 **Cost.** A restored farm in which three stores have gone back to such a release is never whole, so it must be upgraded with `all_at_once`.

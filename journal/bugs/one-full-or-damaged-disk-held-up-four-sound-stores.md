@@ -11,4 +11,4 @@
 A full disk may hold the last writes, so it does not count as a bad one. The store reads its ledger in a way that needs no room, and the farm waits for it only if it alone has the most advanced copy, or cannot be read at all.
 A file whose inode is damaged counts as a bad disk. An operator's word takes an unfit store for an absent one.
 
-**Test.** `tests/farm/launcher/test_unfit_stores.py`, on real ext4. The model loses a write if a store is left out without being asked.
+**Test.** `tests/farm/storage/ledger/test_unfit_stores.py`, on real ext4. The model loses a write if a store is left out without being asked.

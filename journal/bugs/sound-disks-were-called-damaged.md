@@ -8,4 +8,4 @@
 
 **Fix.** While any fenced store has no head, the others say that a new epoch is being started.
 
-**Test.** `tests/farm/launcher/test_a_large_ledger.py::test_stores_that_check_their_ledgers_for_a_new_epoch_are_not_called_damaged`
+**Test.** `tests/farm/storage/ledger/test_a_large_ledger.py::test_stores_that_check_their_ledgers_for_a_new_epoch_are_not_called_damaged`

@@ -8,6 +8,6 @@
 
 **Fix.** Each store says how many stores it knows. One that knows none of a blob's holders is passed over, so the next stores fetch the blob, and it then gets it from them. And a store that has started or found damage is not whole while another knows more stores than it does. One that has been running all along stays whole, so that the rolling restart can go on.
 
-**Test.** `tests/farm/blobs/test_wholeness.py::test_stores_that_come_back_empty_and_know_of_no_sixth_get_what_only_that_has`, and the test after it.
+**Test.** `tests/farm/storage/blobs/test_wholeness.py::test_stores_that_come_back_empty_and_know_of_no_sixth_get_what_only_that_has`, and the test after it.
 
 **Cost.** A blob server's answer to `stock` has two more fields. A store that restarts with the old file holds up `winnow stores` until it gets the new one, even if it has lost nothing.

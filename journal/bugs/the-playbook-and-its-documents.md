@@ -8,4 +8,4 @@
 
 **Fix.** The worker's advice and the documents name the folder. A reader says how many stores it knows of, and a store that knows of more answers "unavailable" in place of "not found"; so the playbook's order is safe, and is now the documented one. The playbook checks its inventory first, and that the worker's user may make namespaces. It has still not been run on Ubuntu.
 
-**Test.** `test_a_node_that_has_not_heard_of_a_new_store_is_not_told_that_a_blob_is_absent` in `tests/farm/blobs/test_client.py`, `test_the_playbook_stops_at_once_for_a_store_that_its_inventory_lacks` in `tests/deploy/`, and `test_a_workers_advice_names_the_folder_to_install_in` in `tests/farm/worker/test_installer.py`.
+**Test.** `test_a_node_that_has_not_heard_of_a_new_store_is_not_told_that_a_blob_is_absent` in `tests/farm/storage/blobs/test_client.py`, `test_the_playbook_stops_at_once_for_a_store_that_its_inventory_lacks` in `tests/deploy/`, and `test_a_workers_advice_names_the_folder_to_install_in` in `tests/farm/worker/test_installer.py`.

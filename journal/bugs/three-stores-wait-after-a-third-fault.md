@@ -20,4 +20,4 @@ One more rule was tried, in the model (`-DSTAYING_AMONG_THREE`). If the two have
 
 The three cannot tell that from a pause. The same history defeats a record in the ledger that the two have left. Saved data comes first, so neither was built.
 
-**Test.** `tests/farm/launcher/test_reverts.py::test_three_stores_go_on_though_one_was_paused_after_two_were_lost` and the last two tests of `test_witnesses.py`, which are expected to fail. `test_model.py::test_a_paused_store_may_not_stay_even_if_only_three_have_been_running` shows the loss.
+**Test.** `tests/farm/storage/ledger/test_reverts.py::test_three_stores_go_on_though_one_was_paused_after_two_were_lost` and the last two tests of `test_witnesses.py`, which are expected to fail. `test_model.py::test_a_paused_store_may_not_stay_even_if_only_three_have_been_running` shows the loss.

@@ -8,6 +8,6 @@
 
 **Fix.** The two checks no longer take quadratic time, and findings have a slot of their own. Since no list of slow cases would be complete, any check of what a stranger has sent is given up after 5 s of CPU, and the request is refused.
 
-**Test.** `tests/farm/api/test_intruders.py::test_two_findings_that_are_slow_to_check_keep_no_trace_out`, and `test_a_request_that_is_slow_to_check_in_any_way_is_refused`.
+**Test.** `tests/farm/frontend/api/test_intruders.py::test_two_findings_that_are_slow_to_check_keep_no_trace_out`, and `test_a_request_that_is_slow_to_check_in_any_way_is_refused`.
 
 **Cost.** The check of a target and a topology runs under Python's profiling hook, which slows that part of an upload.

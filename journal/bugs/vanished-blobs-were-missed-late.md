@@ -8,6 +8,6 @@
 
 **Fix.** A store notes the time of change of each of its 256 folders after each change of its own, and looks at them twice a second (`blobs/watching.py`). Any other time counts as damage does: the store is not whole until it has compared itself with every other store. A removal within the same tick of the kernel's clock as one of the store's own changes to that folder is still found only by the comparison.
 
-**Test.** `tests/farm/blobs/test_wholeness.py::test_a_store_with_many_blobs_soon_misses_those_that_vanish`. It makes the rest last for hours, in place of writing 300,000 files.
+**Test.** `tests/farm/storage/blobs/test_wholeness.py::test_a_store_with_many_blobs_soon_misses_those_that_vanish`. It makes the rest last for hours, in place of writing 300,000 files.
 
 **Cost.** Two more calls of `stat` for each file that is saved or removed, and 512 a second.

@@ -14,6 +14,6 @@ A list on each store's disk was considered. It would be wiped with the disk, wou
 
 A rolling upgrade waits for this command, and three lost disks take a tenth of all blobs with them. So `--give-up` records in the ledger all that are lost now. It replaces a tombstone that the operator had to make for each trace, and that lasted for only 90 days.
 
-**Test.** `tests/farm/blobs/test_wholeness.py::test_nor_once_every_copy_has_vanished`, `test_the_stores_are_not_whole_if_a_trace_vanished_while_they_were_stopped` among the tests of backups, and `tests/farm/operate/test_lost_blobs.py`.
+**Test.** `tests/farm/storage/blobs/test_wholeness.py::test_nor_once_every_copy_has_vanished`, `test_the_stores_are_not_whole_if_a_trace_vanished_while_they_were_stopped` among the tests of backups, and `tests/farm/operate/test_lost_blobs.py`.
 
 **Cost.** About 70 bytes of a blob server's memory for each copy, and some more time for each comparison. On a whole farm, `winnow stores` reads the ledger and every listing. With 50,000 jobs, 5,000 archived histories, 80,000 blobs and a ledger of 418 MB, and the stores on the same three cores, that took 8 to 11 s, against 2.8 s for the traces alone. The first call took 27 s, since it fetches the archives, and remembers what they name in the operator's `~/.cache/winnow/`. A worker that reports a log which it never saved raises the alarm too. The farm's page shows only what the stores themselves notice.

@@ -8,6 +8,6 @@
 
 **Fix.** It is a reason not to be whole, and so is a damaged copy that is still being pieced together. To submit the trace again, or to delete its `.damaged` files, ends it.
 
-**Test.** `tests/farm/blobs/test_wholeness.py::test_a_store_is_not_whole_while_every_copy_of_a_blob_is_damaged`.
+**Test.** `tests/farm/storage/blobs/test_wholeness.py::test_a_store_is_not_whole_while_every_copy_of_a_blob_is_damaged`.
 
 **Cost.** The playbook's rolling upgrade waits until the operator has done one of the two.

@@ -20,7 +20,7 @@ from tests.farm.operate.test_local import WINNOW
 from winnow.cli.demo import _sample
 from winnow.farm.operate.configure import STORE_FILE, new_farm
 from winnow.farm.operate.readiness import awaiting_a_restart
-from winnow.farm.store.calls import Report
+from winnow.farm.storage.access.calls import Report
 
 TOP = Path(__file__).parents[2]
 DEPLOY = TOP / "deploy"
@@ -52,7 +52,7 @@ def test_ansible_accepts_the_playbook() -> None:
 def test_the_alerts_fire_when_they_should_and_name_real_metrics() -> None:
     _run("promtool", "check", "config", "--syntax-only", "prometheus/scrape.yml")
     _run("promtool", "test", "rules", "prometheus/alerts-test.yml")
-    source = (TOP / "src/winnow/farm/api/metrics.py").read_text()
+    source = (TOP / "src/winnow/farm/frontend/api/metrics.py").read_text()
     rules = (DEPLOY / "prometheus/alerts.yml").read_text()
     for name in re.findall(r"\bwinnow_(\w+)", rules):
         assert re.search(rf'add\("{name}"', source), name

@@ -4,10 +4,10 @@ from typing import Any
 import pytest
 
 from bench.farm.standin import Planted, standin_trace
-from tests.farm.api.served import served
+from tests.farm.frontend.api.served import served
 from tests.minimize.planted import Bug
 from winnow.farm.client import Client, RefusedError, UnknownError
-from winnow.farm.store.interface import UnknownOutcomeError
+from winnow.farm.storage.access.interface import UnknownOutcomeError
 
 TRACE = standin_trace(Planted(Bug(5, ()), 1.0), "look", "run")
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from winnow.farm.api.shapes import NightReport
+from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import NIGHTS, Job, Night
 from winnow.farm.night_complaints import complaints_about
 from winnow.night.book import Book

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import CAMPAIGNS, NIGHTS, Job, Night
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.run_tally import tally_runs

@@ -8,8 +8,8 @@ import pytest
 
 from bench.farm.standin import TARGET, Planted, standin_trace
 from tests.minimize.planted import RECORDED, Bug
-from winnow.farm.api.shapes import WorkerListing
 from winnow.farm.client import Client
+from winnow.farm.frontend.api.shapes import WorkerListing
 from winnow.farm.jobs import REPLAYS, Job
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.records.history import AttemptRow, JobHistory

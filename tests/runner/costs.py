@@ -17,7 +17,7 @@ SLOW_S = 15
 BATCH_S = 60
 # These tests start processes that they do not wait for, whose CPU time cannot be measured.
 _UNMEASURED = (
-    "tests/farm/launcher/test_server.py",
+    "tests/farm/storage/ledger/test_server.py",
     "tests/targets/",
     "tests/deploy/",
     "tests/docs/test_guides.py::test_its_commands",

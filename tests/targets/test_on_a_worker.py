@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker.disk import Outbox

@@ -19,8 +19,8 @@ import msgspec
 
 from winnow.builds import bundles
 from winnow.builds.store import draft_file
-from winnow.farm.api import shapes
 from winnow.farm.config import Right
+from winnow.farm.frontend.api import shapes
 from winnow.farm.jobs import Job, Receipt
 from winnow.farm.records.history import JobHistory
 from winnow.farm.triage import records

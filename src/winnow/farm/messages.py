@@ -25,7 +25,7 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
 from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, Receipt
-from winnow.farm.store.interface import MAX_APPEND_BYTES
+from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence

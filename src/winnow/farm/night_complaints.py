@@ -7,7 +7,7 @@ the build, and a large farm always has some, so they matter only if they are man
 
 from collections.abc import Collection, Iterator
 
-from winnow.farm.api.shapes import NightReport
+from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import Night
 from winnow.night.coverage import TopologyShare
 from winnow.trace.outcome import Reason

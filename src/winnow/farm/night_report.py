@@ -6,8 +6,8 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from winnow.farm.api.shapes import NightReport
 from winnow.farm.blame import joined, weighed
+from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import Job
 from winnow.farm.messages import complaint_in
 from winnow.farm.night_verdict import judge_night

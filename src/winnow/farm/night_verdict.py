@@ -8,7 +8,7 @@ gap in the night's evidence (night_complaints.py) counts as a run that could not
 from collections import Counter
 from collections.abc import Sequence
 
-from winnow.farm.api.shapes import NightReport
+from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import JobVerdict
 from winnow.farm.night_complaints import allowed_lost_share, complaints_about, findings_of
 from winnow.farm.triage.records import Bug

@@ -26,8 +26,8 @@ from itertools import count
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm.api.shapes import NightReport, NightRequest
-from winnow.farm.frontend import KeyInUseError
+from winnow.farm.frontend.api.shapes import NightReport, NightRequest
+from winnow.farm.frontend.desk import KeyInUseError
 from winnow.farm.jobs import (
     CAMPAIGNS,
     NIGHT_IS_OVER,
@@ -46,7 +46,7 @@ from winnow.farm.jobs import (
 from winnow.farm.night_report import is_known_in, report_on
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
-from winnow.farm.store.interface import DamagedError, NoSuchBlobError, Storage, StoreError
+from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.sorting import Sorter
 from winnow.fuzz.drawing import usable_weights
 from winnow.night.book import Book, Settlement, pack, unpack

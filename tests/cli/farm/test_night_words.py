@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from winnow.cli.farm.night import _describe
-from winnow.farm.api.shapes import NightReport
+from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import Job
 from winnow.farm.night_verdict import fails_a_night, judge_night
 from winnow.farm.triage.records import Bug, BugState

@@ -25,7 +25,7 @@ from winnow.farm.operate.local import LocalFarm
 from winnow.farm.rechecks.bug_traces import traces_of_bug
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import TraceRegistry
-from winnow.farm.store.client import connect
+from winnow.farm.storage.access.client import connect
 from winnow.farm.triage.records import FixCheck
 from winnow.farm.triage.service import Triage
 

@@ -21,8 +21,8 @@ from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, winnow
 from tests.night.toys import toy_target
 from winnow.cli.local import keep_going
-from winnow.farm.api.shapes import NightRequest
-from winnow.farm.frontend import Frontend
+from winnow.farm.frontend.api.shapes import NightRequest
+from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Receipt
 from winnow.farm.operate import folder_storage
 from winnow.farm.operate.one_process import OneProcessNight

@@ -2,7 +2,7 @@ from winnow.farm.coordinator.job_runs.base import JobProgress
 from winnow.farm.coordinator.tenure import advance
 from winnow.farm.jobs import Job
 from winnow.farm.messages import in_batches
-from winnow.farm.store.interface import MAX_APPEND_BYTES
+from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 
 
 def test_a_log_that_was_cut_short_cannot_make_a_result_grow() -> None:

@@ -16,21 +16,21 @@ from msgspec.structs import replace
 
 from bench.storage.blob_rig import stocks_of
 from bench.storage.rig import until
-from winnow.farm.blobs import server as blob_server
-from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.blobs.folder import BlobFolder
-from winnow.farm.blobs.server import SAVES_AT_ONCE, BlobServer
 from winnow.farm.config import Access, BucketConfig
 from winnow.farm.jobs import Receipt
-from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.machines import gatekeeper, shares
 from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.messages import Taken
 from winnow.farm.operate.configure import Farm, new_farm
 from winnow.farm.operate.readiness import all_whole
-from winnow.farm.store.calls import Report
-from winnow.farm.store.interface import UnavailableError
-from winnow.farm.store.members import Members
+from winnow.farm.storage.access.calls import Report
+from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.blobs import server as blob_server
+from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.storage.blobs.folder import BlobFolder
+from winnow.farm.storage.blobs.server import SAVES_AT_ONCE, BlobServer
+from winnow.farm.storage.ledger.blob_supervisor import BlobSupervisor
 from winnow.farm.worker.disk import Outbox
 from winnow.trace.hashing import digest, manifest_of
 
@@ -76,7 +76,9 @@ async def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterato
 
     monkeypatch.setattr("shutil.disk_usage", usage)
     monkeypatch.setattr(gatekeeper, "LIST_LASTS_S", float("inf"))  # there is no ledger to read
-    monkeypatch.setattr("winnow.farm.blobs.server.SILENCE_S", 1000)  # so a few bytes keep a slot
+    monkeypatch.setattr(
+        "winnow.farm.storage.blobs.server.SILENCE_S", 1000
+    )  # so a few bytes keep a slot
     farm = new_farm()
     config = replace(farm.store, reserve_bytes=RESERVE_BYTES)
     judge = Gatekeeper(config.access, config.access.stores[0])
@@ -235,7 +237,7 @@ async def test_a_store_whose_own_slots_are_stuck_is_not_whole(
         assert store.server is not None
         if not store.server._saves.is_jammed(0.1):
             await asyncio.sleep(0.5)
-        monkeypatch.setattr("winnow.farm.blobs.server.SILENCE_S", 0.1)
+        monkeypatch.setattr("winnow.farm.storage.blobs.server.SILENCE_S", 0.1)
         (supervisor.stock,) = (await stocks_of(blobs)).values()
     assert "can take no trace" in supervisor.complaint()
 

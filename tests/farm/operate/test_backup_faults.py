@@ -21,14 +21,10 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from bench.storage.rig import STORES, Rig, patiently, running_stores, until
 from tests.farm.operate.test_backup import WINNOW, jobs_of
 from tests.minimize.planted import Bug
-from winnow.farm.api.shapes import NightRequest
-from winnow.farm.blobs import client
-from winnow.farm.blobs.client import StoredBlobs
-from winnow.farm.blobs.remote import Listing, by_preference
 from winnow.farm.config import Access, StoreAddress
-from winnow.farm.frontend import Frontend
+from winnow.farm.frontend.api.shapes import NightRequest
+from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Receipt
-from winnow.farm.launcher import copy, epochs
 from winnow.farm.machines.keys import REVOKED_LOG
 from winnow.farm.operate import backup
 from winnow.farm.operate.backup import back_up, restore
@@ -36,10 +32,14 @@ from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.roster import Roster
 from winnow.farm.records.trace_registry import Deleted
-from winnow.farm.store import calls
-from winnow.farm.store.calls import Write
-from winnow.farm.store.interface import EMPTY, UnavailableError
-from winnow.farm.store.restores import draw_base
+from winnow.farm.storage.access import calls
+from winnow.farm.storage.access.calls import Write
+from winnow.farm.storage.access.interface import EMPTY, UnavailableError
+from winnow.farm.storage.access.restores import draw_base
+from winnow.farm.storage.blobs import client
+from winnow.farm.storage.blobs.client import StoredBlobs
+from winnow.farm.storage.blobs.remote import Listing, by_preference
+from winnow.farm.storage.ledger import copy, epochs
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import Manifest, blob_id, manifest_of
 

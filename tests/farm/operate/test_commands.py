@@ -22,7 +22,7 @@ from winnow.farm.operate.backup import restore
 from winnow.farm.operate.certificates import Authority, is_signed_by
 from winnow.farm.operate.configure import load_farm, new_farm
 from winnow.farm.records.tokens import TokenBook
-from winnow.farm.store.calls import Report
+from winnow.farm.storage.access.calls import Report
 
 FIVE = "s1,s2,s3,s4,s5"
 

@@ -4,7 +4,7 @@ import pytest
 
 from bench.storage.rig import flip_bit
 from winnow.farm.operate.folder_storage import FolderStorage
-from winnow.farm.store.interface import DamagedError
+from winnow.farm.storage.access.interface import DamagedError
 
 FULL = 2  # SQLite syncs its journal at every commit
 

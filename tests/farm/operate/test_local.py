@@ -17,7 +17,7 @@ import pytest
 
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
-from winnow.farm.store.calls import Caller, Report
+from winnow.farm.storage.access.calls import Caller, Report
 
 WINNOW = str(Path(sys.executable).with_name("winnow"))
 

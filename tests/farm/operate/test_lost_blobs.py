@@ -9,12 +9,12 @@ import pytest
 from bench.storage.rig import STORES, Rig, patiently, running_stores
 from tests.farm.operate.test_backup_faults import a_trace, copies_of, submit, winnow
 from tests.farm.records.test_earlier_farms import farm_of
-from winnow.farm.frontend import Frontend
+from winnow.farm.frontend.desk import Frontend
 from winnow.farm.operate import lost_blobs, named_blobs
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.store.interface import EMPTY, UnavailableError
+from winnow.farm.storage.access.interface import EMPTY, UnavailableError
 from winnow.trace.hashing import blob_id
 
 pytestmark = pytest.mark.anyio

@@ -26,11 +26,11 @@ from bench.farm.rig import Rig, local_farm, wait_until
 from bench.farm.standin import Planted, standin_trace
 from tests.farm.operate.test_commands import a_companys_authority
 from tests.minimize.planted import Bug
-from winnow.farm.blobs.client import connect_blobs
 from winnow.farm.client import Client, RefusedError
 from winnow.farm.config import Identity
 from winnow.farm.operate import readiness
-from winnow.farm.store.interface import UnavailableError
+from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.blobs.client import connect_blobs
 from winnow.trace.errors import BadInputError
 
 WINNOW = str(Path(sys.executable).with_name("winnow"))

@@ -9,8 +9,8 @@ from tests.farm.operate.test_commands import FIVE, configure
 from winnow.farm.config import Access
 from winnow.farm.operate.configure import load_farm, new_farm
 from winnow.farm.operate.zones import risks_by_zone
-from winnow.farm.store.calls import Report
-from winnow.farm.store.members import Members
+from winnow.farm.storage.access.calls import Report
+from winnow.farm.storage.access.members import Members
 
 SIX, ZONES = f"{FIVE},s6", "s1=a,s2=a,s3=b,s4=b,s5=c,s6=c"
 

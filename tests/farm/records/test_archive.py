@@ -6,12 +6,12 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Job
 from winnow.farm.records import history
 from winnow.farm.records.archive import archive_ended_jobs, read_history
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.store.interface import EMPTY, ConflictError
+from winnow.farm.storage.access.interface import EMPTY, ConflictError
 
 pytestmark = pytest.mark.anyio
 

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY
-from tests.farm.store.memory import MemoryStorage
-from winnow.farm.frontend import Frontend, KeyInUseError
+from tests.farm.storage.access.memory import MemoryStorage
+from winnow.farm.frontend.desk import Frontend, KeyInUseError
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.records.catalog import Catalog
 

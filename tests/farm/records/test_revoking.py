@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.machines.keys import machine_named_in, new_key, stem_of
 from winnow.farm.operate.configure import new_farm
 from winnow.farm.records.roster import Presence, Roster, _Change

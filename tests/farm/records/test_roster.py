@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.roster import MOST_WORKERS, Presence, Roster, _Change
 

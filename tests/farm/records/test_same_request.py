@@ -2,7 +2,7 @@ import asyncio
 
 from msgspec import msgpack
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.testbed.toys import RING, toy
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.records.encodings import holds_the_same

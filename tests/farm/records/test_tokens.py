@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.config import Token
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.tasks import stop

@@ -17,7 +17,7 @@ from tests.minimize.planted import Bug
 from winnow.farm.coordinator import admission, tenure
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.records import history
-from winnow.farm.store.interface import StoreError
+from winnow.farm.storage.access.interface import StoreError
 from winnow.minimize.entries import Certificate, Ended, Lost, Sealed
 from winnow.trace.targets.target import Target
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.api.reading import view_of
+from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.messages import Outcome, Replay, Replayed
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt

@@ -12,7 +12,7 @@ from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.test_sick_campaigns import _ended, _start
 from tests.farm.simulation.world import World
 from winnow.farm.messages import Outcome, Task
-from winnow.farm.store.interface import UnavailableError
+from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.worker import __main__ as worker_main
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.sandbox import Sandbox

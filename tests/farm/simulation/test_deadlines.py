@@ -14,7 +14,7 @@ from tests.farm.simulation.test_crowding import starve, submit
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
 from winnow.farm.messages import Failed, Outcome, Replay, Task
-from winnow.farm.store.bus import SILENCE_S
+from winnow.farm.storage.access.bus import SILENCE_S
 from winnow.farm.worker.node import Permit, Worker
 from winnow.minimize.search import Search
 

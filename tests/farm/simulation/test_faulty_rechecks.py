@@ -13,7 +13,7 @@ from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
 from tests.minimize.planted import RECORDED, Bug
-from winnow.farm.api.shapes import NightRequest
+from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.messages import Audit, Audited, Fuzz, Fuzzed, Outcome, Replay, Replayed, Task
 from winnow.farm.triage.records import ReplayRequest

@@ -18,7 +18,7 @@ from bench.farm.standin import (
 from tests.farm.simulation.clock import Machine, current_machine
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryBus
+from tests.farm.storage.access.memory import MemoryBus
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (

@@ -19,14 +19,14 @@ from bench.farm.standin import (
 )
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.world import Node, World
-from tests.farm.store.memory import MemoryBlobs
+from tests.farm.storage.access.memory import MemoryBlobs
 from tests.minimize.planted import Bug
-from winnow.farm.api.shapes import NightRequest
 from winnow.farm.coordinator.admission import home_of
 from winnow.farm.coordinator.assignments import PREPARATION_S
 from winnow.farm.coordinator.dispatcher import Dispatcher
+from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.messages import Call, Outcome, Task
-from winnow.farm.store.interface import UnavailableError
+from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
 

@@ -11,7 +11,7 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, plan
 from tests.farm.simulation.schedule import check_answer, check_starts, run_leased_schedule
 from tests.farm.simulation.test_faulty_workers import CAUSE, TRACE, _history
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryBus
+from tests.farm.storage.access.memory import MemoryBus
 from tests.minimize.planted import Bug
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Audit, Fuzz, Outcome, Replay, Task, machine_of

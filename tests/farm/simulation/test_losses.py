@@ -9,12 +9,12 @@ import pytest
 from bench.farm import fairness
 from bench.farm.standin import Planted, StandinPerformer, hungry_trace, plan_for_ever, standin_trace
 from tests.farm.simulation.world import Node, World
-from tests.farm.store.memory import Faults, MemoryStorage
+from tests.farm.storage.access.memory import Faults, MemoryStorage
 from tests.minimize.planted import Bug
 from winnow.farm.coordinator.admission import LEAST_ACTIVE
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.messages import Assemble, Failed, Outcome, Replay, Task
-from winnow.farm.store.interface import (
+from winnow.farm.storage.access.interface import (
     DamagedError,
     Health,
     NoSuchBlobError,

@@ -13,8 +13,8 @@ from tests.farm.simulation.test_flood import NEEDS_LESS, NEEDS_MORE, UNLIKE
 from tests.farm.simulation.world import World
 from winnow.cli.bug_line import describe_bug
 from winnow.diagnosis.record import Diagnosis
-from winnow.farm.api.shapes import NightReport, NightRequest
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.shapes import NightReport, NightRequest
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.run_tally import tally_since
 from winnow.farm.triage.records import Bug

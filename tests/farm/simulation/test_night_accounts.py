@@ -12,14 +12,14 @@ from tests.farm.simulation.test_flood import UNLIKE
 from tests.farm.simulation.test_night import _find, _jobs, _report, world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryStorage
-from winnow.farm.api.shapes import NightReport, NightRequest
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend import KeyInUseError
+from winnow.farm.frontend.api.shapes import NightReport, NightRequest
+from winnow.farm.frontend.desk import KeyInUseError
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.night_complaints import complaints_about, remarks_on
-from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
+from winnow.farm.storage.access.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.book import pack

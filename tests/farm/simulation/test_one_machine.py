@@ -26,11 +26,11 @@ from tests.farm.simulation.clock import Machine, current_machine
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.schedule import check_answer, check_records
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryBlobs
+from tests.farm.storage.access.memory import MemoryBlobs
 from tests.minimize.planted import RECORDED, Bug
 from winnow.diagnosis.record import Diagnosis
-from winnow.farm.api.shapes import NightRequest
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.jobs import CampaignPlan, Job, job_id_for
 from winnow.farm.messages import (
     Audit,

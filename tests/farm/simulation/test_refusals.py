@@ -14,18 +14,18 @@ import msgspec
 import pytest
 
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
-from tests.farm.api.served import MAX_TRACE_BYTES, TOKENS
+from tests.farm.frontend.api.served import MAX_TRACE_BYTES, TOKENS
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.planted import Bug
-from winnow.farm.api.app import make_app
-from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.store.calls import Answer, Caller, Head, LedgerCall, Reply, Report
-from winnow.farm.store.client import ReplicatedStorage
-from winnow.farm.store.interface import UnavailableError, UnknownOutcomeError
-from winnow.farm.store.members import Members
+from winnow.farm.frontend.api.app import make_app
+from winnow.farm.frontend.api.shapes import CampaignRequest
+from winnow.farm.storage.access.calls import Answer, Caller, Head, LedgerCall, Reply, Report
+from winnow.farm.storage.access.client import ReplicatedStorage
+from winnow.farm.storage.access.interface import UnavailableError, UnknownOutcomeError
+from winnow.farm.storage.access.members import Members
 from winnow.minimize.search import Limits
 
 NOTICE_S = REFUSAL_S = 5

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.planted import Bug
 from winnow.farm.messages import WORKER_PROTOCOL, Found, Heartbeat, Outcome, Task
 from winnow.farm.records.roster import Presence, Roster

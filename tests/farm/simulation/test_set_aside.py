@@ -8,7 +8,7 @@ from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.flood import Kind, planted_as, submit_planted
 from tests.farm.simulation.schedule import check_answer, check_records
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.planted import Bug
 from winnow.farm.coordinator import admission
 from winnow.farm.coordinator.backlog import Backlog

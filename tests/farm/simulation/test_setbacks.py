@@ -14,14 +14,14 @@ from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_faulty_workers import TRACE
 from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryBlobs
+from tests.farm.storage.access.memory import MemoryBlobs
 from tests.minimize.planted import Bug
-from winnow.farm.api.reading import view_of
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.jobs import Job, job_id_for
 from winnow.farm.messages import Audited, Failed, Outcome, Replay, Replayed, Survey, Surveyed, Task
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.store.interface import UnavailableError
+from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Limits

@@ -9,8 +9,8 @@ import pytest
 from bench.farm.standin import TARGET, TOPOLOGY, standin_trace
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.world import World
-from winnow.farm.api.shapes import NightRequest
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.jobs import CampaignPlan
 
 

@@ -12,7 +12,7 @@ from tests.farm.simulation.world import World
 from winnow.farm.config import JobLimits
 from winnow.farm.coordinator import assignments
 from winnow.farm.coordinator.job_runs import campaign_run
-from winnow.farm.frontend import Frontend
+from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.messages import Audit, Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker.node import Permit, Worker

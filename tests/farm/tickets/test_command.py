@@ -7,8 +7,8 @@ import pytest
 
 from tests.cli.farm.test_night import farm, hook  # noqa: F401 (fixtures)
 from tests.cli.test_commands import as_json
-from tests.farm.api.served import served
-from tests.farm.store.memory import Contents, MemoryStorage
+from tests.farm.frontend.api.served import served
+from tests.farm.storage.access.memory import Contents, MemoryStorage
 from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, serving
 from tests.farm.triage.failures import failure, save
 from tests.fixes.toy_builds import crash_trace, toy_build

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.jobs import Job
-from winnow.farm.store.interface import Ledger
+from winnow.farm.storage.access.interface import Ledger
 
 
 def failure(job: str, shape: str | None, at_s: float = 100.0, **fields: Any) -> Job:

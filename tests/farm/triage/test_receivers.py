@@ -16,7 +16,7 @@ import pytest
 import trustme
 from msgspec.structs import replace
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.test_night_complaints import JOB
 from tests.farm.triage.failures import failure, save
 from winnow.farm.config import Webhook

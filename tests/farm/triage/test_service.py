@@ -11,12 +11,12 @@ import httpx
 import pytest
 
 from tests.farm.simulation.world import Node, World
-from tests.farm.store.memory import Contents, Faults, MemoryStorage
+from tests.farm.storage.access.memory import Contents, Faults, MemoryStorage
 from tests.farm.triage.failures import failure, save
 from winnow.diagnosis.record import digest
 from winnow.farm.config import Webhook
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.store.interface import StoreError
+from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.triage.records import LOG, FixCheck
 from winnow.farm.triage.service import Triage
 from winnow.farm.triage.webhook import keep_announcing

@@ -8,12 +8,12 @@ from typing import Any
 
 import pytest
 
-from tests.farm.api.served import Served, served
-from tests.farm.store.memory import Contents, MemoryStorage
+from tests.farm.frontend.api.served import Served, served
+from tests.farm.storage.access.memory import Contents, MemoryStorage
 from tests.farm.triage.failures import failure, save
 from winnow.cli.farm import fixes
-from winnow.farm.api.shapes import BuildUse
 from winnow.farm.client import Client, FarmError
+from winnow.farm.frontend.api.shapes import BuildUse
 from winnow.farm.jobs import Job
 from winnow.farm.rechecks import bug_traces
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers

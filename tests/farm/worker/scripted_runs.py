@@ -8,11 +8,11 @@ from typing import Any
 import msgspec
 import pytest
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.worker.test_performer import _performer, _permit
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
-from winnow.farm.store.interface import Blobs
+from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker.child_handle import ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, Greet, Load, RunAttempt
 from winnow.night.counts import ShiftCounts

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.worker.scripted_runs import KINDS, NEW, OLD, fuzz_each, script_runs
 from tests.farm.worker.test_performer import _performer, _permit
 from tests.night.toys import toy_target

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Fuzz, Outcome, Task
 from winnow.farm.worker.cores import Cores, share_of

@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from tests.farm.simulation.clock import SimulatedLoop
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
 from winnow.farm.worker.disk import BlobCache, Outbox, gather_folders_of_cores

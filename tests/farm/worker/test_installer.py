@@ -7,7 +7,7 @@ from typing import cast
 
 import pytest
 
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.builds import bundles, layers
 from winnow.builds.store import INSTALLS_VARIABLE, installs_folder
 from winnow.farm.worker.child_handle import ChildFailedError

@@ -13,12 +13,12 @@ import msgspec
 import pytest
 
 from tests.docs.guides import ROOT
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.builds import bundles
 from winnow.builds.store import INSTALLS_VARIABLE, installs_folder, locks_folder
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
-from winnow.farm.store.interface import Blobs
+from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter

@@ -15,7 +15,7 @@ import pytest
 
 from chaos.aimed.greedy import APPETITES, NESTING, STAY_AWAKE, STEALTHY_APPETITES
 from chaos.lab import LIMITS
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.corpus import make_case
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.test_certificate import CLAIM, LOGS, batch
 from winnow.builds import bundles
 from winnow.builds.store import INSTALLS_VARIABLE
@@ -31,7 +31,7 @@ from winnow.farm.messages import (
     Surveyed,
     Task,
 )
-from winnow.farm.store.interface import Blobs
+from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker import child
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, NextRun, RunFuzzer

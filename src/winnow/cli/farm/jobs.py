@@ -85,7 +85,7 @@ def campaign(
 
     Each run is a job. The trace of a run that fails is saved, and is minimized by a job of its own.
     """
-    from winnow.farm.api.shapes import CampaignRequest
+    from winnow.farm.frontend.api.shapes import CampaignRequest
     from winnow.trace.topologies.topology_file import load_topology
 
     if seed is None:

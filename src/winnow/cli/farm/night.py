@@ -27,8 +27,8 @@ from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
 
 if TYPE_CHECKING:
-    from winnow.farm.api.shapes import NightReport
     from winnow.farm.client import Client
+    from winnow.farm.frontend.api.shapes import NightReport
     from winnow.farm.rechecks.known_bugs import Origin, Recheck
 
 app = typer.Typer()
@@ -82,7 +82,7 @@ def night(
     the disk on a healthy worker. Otherwise it exits with 3 if too little was judged, if a run could
     not be finished, or if a known bug could not be judged.
     """
-    from winnow.farm.api.shapes import NightRequest
+    from winnow.farm.frontend.api.shapes import NightRequest
     from winnow.farm.rechecks.known_bugs import KnownBugs
     from winnow.night.topologies import with_smaller
     from winnow.trace.topologies.topology_file import load_topology

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from winnow.cli.bug_line import describe_bug
 from winnow.cli.output import Status, finish, note
-from winnow.farm.api.shapes import LONGEST_NIGHT_S, NightRequest
+from winnow.farm.frontend.api.shapes import LONGEST_NIGHT_S, NightRequest
 from winnow.farm.jobs import Job
 from winnow.farm.messages import complaint_in
 from winnow.farm.night_complaints import remarks_on

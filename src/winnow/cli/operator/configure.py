@@ -151,7 +151,7 @@ def configure(
     from winnow.farm.operate import certificates, store_list
     from winnow.farm.operate import configure as files
     from winnow.farm.operate.zones import overfull_zones
-    from winnow.farm.store.members import Members
+    from winnow.farm.storage.access.members import Members
 
     changes_stores = add_stores is not None or replace_store or erased or six_voters
     is_new = not (changes_stores or rotate_secrets or (out / files.STORE_FILE).exists())

@@ -22,7 +22,7 @@ NameOption = Annotated[
 @app.command(epilog=example("winnow store --config store.json --name store1 --dir /var/lib/winnow"))
 def store(config: ConfigOption, name: NameOption, folder: FolderOption) -> None:
     """Run one store, which keeps the farm's data, until it is stopped."""
-    from winnow.farm.launcher.store import run_store
+    from winnow.farm.storage.ledger.store import run_store
 
     run_store(config, name, folder)
 

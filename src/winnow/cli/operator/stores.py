@@ -13,7 +13,7 @@ from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.operate.backup import Transfer
-    from winnow.farm.store.calls import Report
+    from winnow.farm.storage.access.calls import Report
 
 app = typer.Typer()
 
@@ -180,7 +180,7 @@ def _run(work: Coroutine[Any, Any, Result]) -> Result:
     """Runs work that talks to the stores, and gives each failure its exit status."""
     import asyncio
 
-    from winnow.farm.store.interface import StoreError
+    from winnow.farm.storage.access.interface import StoreError
 
     try:
         return asyncio.run(work)
@@ -191,7 +191,7 @@ def _run(work: Coroutine[Any, Any, Result]) -> Result:
 
 
 def _go_on(access: Access) -> NoReturn:
-    from winnow.farm.launcher.epochs import decree
+    from winnow.farm.storage.ledger.epochs import decree
 
     started = _run(decree(access))
     absent = [store.name for store in access.voters if store.name not in started.heads]

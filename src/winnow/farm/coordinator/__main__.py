@@ -13,15 +13,15 @@ from pathlib import Path
 import uvicorn
 
 from winnow.farm import service
-from winnow.farm.api.app import make_app
-from winnow.farm.api.connections import GuardedProtocol
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.app import make_app
+from winnow.farm.frontend.api.connections import GuardedProtocol
 from winnow.farm.messages import new_session
 from winnow.farm.records.archive import archive_ended_jobs
-from winnow.farm.store.client import connect
-from winnow.farm.store.interface import StoreError
-from winnow.farm.store.ledger import ReplicatedLedger
+from winnow.farm.storage.access.client import connect
+from winnow.farm.storage.access.interface import StoreError
+from winnow.farm.storage.access.ledger import ReplicatedLedger
 from winnow.farm.tasks import keep_running
 from winnow.farm.triage.webhook import keep_announcing
 from winnow.minimize.search import Limits

@@ -35,13 +35,13 @@ from winnow.farm.coordinator.plan_throttle import PlanningThreads
 from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.coordinator.tenure import RETRY_S, Tenure
 from winnow.farm.coordinator.worker_time import WorkerTime
-from winnow.farm.frontend import Frontend
+from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Job, Lane, Receipt
 from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
 from winnow.farm.nights import Nights
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.roster import Roster
-from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
+from winnow.farm.storage.access.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.farm.tasks import never_ending
 from winnow.farm.triage.service import Triage
 from winnow.minimize.search import Limits

@@ -35,8 +35,14 @@ from winnow.farm.jobs import OPEN_STATES, Job, Lane
 from winnow.farm.messages import PERMIT_S, in_batches
 from winnow.farm.records import history
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
-from winnow.farm.store.lease import Lease
+from winnow.farm.storage.access.interface import (
+    EMPTY,
+    MAX_APPEND_BYTES,
+    ConflictError,
+    Ledger,
+    StoreError,
+)
+from winnow.farm.storage.access.lease import Lease
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 

@@ -29,10 +29,10 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.machines.keys import REVOKED_LOG, Revoked, machine_proved_by
-from winnow.farm.store.bus import BEACON, CONNECTION_ERRORS, dial, hang_up
-from winnow.farm.store.calls import Caller, LedgerCall, Read, Reply, Write
-from winnow.farm.store.interface import EMPTY, StoreError
-from winnow.farm.store.members import Members
+from winnow.farm.storage.access.bus import BEACON, CONNECTION_ERRORS, dial, hang_up
+from winnow.farm.storage.access.calls import Caller, LedgerCall, Read, Reply, Write
+from winnow.farm.storage.access.interface import EMPTY, StoreError
+from winnow.farm.storage.access.members import Members
 from winnow.farm.tasks import keep_running
 
 READ_EVERY_S = 2.0

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from winnow.farm.service import write_private
-from winnow.farm.store.interface import UnavailableError
+from winnow.farm.storage.access.interface import UnavailableError
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.hashing import digest
 

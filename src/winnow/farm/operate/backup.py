@@ -31,21 +31,26 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.blobs.remote import PREFIXES
-from winnow.farm.blobs.sealed import Key, WrongBytesError
 from winnow.farm.config import Access
-from winnow.farm.launcher import epochs
-from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
 from winnow.farm.operate import revocations
 from winnow.farm.operate.named_blobs import NamedBlobs
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
-from winnow.farm.store import restores
-from winnow.farm.store.calls import Caller, Head, LedgerCall, Reply
-from winnow.farm.store.client import connect
-from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
-from winnow.farm.store.ledger import RECORD_FORMAT
+from winnow.farm.storage.access import restores
+from winnow.farm.storage.access.calls import Caller, Head, LedgerCall, Reply
+from winnow.farm.storage.access.client import connect
+from winnow.farm.storage.access.interface import (
+    DamagedError,
+    NoSuchBlobError,
+    StoreError,
+    UnavailableError,
+)
+from winnow.farm.storage.access.ledger import RECORD_FORMAT
+from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.storage.blobs.remote import PREFIXES
+from winnow.farm.storage.blobs.sealed import Key, WrongBytesError
+from winnow.farm.storage.ledger import epochs
+from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send, verify
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import digest, is_blob_id, manifest_of
 

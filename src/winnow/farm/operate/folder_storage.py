@@ -1,8 +1,8 @@
 """The farm's storage in one folder, for a coordinator and workers that share one process.
 
-It offers what the stores offer (see store/interface.py), but keeps a single copy of everything:
-the ledger in an SQLite file, and each blob in a file that is named by its id. A write is synced
-before it is confirmed, and a blob is checked against its id whenever it is read.
+It offers what the stores offer (see storage/access/interface.py), but keeps a single copy of
+everything: the ledger in an SQLite file, and each blob in a file that is named by its id. A write
+is synced before it is confirmed, and a blob is checked against its id whenever it is read.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from winnow.farm.service import sync_folder, write_private
-from winnow.farm.store.interface import (
+from winnow.farm.storage.access.interface import (
     EMPTY,
     Append,
     ConflictError,

@@ -76,7 +76,7 @@ def _folders_of_running_stores() -> set[Path]:
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             match os.fsdecode((process / "cmdline").read_bytes()).split("\0"):
-                case [_, "-m", "winnow.farm.launcher", "--config", config, *_]:
+                case [_, "-m", "winnow.farm.storage.ledger", "--config", config, *_]:
                     folder = Path(config).parent.parent
                     is_in_reach = (process / "ns/net").samefile("/proc/self/ns/net")
                     if is_in_reach and (folder / "nodes.json").exists():

@@ -21,8 +21,8 @@ import msgspec
 from winnow.farm.config import Access
 from winnow.farm.operate.backup import for_each, patiently
 from winnow.farm.operate.named_blobs import GIVEN_UP_LOG, NAMING_LOGS, NamedBlobs, blobs_in_archive
-from winnow.farm.store.client import ReplicatedStorage, connect
-from winnow.farm.store.interface import EMPTY, DamagedError, NoSuchBlobError
+from winnow.farm.storage.access.client import ReplicatedStorage, connect
+from winnow.farm.storage.access.interface import EMPTY, DamagedError, NoSuchBlobError
 from winnow.trace.hashing import digest
 
 APPENDS_AT_ONCE = 2000

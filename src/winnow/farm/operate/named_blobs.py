@@ -16,9 +16,9 @@ import zstandard
 from msgspec import Struct
 
 from winnow.farm.jobs import OPEN_STATES
-from winnow.farm.store.calls import Write
-from winnow.farm.store.interface import EMPTY, Append
-from winnow.farm.store.ledger import RECORD_FORMAT
+from winnow.farm.storage.access.calls import Write
+from winnow.farm.storage.access.interface import EMPTY, Append
+from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.trace.hashing import is_blob_id
 
 NAMING_LOGS = ("trace.*", "bundle.*", "job.*", "search.*", "triage")

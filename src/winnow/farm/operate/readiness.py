@@ -11,8 +11,8 @@ import httpx
 
 from winnow.farm.config import COPIES, Access
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.store.calls import OTHER_RELEASE, Caller, Report
-from winnow.farm.store.members import Members
+from winnow.farm.storage.access.calls import OTHER_RELEASE, Caller, Report
+from winnow.farm.storage.access.members import Members
 
 READY_S = 60.0
 # The stores check the ledger as they start, and the coordinators read it. They get time for that

@@ -15,12 +15,12 @@ from pathlib import Path
 import msgspec
 
 from winnow.farm.config import Access
-from winnow.farm.launcher.copy import Copy, DamagedCopyError, send
-from winnow.farm.launcher.quorum import most_advanced
 from winnow.farm.machines.keys import REVOKED_LOG
-from winnow.farm.store.calls import Caller, Read, Write
-from winnow.farm.store.interface import EMPTY, StoreError
-from winnow.farm.store.ledger import RECORD_FORMAT
+from winnow.farm.storage.access.calls import Caller, Read, Write
+from winnow.farm.storage.access.interface import EMPTY, StoreError
+from winnow.farm.storage.access.ledger import RECORD_FORMAT
+from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send
+from winnow.farm.storage.ledger.quorum import most_advanced
 
 logger = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from winnow.farm.config import FEWEST_STORES, StoreAddress
 from winnow.farm.operate.zones import voters_first
-from winnow.farm.store.members import Members, with_a_new_identity
+from winnow.farm.storage.access.members import Members, with_a_new_identity
 from winnow.trace.errors import BadInputError
 
 VOTERS = 6  # of a farm that has so many stores
@@ -64,7 +64,7 @@ def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: 
 
 
 def require_few_old_machines(members: Members) -> None:
-    """Refuses a list that the stores would never admit (see launcher/quorum.py)."""
+    """Refuses a list that the stores would never admit (see storage/ledger/quorum.py)."""
     if len(names := members.with_old_machines) > members.voter_count - members.quorum:
         raise BadInputError(
             f"the old machines of {', '.join(names)} are too many, since they could come back and"

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from winnow.farm.config import COPIES, Access
-from winnow.farm.store.calls import Report
+from winnow.farm.storage.access.calls import Report
 
 
 def voters_first(zones: Sequence[str], voter_count: int) -> list[int]:

@@ -19,7 +19,7 @@ import zstandard
 from winnow.farm.jobs import Job
 from winnow.farm.records import history
 from winnow.farm.records.readable import UNREADABLE, salvage_job
-from winnow.farm.store.interface import EMPTY, ConflictError, Storage
+from winnow.farm.storage.access.interface import EMPTY, ConflictError, Storage
 
 logger = logging.getLogger(__name__)
 

@@ -21,7 +21,7 @@ from winnow.farm.jobs import NIGHTS, Job, finding_id_for
 from winnow.farm.records.good_builds import GoodBuilds
 from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job
 from winnow.farm.records.shared_read import SharedRead
-from winnow.farm.store.interface import (
+from winnow.farm.storage.access.interface import (
     EMPTY,
     ConflictError,
     Ledger,

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import msgspec
 
-from winnow.farm.store.interface import Blobs, DamagedError, NoSuchBlobError
+from winnow.farm.storage.access.interface import Blobs, DamagedError, NoSuchBlobError
 from winnow.trace.hashing import blob_id
 
 

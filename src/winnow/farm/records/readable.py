@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.jobs import Job
-from winnow.farm.store.interface import MAX_APPEND_BYTES
+from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 from winnow.trace.errors import BadInputError
 
 UNREADABLE = (msgspec.DecodeError, UnicodeError, RecursionError)

@@ -28,7 +28,7 @@ from winnow.farm.machines.keys import (
 from winnow.farm.messages import WORKER_PROTOCOL, worker_name
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
-from winnow.farm.store.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
+from winnow.farm.storage.access.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
 from winnow.trace.errors import BadInputError
 
 LOG = "roster"

@@ -23,7 +23,7 @@ from winnow.farm.jobs import NotFoundError
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.readable import encode_readable
 from winnow.farm.records.shared_read import SharedRead
-from winnow.farm.store.interface import EMPTY, ConflictError, Ledger, StoreError
+from winnow.farm.storage.access.interface import EMPTY, ConflictError, Ledger, StoreError
 from winnow.trace.errors import BadInputError
 
 LOG = "tokens"

@@ -10,10 +10,11 @@ trace:
 
 However late the deletion of generation 0 reaches a store, it cannot touch generation 1, and no
 clock is involved in that. Only a trace's age depends on a clock, which is the farm's own
-(store/clock.py). A large build is a file of its own that other traces and results share, and is
-never deleted.
+(storage/access/clock.py). A large build is a file of its own that other traces and results share,
+and is never deleted.
 
-On a farm that has been restored, these numbers count from the restore's base (store/restores.py).
+On a farm that has been restored, these numbers count from the restore's base
+(storage/access/restores.py).
 """
 
 import contextlib
@@ -23,8 +24,14 @@ import msgspec
 from msgspec import Struct
 
 from winnow.farm.records.catalog import Catalog, append_settled
-from winnow.farm.store.interface import EMPTY, Append, ConflictError, Storage, UnavailableError
-from winnow.farm.store.restores import GENERATIONS_OF_A_BASE
+from winnow.farm.storage.access.interface import (
+    EMPTY,
+    Append,
+    ConflictError,
+    Storage,
+    UnavailableError,
+)
+from winnow.farm.storage.access.restores import GENERATIONS_OF_A_BASE
 
 SWEEP_AT_ONCE = 50_000
 # This log's last entry says how far the sweeps have got, for a coordinator that has just started.

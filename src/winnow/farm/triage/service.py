@@ -17,7 +17,7 @@ from winnow.farm.jobs import NotFoundError
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.readable import UNREADABLE, encode_readable
 from winnow.farm.records.shared_read import SharedRead
-from winnow.farm.store.interface import EMPTY, ConflictError, Ledger
+from winnow.farm.storage.access.interface import EMPTY, ConflictError, Ledger
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugEdit, BugFilter, Decision, Entry
 from winnow.farm.triage.sorting import Sorter

@@ -20,8 +20,8 @@ that fix, so `regress` goes on replaying it, and it can come back.
 
 So the farm needs no history from git. It orders builds by when it first has evidence of them, and
 takes the build that a night is fuzzing to be the current one. All times are by the farm's own clock
-(`store/clock.py`), except the date of a trace that a user has submitted. If that date lies in the
-future, it is ignored.
+(`storage/access/clock.py`), except the date of a trace that a user has submitted. If that date lies
+in the future, it is ignored.
 """
 
 import math

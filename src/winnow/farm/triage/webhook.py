@@ -23,7 +23,7 @@ from winnow.farm.config import Webhook
 from winnow.farm.coordinator.admission import home_of
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job, JobVerdict
-from winnow.farm.store.interface import StoreError
+from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.triage.records import Bug, News
 
 logger = logging.getLogger(__name__)

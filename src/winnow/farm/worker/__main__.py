@@ -16,8 +16,8 @@ from winnow.farm.config import WorkerConfig
 from winnow.farm.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.messages import WORKER_PROTOCOL, new_session, worker_session
 from winnow.farm.records.roster import Presence, keep_present
-from winnow.farm.store.client import connect
-from winnow.farm.store.interface import Storage
+from winnow.farm.storage.access.client import connect
+from winnow.farm.storage.access.interface import Storage
 from winnow.farm.tasks import keep_running
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.disk import Outbox, gather_folders_of_cores, watch_disk

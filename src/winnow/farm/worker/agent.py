@@ -21,7 +21,7 @@ import msgspec
 
 from winnow.farm import messages
 from winnow.farm.messages import CALL_EVERY_S, Found, Heartbeat, Order, Taken, ToAgent
-from winnow.farm.store.interface import Bus
+from winnow.farm.storage.access.interface import Bus
 from winnow.farm.tasks import start_watched, stop
 from winnow.farm.worker.node import Performer, Worker
 from winnow.farm.worker.reach import Reach

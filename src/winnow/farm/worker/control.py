@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from winnow.farm.jobs import CampaignPlan
-from winnow.farm.store.interface import StoreError
+from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.worker import responder
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.child_requests import ChildAnswer, RunFuzzer

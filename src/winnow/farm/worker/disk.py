@@ -14,8 +14,8 @@ import msgspec
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Replay, Taken
 from winnow.farm.service import write_private
-from winnow.farm.store.interface import Blobs, StoreError
-from winnow.farm.store.slim_traces import whole_trace
+from winnow.farm.storage.access.interface import Blobs, StoreError
+from winnow.farm.storage.access.slim_traces import whole_trace
 from winnow.trace import hashing
 from winnow.trace.removal import remove_folder
 

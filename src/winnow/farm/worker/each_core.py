@@ -11,8 +11,8 @@ from functools import partial
 from pathlib import Path
 
 from winnow.farm import service
-from winnow.farm.launcher.watchdog import child
 from winnow.farm.machines.keys import load_worker_config
+from winnow.farm.storage.ledger.watchdog import child
 from winnow.trace.errors import BadInputError
 
 RESTART_S = 2.0

@@ -16,7 +16,7 @@ from msgspec.structs import astuple, replace
 
 from winnow.farm.jobs import CampaignPlan, doubt_about
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Task, shortened
-from winnow.farm.store.interface import StoreError
+from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.vetting import vet
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.child_requests import (

@@ -14,7 +14,7 @@ from winnow.builds.layers import Reading
 from winnow.builds.recipes import NotInstalledError
 from winnow.builds.records import Bundle
 from winnow.builds.trees import ProvidedTree, Supplies, Tree
-from winnow.farm.store.interface import Blobs
+from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.errors import StartError

@@ -30,13 +30,13 @@ from winnow.farm.messages import (
     is_well_formed,
     pack_outline,
 )
-from winnow.farm.store.interface import (
+from winnow.farm.storage.access.interface import (
     Blobs,
     DamagedError,
     NoSuchBlobError,
     StoreError,
 )
-from winnow.farm.store.slim_traces import save_slim, whole_trace
+from winnow.farm.storage.access.slim_traces import save_slim, whole_trace
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_handle import (
     ChildFailedError,

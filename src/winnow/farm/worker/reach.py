@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 
-from winnow.farm.store.interface import Blobs, UnavailableError
+from winnow.farm.storage.access.interface import Blobs, UnavailableError
 
 logger = logging.getLogger(__name__)
 

@@ -1,0 +1,1 @@
+"""What clients meet: the HTTP API, the pages, and the `desk` that carries out their requests."""

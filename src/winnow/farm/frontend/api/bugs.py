@@ -1,0 +1,82 @@
+"""The routes about bugs: the list, one bug's failures, and what a user may decide about one."""
+
+from typing import Annotated
+
+from fastapi import Depends, Query
+
+from winnow.farm.frontend.api.common import Bugs, Farm, Id, Key, Submitter
+from winnow.farm.frontend.api.routing import JsonRouter
+from winnow.farm.run_tally import tally_since
+from winnow.farm.triage import records
+from winnow.farm.triage.records import Bug, BugEdit, BugFilter, FixCheck, MergeRequest, SplitRequest
+from winnow.farm.triage.service import RECENT_S
+
+router = JsonRouter(prefix="/v1/bugs")
+
+
+@router.get("")
+async def list_bugs(
+    farm: Farm,
+    bugs: Bugs,
+    wanted: Annotated[BugFilter, Depends()],
+    since_unix_s: Annotated[float | None, Query(ge=0, le=1e11)] = None,
+) -> records.BugListing:
+    """Every bug that passes the filters: the new ones first, and the fixed ones last.
+
+    A bug is new if it was first seen after `since_unix_s`, which is a day ago by default. `search`
+    is words that the bug must hold, and `build` is a label or the start of a digest.
+    """
+    if since_unix_s is None:
+        since_unix_s = farm.storage.ledger.unix_s() - RECENT_S
+    runs = tally_since(farm.coordinator.catalog, since_unix_s)
+    return records.BugListing(since_unix_s, bugs.bugs(since_unix_s, wanted), runs)
+
+
+@router.get("/{bug}")
+async def show_bug(bugs: Bugs, bug: Id) -> records.BugDetail:
+    """Show a bug and its failures. The id of a merged bug gives the bug that it was merged into."""
+    found = bugs.bug(bug)
+    return records.BugDetail(found, bugs.sorter.failures(found.bug))
+
+
+@router.post("/{bug}/merge")
+async def merge(wanted: MergeRequest, bugs: Bugs, token: Submitter, bug: Id, key: Key) -> Bug:
+    """Make this bug part of another, with the failures that it has and those that it will have."""
+    return await bugs.merge(bug, wanted.into, key, token.name)
+
+
+@router.post("/{bug}/split")
+async def split(wanted: SplitRequest, bugs: Bugs, token: Submitter, bug: Id, key: Key) -> Bug:
+    """Make a new bug of some of its failures; or, with no jobs, undo the merges into it."""
+    return await bugs.split(bug, wanted.jobs, key, token.name, wanted.with_roads, wanted.is_news)
+
+
+@router.post("/{bug}/checks")
+async def note_check(
+    check: FixCheck,
+    bugs: Bugs,
+    token: Submitter,
+    bug: Id,
+    key: Key,
+    jobs: Annotated[str, Query(max_length=8000)] = "",
+) -> Bug:
+    """Record whether a build has fixed this bug, as `winnow fixed` or a night's fuzzing found.
+
+    Nothing else marks a bug as fixed. `jobs` are the whole ids, with commas between them, of the
+    jobs whose failures the check has reproduced.
+    """
+    return await bugs.note_check(bug, check, key, token.name, tuple(filter(None, jobs.split(","))))
+
+
+@router.post("/{bug}/edit")
+async def edit(wanted: BugEdit, bugs: Bugs, token: Submitter, bug: Id, key: Key) -> Bug:
+    """Rename a bug, link its ticket, or mute it with a reason."""
+    return await bugs.edit(bug, wanted, key, token.name)
+
+
+@router.post("/{bug}/suspects")
+async def note_suspects(
+    found: records.SuspectBuilds, bugs: Bugs, token: Submitter, bug: Id, key: Key
+) -> Bug:
+    """Record which build brought the bug in, as a bisection found."""
+    return await bugs.note_suspects(bug, found.builds, key, token.name)

@@ -1,0 +1,166 @@
+"""The dependencies that API routes can ask for, such as the caller's token or the named job."""
+
+import asyncio
+import math
+import uuid
+from collections.abc import Awaitable, Callable, Hashable, Iterable
+from functools import partial
+from typing import Annotated, TypeVar, get_args
+
+from fastapi import Depends, Path, Query, Request
+from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
+from markupsafe import Markup
+
+from winnow.farm.config import Right, Token
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
+from winnow.farm.frontend.api.shapes import ApiError
+from winnow.farm.jobs import Job
+from winnow.farm.records.tokens import FRESH_S, RECENT_S, TokenBook, TokenHolder
+from winnow.farm.storage.access.interface import StoreError
+from winnow.farm.triage.service import Triage
+from winnow.trace.blocks import MAX_FILE_BYTES
+
+# How long a request waits for the stores, and how long if they are already known to be in trouble.
+# A refusal must reach the user within 5 s, the start of the command included.
+PROOF_PATIENCE_S = 3.0
+DOUBTFUL_PROOF_PATIENCE_S = 1.0
+BUNDLES_AT_ONCE = 2
+# Those who read pages must not crowd out the coordinator's real work.
+DRAWINGS_AT_ONCE = 4
+
+# These tell how the nodes are, and show nothing of any controller's files or traces.
+_PATHS_OF_THE_STATE = ("/v1/farm", "/v1/workers", "/v1/ready", "/metrics", "/farm", "/login")
+
+Result = TypeVar("Result")
+
+
+class Context:
+    """What the routes of one coordinator share. A route gets it as its parameter `farm`."""
+
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        tokens: Iterable[Token],
+        max_trace_bytes: int,
+        cookie_secret: str,
+        rotation: str,
+    ):
+        self.coordinator = coordinator
+        self.storage = coordinator.storage
+        self.frontend = coordinator.frontend
+        self.tokens = TokenBook(self.storage.ledger, tokens, rotation)
+        self.cookie_secret = cookie_secret  # every coordinator has it, and the ledger does not
+        self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
+        self.intake = Intake()
+        # Anyone may post to the sign-in form, and must not take the room that traces need.
+        self.form_intake = Intake()
+        self.bundle_uploads = asyncio.Semaphore(BUNDLES_AT_ONCE)
+        # The costly parts of pages, the least recently used first. See web/drawings.py.
+        self.drawings: dict[Hashable, asyncio.Task[Markup]] = {}
+        self.drawing_slots = asyncio.Semaphore(DRAWINGS_AT_ONCE)
+
+    async def identify(
+        self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
+    ) -> TokenHolder | None:
+        """Finds who holds the caller's token, and first rereads the list of tokens if that is
+        needed.
+
+        An operator must be able to see the farm's state while the stores have no quorum, so for
+        that a list of any age will do. But a coordinator that has never read the list cannot tell
+        which tokens in its configuration have been revoked, so it lets nobody in.
+        """
+        tokens, holder = self.tokens, look_up()
+        is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
+        oldest_s = FRESH_S if to_change else math.inf if is_of_state else RECENT_S
+        if holder is not None and tokens.was_read_within(oldest_s):
+            return holder
+        try:
+            await self.prove(tokens.refresh())
+        except ApiError:
+            if holder is not None or not tokens.was_read_within(math.inf):
+                raise
+        return look_up()
+
+    async def prove(self, proof: Awaitable[Result]) -> Result:
+        """Awaits a call to the stores for a few seconds, and otherwise refuses the request.
+
+        The call must change nothing, since a refusal promises that nothing was changed.
+        """
+        is_doubtful = self.storage.health().refusal
+        patience_s = DOUBTFUL_PROOF_PATIENCE_S if is_doubtful else PROOF_PATIENCE_S
+        try:
+            async with asyncio.timeout(patience_s):
+                return await proof
+        except (StoreError, TimeoutError) as error:
+            raise self.refusal(str(error) or "the stores do not answer") from error
+
+    def refusal(self, text: str) -> ApiError:
+        """The error for a request that the stores could not serve.
+
+        Its code is `refused` if they are known to be down or full. Otherwise it is `recovering`,
+        which tells the client to try again shortly.
+        """
+        known_reason = self.storage.health().refusal
+        return ApiError("refused", known_reason) if known_reason else ApiError("recovering", text)
+
+
+async def _context(request: Request) -> Context:
+    context: Context = request.app.state.context
+    return context
+
+
+Farm = Annotated[Context, Depends(_context)]
+_Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
+
+
+def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
+    """A dependency that gives the caller's token, and turns away a caller without this right."""
+    rights = get_args(Right)
+
+    async def check(request: Request, farm: Farm, credentials: _Credentials) -> TokenHolder:
+        check_again_after_the_body(request, partial(check, request, farm, credentials))
+        token = None
+        if credentials is not None:
+            look_up = partial(farm.tokens.by_secret, credentials.credentials)
+            token = await farm.identify(look_up, request, to_change=right != "read")
+        if token is None:
+            raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
+        if rights.index(token.right) < rights.index(right):
+            raise ApiError("not-allowed", f"the token {token.name!r} may not {right}")
+        return token
+
+    return check
+
+
+MAY_READ, MAY_SUBMIT = Depends(_holder_of("read")), Depends(_holder_of("submit"))
+Submitter = Annotated[TokenHolder, MAY_SUBMIT]
+Admin = Annotated[TokenHolder, Depends(_holder_of("admin"))]
+
+_ID = r"^[A-Za-z0-9_-]{1,128}$"
+Id = Annotated[str, Path(pattern=_ID)]
+IdFilter = Annotated[str | None, Query(pattern=_ID)]
+_KeyText = Annotated[str | None, Query(max_length=200, pattern=r"^[^\x00-\x1f]+$")]
+
+
+async def _key(key: _KeyText = None) -> str:
+    """The request's idempotency key, or a random one.
+
+    Repeats with one key take effect only once.
+    """
+    return key or uuid.uuid4().hex
+
+
+async def _named_job(farm: Farm, job: Id) -> Job:
+    return await farm.prove(farm.frontend.status(job))
+
+
+async def _current_triage(farm: Farm) -> Triage:
+    await farm.prove(farm.coordinator.triage.refresh())
+    return farm.coordinator.triage
+
+
+Key = Annotated[str, Depends(_key)]
+# These two are read from the ledger for each request: the job that the path names, and the bugs.
+NamedJob = Annotated[Job, Depends(_named_job)]
+Bugs = Annotated[Triage, Depends(_current_triage)]

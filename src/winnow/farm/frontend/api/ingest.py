@@ -1,0 +1,115 @@
+"""The API routes that give the farm work: traces to minimize, fuzzing, builds and replays."""
+
+import asyncio
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+from fastapi import Path as InPath
+from fastapi import Query, Request
+
+from winnow.builds.records import MAX_BUNDLE_BYTES
+from winnow.farm.frontend.api import shapes
+from winnow.farm.frontend.api.common import Bugs, Farm, Key, Submitter
+from winnow.farm.frontend.api.intake import receive
+from winnow.farm.frontend.api.routing import JsonRouter, takes
+from winnow.farm.frontend.api.shapes import ApiError, BundleState, CampaignRequest, NightRequest
+from winnow.farm.jobs import CampaignPlan, Job, Receipt
+from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import blob_id
+from winnow.trace.targets.build import MAX_LABEL_LENGTH
+from winnow.trace.targets.target import Target
+
+router = JsonRouter(prefix="/v1")
+
+BundleId = Annotated[str, InPath(pattern="^[0-9a-f]{64}$", description="The archive's id.")]
+
+
+@router.post("/traces")
+async def submit(
+    farm: Farm,
+    token: Submitter,
+    key: Key,
+    data: bytes,
+    minimize: bool = True,
+    build: Annotated[str, Query(max_length=MAX_LABEL_LENGTH)] = "",
+    may_be_duplicate: bool = False,
+) -> Receipt:
+    """Save a trace, and give it a job. The answer comes only once three stores have it on disk.
+
+    `build` is a label for the trace's build. With `may_be_duplicate`, a trace that shows a known
+    bug is not minimized: its job ends as a `duplicate`, with no result.
+    """
+    return await farm.frontend.submit(data, key, minimize, token.name, build, may_be_duplicate)
+
+
+@router.post("/campaigns")
+async def start_campaign(
+    farm: Farm, token: Submitter, key: Key, wanted: CampaignRequest
+) -> shapes.CampaignReceipt:
+    """Fuzz a target on workers. Each run is a job, and each failure gets a job of its own."""
+    plan = CampaignPlan(wanted.target, wanted.topology)
+    seeds = range(wanted.seed, wanted.seed + wanted.count)
+    jobs = await farm.frontend.start_campaign(plan, seeds, wanted.events, key, token.name)
+    return shapes.CampaignReceipt(jobs)
+
+
+@router.post("/nights")
+async def start_night(farm: Farm, token: Submitter, key: Key, wanted: NightRequest, _: Bugs) -> Job:
+    """Keep the workers fuzzing a target for so many seconds. Cancel its job to end it sooner."""
+    await farm.frontend.require_bundle(wanted.target)
+    await farm.frontend.require_key_for("night", key)
+    now_unix_s = farm.storage.ledger.unix_s()
+    claiming = farm.frontend.claiming(key, "night")
+    return await farm.coordinator.nights.start(wanted, key, token.name, now_unix_s, claiming)
+
+
+@router.post("/builds")
+async def store_build(
+    farm: Farm, token: Submitter, key: Key, target: Target, use: shapes.BuildUse = "replays"
+) -> StoredBuild:
+    """Save a build, so that traces can be replayed against it.
+
+    With `use=campaign` it is also listed, so that a bisection can try it. With `use=night` it also
+    becomes the current build: a failure in it reopens a fixed bug, even if the build is an old one.
+    """
+    stored = await farm.frontend.store_build(target)
+    if use != "replays":
+        await farm.coordinator.triage.note_build(stored, use == "night", key, token.name)
+    return stored
+
+
+@router.post("/replays")
+async def start_replays(farm: Farm, token: Submitter, key: Key, wanted: ReplayRequest) -> Job:
+    """Start a job that replays a saved trace on workers. Its outcome changes no bug's state."""
+    return await farm.frontend.start_replays(wanted, key, token.name)
+
+
+@router.get("/bundles/{bundle}")
+async def bundle_state(farm: Farm, bundle: BundleId) -> BundleState:
+    """Whether the farm has saved the archive of a large build. Its bytes are at /v1/traces/ID."""
+    return BundleState(await farm.prove(farm.frontend.has_bundle(bundle)))
+
+
+@router.put("/bundles/{bundle}", openapi_extra=takes(bytes))
+async def save_bundle(
+    request: Request, farm: Farm, token: Submitter, bundle: BundleId
+) -> BundleState:
+    """Save the archive of a large build. Do that before sending a trace or target that names it."""
+    await farm.prove(farm.storage.require_writable())
+    if farm.bundle_uploads.locked():
+        raise ApiError("busy", "other bundles are arriving; try again")
+    async with farm.bundle_uploads:
+        try:
+            # It may be far larger than the coordinator's memory, so it goes through a file.
+            with tempfile.NamedTemporaryFile(prefix="winnow-bundle-") as spool:
+                async for piece in receive(request, MAX_BUNDLE_BYTES):
+                    await asyncio.to_thread(spool.write, piece)
+                spool.flush()
+                if await asyncio.to_thread(blob_id, Path(spool.name)) != bundle:
+                    raise BadInputError(f"what arrived is not the bundle {bundle}")
+                await farm.frontend.save_bundle(bundle, Path(spool.name), token.name)
+        except OSError as error:
+            raise ApiError("refused", f"the coordinator has no room for it: {error}") from error
+    return BundleState(is_saved=True)

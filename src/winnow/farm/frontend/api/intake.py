@@ -1,0 +1,94 @@
+"""Receives the bodies of requests, and bounds the memory that they take together."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+
+from fastapi import Request
+from starlette.requests import ClientDisconnect
+
+from winnow.farm.frontend.api.shapes import ApiError
+from winnow.trace.blocks import MAX_FILE_BYTES
+from winnow.trace.errors import BadInputError
+
+ROOM_BYTES = MAX_FILE_BYTES + 64 * 2**20
+# Every request counts as at least this large, which also bounds the number of small ones.
+LEAST_CHARGE_BYTES = 2 * 2**20
+WAIT_FOR_ROOM_S = 1.0
+# An upload that stalls for this long, or is slower than this, is dropped to free its room.
+STALL_S = 10.0
+SLOWEST_BYTES_PER_S = 100_000
+
+
+class Intake:
+    """Limits the memory that uploads take together to ROOM_BYTES.
+
+    A request that finds no room is told to try again.
+    """
+
+    def __init__(self) -> None:
+        self._free_bytes = ROOM_BYTES
+        self._in_line = asyncio.Lock()
+        self._was_freed = asyncio.Event()
+
+    @asynccontextmanager
+    async def body(self, request: Request, limit_bytes: int) -> AsyncIterator[bytes]:
+        """Gives the request's whole body, whose room stays taken until the block ends."""
+        declared = request.headers.get("content-length", "")
+        size_bytes = int(declared) if declared.isdecimal() else limit_bytes
+        if size_bytes > limit_bytes:
+            raise _too_large(limit_bytes)
+        charge_bytes = max(size_bytes, LEAST_CHARGE_BYTES)
+        await self._reserve(charge_bytes)
+        try:
+            yield b"".join([piece async for piece in receive(request, size_bytes)])
+        finally:
+            self._free_bytes += charge_bytes
+            self._was_freed.set()
+
+    async def _reserve(self, size_bytes: int) -> None:
+        try:
+            # Requests get room in order of arrival, or small ones would keep a large one out.
+            async with asyncio.timeout(WAIT_FOR_ROOM_S), self._in_line:
+                while self._free_bytes < size_bytes:
+                    self._was_freed.clear()
+                    await self._was_freed.wait()
+                self._free_bytes -= size_bytes
+        except TimeoutError:
+            raise ApiError("busy", "more is arriving than can be saved; try again") from None
+
+
+def _too_large(limit_bytes: int) -> ApiError:
+    return ApiError("too-large", f"this farm takes at most {limit_bytes:,} bytes in one request")
+
+
+def check_again_after_the_body(request: Request, check: Callable[[], Awaitable[object]]) -> None:
+    """Has `receive` repeat the check of the sender's token, which raises if that is not in force.
+
+    An upload may last for most of an hour, and the token may be revoked meanwhile.
+    """
+    request.state.check_token = check
+
+
+async def receive(request: Request, most_bytes: int) -> AsyncIterator[bytes]:
+    """Gives a body piece by piece, and gives up on a sender that is too slow or sends too much."""
+    loop = asyncio.get_running_loop()
+    began_s, pieces, size_bytes = loop.time(), request.stream(), 0
+    try:
+        while True:
+            earned_s = began_s + size_bytes / SLOWEST_BYTES_PER_S
+            async with asyncio.timeout_at(min(earned_s, loop.time()) + STALL_S):
+                piece = await anext(pieces, None)
+            if piece is None:
+                break
+            size_bytes += len(piece)
+            if size_bytes > most_bytes:
+                raise _too_large(most_bytes)
+            yield piece
+    except ClientDisconnect:
+        raise BadInputError(f"the upload was cut off after {size_bytes:,} bytes") from None
+    except TimeoutError:
+        # It may be this coordinator that was paused, so the sender is asked to try again.
+        raise ApiError("busy", f"the upload stalled after {size_bytes:,} bytes") from None
+    if check_token := getattr(request.state, "check_token", None):
+        await check_token()

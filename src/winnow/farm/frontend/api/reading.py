@@ -1,0 +1,173 @@
+"""The routes about jobs, their files, and the state of the farm."""
+
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+from fastapi import Query
+from fastapi.responses import StreamingResponse
+
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api import shapes
+from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Submitter
+from winnow.farm.frontend.api.routing import JsonRouter
+from winnow.farm.jobs import Job, Kind, NotFoundError, State
+from winnow.farm.messages import new_session
+from winnow.farm.records.history import JobHistory
+from winnow.farm.records.trace_registry import Deleted, Deleting
+from winnow.farm.storage.access.interface import NoSuchBlobError, UnavailableError
+from winnow.farm.storage.access.slim_traces import stream_whole
+from winnow.trace.hashing import is_blob_id
+
+router = JsonRouter(prefix="/v1")
+
+
+@router.get("/ready")
+async def ready(farm: Farm, to_write: bool = False) -> shapes.Ready:
+    """Whether this coordinator can serve a request just now. Clients use it to choose one."""
+    catalog = farm.coordinator.catalog
+    await farm.prove(farm.storage.require_writable() if to_write else catalog.refresh())
+    return shapes.Ready(farm.coordinator.session)
+
+
+@router.get("/jobs")
+async def list_jobs(
+    farm: Farm,
+    state: State | None = None,
+    kind: Kind | None = None,
+    group: IdFilter = None,
+    trace: IdFilter = None,
+    before: IdFilter = None,
+    limit: Annotated[int, Query(ge=1, le=10_000)] = 1000,
+) -> shapes.JobPage:
+    """One page of jobs, newest first."""
+    catalog = farm.coordinator.catalog
+    await farm.prove(catalog.refresh())
+    filters = {"state": state, "kind": kind, "job_group": group, "trace": trace}
+    found = catalog.records({name: each for name, each in filters.items() if each}, before, limit)
+    jobs = [msgspec.json.decode(record, type=Job) for _, record in found]
+    return shapes.JobPage(jobs, next=found[-1][0] if len(found) == limit else None)
+
+
+@router.get("/jobs/{job}")
+async def status(found: NamedJob) -> Job:
+    """A job's status. It is never older than one that any client had seen before it asked."""
+    return found
+
+
+@router.post("/jobs/{job}/cancel")
+async def cancel(farm: Farm, token: Submitter, found: NamedJob) -> Job:
+    """End a job. Its best result stays. A job that has already ended stays as it is."""
+    return await farm.frontend.cancel(found.job, token.name)
+
+
+@router.get("/jobs/{job}/history")
+async def history(farm: Farm, found: NamedJob) -> JobHistory:
+    """A job's history: each replay, each conclusion on a shortened trace, and each result."""
+    return await farm.frontend.history(found)
+
+
+@router.get("/jobs/{job}/attempts")
+async def attempts(farm: Farm, found: NamedJob) -> shapes.AttemptList:
+    """The whole record of each of a job's replays that has ended."""
+    return shapes.AttemptList(await farm.frontend.attempts(found))
+
+
+@router.get("/jobs/{job}/result")
+async def result(farm: Farm, found: NamedJob) -> StreamingResponse:
+    """Download a job's best minimized trace so far, or the failing trace that a fuzzing
+    job found.
+    """
+    return await download(farm, found.file())
+
+
+@router.get("/nights/{job}")
+async def show_night(farm: Farm, _: Bugs, found: NamedJob) -> shapes.NightReport:
+    """Report on a night of fuzzing: its bugs, its runs, and what it has and has not covered."""
+    return await farm.coordinator.nights.report(found)
+
+
+@router.get("/builds")
+async def list_builds(bugs: Bugs) -> shapes.BuildListing:
+    """List the controller builds that have been fuzzed on this farm, the oldest first."""
+    return shapes.BuildListing(bugs.sorter.states.stored)
+
+
+@router.get("/files/{short}")
+async def name_file(bugs: Bugs, short: Id) -> shapes.FileName:
+    """Turn the start of a trace's, job's or bug's id into the whole id of a file to download.
+
+    For a job that is its result, and for a bug its smallest result.
+    """
+    return shapes.FileName(bugs.file_of(short))
+
+
+@router.get("/traces/{trace}")
+async def download(farm: Farm, trace: Id) -> StreamingResponse:
+    """A trace, a result or the log of a replay, byte for byte as it was saved."""
+    if not is_blob_id(trace):
+        raise NotFoundError(f"there is no trace {trace} (a trace's id has 64 hexadecimal digits)")
+    blobs = farm.storage.blobs
+    try:
+        size_bytes = await blobs.size_bytes(trace)
+        pieces, added_bytes = await stream_whole(trace, blobs)
+    except (NoSuchBlobError, UnavailableError) as error:
+        # Only the ledger can tell a trace that never was from one that is deleted or out of reach.
+        mark, _ = await farm.prove(farm.frontend.registry.latest_mark(trace))
+        if isinstance(mark, Deleting | Deleted):
+            raise NotFoundError(f"trace {trace} was deleted, being past the retention") from None
+        if isinstance(error, UnavailableError):
+            raise
+        if mark is None:
+            raise NotFoundError(f"there is no trace {trace}") from None
+        text = f"trace {trace} was saved, but no store has it now"
+        raise shapes.ApiError("refused", text) from None
+    headers = {"Content-Length": str(size_bytes + added_bytes), "ETag": f'"{trace}"'}
+    return StreamingResponse(pieces, 200, headers, "application/octet-stream")
+
+
+@router.get("/farm")
+async def overview(farm: Farm) -> shapes.FarmView:
+    """Show the stores, the workers, the queue, and how many workers each job has and is due.
+
+    This works even while the stores have no quorum.
+    """
+    return view_of(farm.coordinator)
+
+
+def _unheard(names: Sequence[str], sessions: Sequence[str]) -> list[str]:
+    """The names that have no session. Two sessions of one name differ only in their last part."""
+    stems = {session.rpartition("-")[0] for session in sessions}
+    return [name for name in names if new_session(name).rpartition("-")[0] not in stems]
+
+
+def view_of(coordinator: Coordinator) -> shapes.FarmView:
+    """The farm as this coordinator last heard of it, without asking the stores."""
+    scheduler, health = coordinator.dispatcher.scheduler, coordinator.storage.health()
+    shares = [
+        shapes.Share(
+            job=claim.key,
+            group=claim.group,
+            coordinator=claim.session,
+            share=round(claim.share, 2),
+            running=claim.running,
+            speculating=claim.spare_running,
+            waiting=claim.waiting,
+        )
+        for claim in scheduler.claims
+        if claim.demand or claim.spare_running
+    ]
+    idle = scheduler.idle + scheduler.passed_over + scheduler.resting
+    present = sorted({coordinator.session, *coordinator.present()})
+    return shapes.FarmView(
+        coordinator=coordinator.session,
+        coordinators=present,
+        unheard_coordinators=_unheard(coordinator.configured_names, present),
+        refusal=health.refusal,
+        stores=health.stores,
+        workers=scheduler.count_by_name(),
+        idle_workers=min(idle, scheduler.count_by_name()),
+        resting_workers=scheduler.resting,
+        jobs=coordinator.catalog.count_by_state(),
+        shares=shares,
+    )

@@ -1,0 +1,514 @@
+"""What clients may ask of the farm. The HTTP API and the pages call these methods.
+
+A request ends in one of three ways. It is done; or it is refused, with nothing changed
+(UnavailableError, BadInputError); or its outcome is unknown (UnknownOutcomeError), and the client
+finds out by repeating it with the same key. Before calling a method that saves new work, the caller
+must have checked with `Storage.require_writable` that the stores can take it.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from winnow.diagnosis.record import FIRST_GUESS, first_guess_in
+from winnow.farm import jobs
+from winnow.farm.jobs import CampaignPlan, Job, NotFoundError, Receipt, job_id_for, night_id_for
+from winnow.farm.records import history
+from winnow.farm.records.archive import read_history
+from winnow.farm.records.catalog import Catalog, append_settled
+from winnow.farm.records.encodings import holds_the_same
+from winnow.farm.records.trace_registry import Saved, TraceRegistry
+from winnow.farm.storage.access import interface as store
+from winnow.farm.storage.access.slim_traces import whole_trace
+from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.farm.vetting import vet
+from winnow.minimize.certificate import CERTIFICATE
+from winnow.minimize.entries import Ended
+from winnow.replay.attempt import Attempt
+from winnow.replay.plan import PLAN
+from winnow.trace import hashing
+from winnow.trace.blocks import MAX_FILE_BYTES
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import Cover, parse_cover
+from winnow.trace.targets.build import Build, build_of
+from winnow.trace.targets.target import Target
+
+_PAUSES_FOR_A_CLEAN_RUN_S = [2.0**doublings for doublings in range(17)]  # a day and a half in all
+_MOST_TURNED_AWAY = 8  # traces that a job's record names
+_LOST_BUNDLE = b'{"type":"Lost"}'
+
+CREATE_AT_ONCE = 32
+EXAMINE_AT_ONCE = 2
+MAX_NAME_LENGTH = 200
+# A trace that is dated further ahead of the farm's time than this was recorded by a wrong clock.
+CLOCKS_AGREE_S = 600.0
+
+_plan_decoder = msgspec.msgpack.Decoder(CampaignPlan)
+
+
+class KeyInUseError(BadInputError):
+    def __init__(self, used_for: Job | str) -> None:
+        """`used_for` is the key's job, or else what it was claimed for."""
+        if isinstance(used_for, Job):
+            what = f"job {used_for.job}"
+        else:
+            what = f"trace {used_for[:12]}" if hashing.is_blob_id(used_for) else f"a {used_for}"
+        super().__init__(f"that key was used for something else, {what} (choose another)")
+
+
+class Frontend:
+    def __init__(self, storage: store.Storage, catalog: Catalog) -> None:
+        self.registry = TraceRegistry(storage, catalog)
+        self._storage = storage
+        self._catalog = catalog
+        self._farm_time = storage.ledger.unix_s
+        # What workers send has a slot of its own, so that it cannot keep users' traces out.
+        self._users_slots = asyncio.Semaphore(EXAMINE_AT_ONCE)
+        self._workers_slot = asyncio.Semaphore(1)
+
+    async def submit(
+        self,
+        data: bytes,
+        key: str,
+        minimize: bool,
+        by: str,
+        label: str = "",
+        may_be_duplicate: bool = False,
+    ) -> Receipt:
+        """Saves a user's trace, and starts a job to minimize it if `minimize` is set.
+
+        `label`, if given, replaces the name that the trace has for its controller's build.
+        """
+        # Only a trace that is merely to be replayed may be slim.
+        whole = data
+        with suppress(store.NoSuchBlobError):  # it is then refused as no trace
+            whole = data if minimize else await whole_trace(data, self._storage.blobs)
+        cover, trace, build = await _examine(whole, self._users_slots)
+        trace = trace if whole is data else hashing.blob_id(data)
+        await self.require_bundle(cover.header.target)
+        build = replace(build, label=label or build.label)
+        job = None
+        if minimize:
+            job = _minimization(cover, trace, build, job_id_for(key), by, self._farm_time())
+            job = replace(job, may_be_duplicate=may_be_duplicate)
+        existing = await self.require_key_for("minimize", key, trace)
+        if existing and existing.trace != trace:
+            raise KeyInUseError(existing)
+        if existing and job:
+            _require_same(existing, job)
+        with _nothing_changed():
+            await self.registry.put(data)
+        await self._register(data, cover, trace, by)
+        with _partly_done():
+            if job or not existing:
+                async with self.claiming(key, trace):
+                    existing = await self._create(job) if job else None
+        return Receipt(trace, existing.job if existing else None)
+
+    async def require_key_for(self, kind: jobs.Kind, key: str, trace: str = "") -> Job | None:
+        """Raises KeyInUseError if the key was used for another kind of request, or only to save
+        another trace than `trace`. Gives the first job that the key has, if any.
+        """
+        await self._catalog.refresh()
+        used = [*filter(None, map(self._catalog.get, (job_id_for(key), night_id_for(key))))]
+        if own := next((job for job in used if job.kind == kind), None):
+            return own
+        if used:
+            raise KeyInUseError(used[0])
+        await self._require_no_other_claim(key, trace or kind)
+        return None
+
+    @asynccontextmanager
+    async def claiming(self, key: str, use: str) -> AsyncIterator[None]:
+        """Gives a key to one `use` for good, and then runs the block that creates its jobs.
+
+        The use is the id of a trace, or else the kind of job. Requests of different kinds write to
+        different logs, so only this write can decide between two that overlap.
+        """
+        try:
+            await append_settled(self._storage.ledger, _log_of_key(key), use.encode(), store.EMPTY)
+        except store.ConflictError:
+            await self._require_no_other_claim(key, use)
+        with _partly_done():
+            yield
+
+    async def _require_no_other_claim(self, key: str, use: str) -> None:
+        for claimed in (await self._storage.ledger.read(_log_of_key(key))).entries:
+            if claimed.decode() != use:
+                raise KeyInUseError(claimed.decode())
+
+    async def take_finding(self, campaign: str, trace: str, guessed_by: str = "") -> Receipt:
+        """Creates the job that minimizes a failing trace, which a worker found in the fuzzing job
+        `campaign`. On one machine that may be a night itself, for its trial run.
+
+        The worker has already saved the trace on the stores. `guessed_by` names its machine, unless
+        the farm takes one machine's word for the trace and its diagnosis.
+        """
+        try:
+            return await self._take_finding(campaign, trace, guessed_by)
+        except (store.StoreError, BadInputError):
+            await self.note_turned_away(campaign, trace)
+            raise
+
+    async def _take_finding(self, campaign: str, trace: str, guessed_by: str) -> Receipt:
+        data, cover, build = await self._fetch_a_workers(trace)
+        job_id, by = jobs.finding_id_for(trace), f"campaign {campaign}"
+        job = _minimization(cover, trace, build, job_id, by, self._farm_time())
+        await self._catalog.refresh()
+        run = self._catalog.get(campaign)
+        if guessed_by:
+            await self._require_made_by(run, cover, build)
+        job = replace(
+            job,
+            may_be_duplicate=True,
+            guessed_by=guessed_by,
+            part_of=(run.job if run.night else run.part_of) if run else None,
+            # The date in the trace is by a worker's clock. The farm knows when it gave the task.
+            recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
+        )
+        await self._register(data, cover, trace, by)
+        with _partly_done():
+            await self._catalog.create(job)
+            if run and not run.is_open:
+                await self._catalog.update(campaign, lambda ended: ended.with_late_failure(job))
+        return Receipt(trace, job.job)
+
+    async def note_turned_away(self, campaign: str, trace: str) -> None:
+        """Keeps later clean runs from hiding a failure whose trace has to wait on its worker.
+
+        Stores that are nearly full still take clean reports, but no failures. And other workers
+        go on while one cannot reach the stores.
+        """
+
+        def change(job: Job) -> Job:
+            # A night would count a shift twice if that changed after its end.
+            if not (job.campaign and job.is_open) or trace in job.turned_away:
+                return job
+            latest = (*job.turned_away, trace)[-_MOST_TURNED_AWAY:]
+            return replace(job, has_turned_away=True, turned_away=latest)
+
+        if self._catalog.get(campaign):
+            with suppress(store.StoreError):
+                await self._catalog.update(campaign, change)
+
+    async def take_clean_run(self, campaign: str, trace: str) -> None:
+        """Puts the trace of a clean run, which a worker saved to be checked, under the retention.
+
+        The worker may have pointed at any file, so only what a fuzzer made is taken. Nothing else
+        names the trace, so this keeps trying through an outage of the stores.
+        """
+        for pause_s in _PAUSES_FOR_A_CLEAN_RUN_S:
+            with suppress(store.UnavailableError, store.UnknownOutcomeError):
+                return await self._take_clean_run(campaign, trace)
+            await asyncio.sleep(pause_s)
+        return await self._take_clean_run(campaign, trace)
+
+    async def _take_clean_run(self, campaign: str, trace: str) -> None:
+        with suppress(BadInputError):
+            data, cover, _ = await self._fetch_a_workers(trace)
+            if cover.header.made_by == "fuzz":
+                await self._register(data, cover, trace, f"campaign {campaign}")
+
+    async def _fetch_a_workers(self, trace: str) -> tuple[bytes, Cover, Build]:
+        await self._storage.require_writable()
+        if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
+            raise BadInputError("it is larger than any trace")
+        data = await self._storage.blobs.get(trace)
+        cover, _, build = await _examine(data, self._workers_slot)
+        return data, cover, build
+
+    async def _require_made_by(self, run: Job | None, cover: Cover, build: Build) -> None:
+        """Refuses a worker's failing trace unless the campaign `run` could have made it.
+
+        A trace names the programs that its replays run. One machine could otherwise have the others
+        certify a program of its own, which would then run wherever the result is replayed. So it
+        could by a host's name, which commands are given, or by attaching a plan for its replays.
+        """
+        if run is None or run.campaign is None or run.build is None:
+            raise BadInputError("the farm has no campaign that could have found it")
+        header = cover.header
+        if header.made_by != "fuzz" or cover.attachments.keys() & {PLAN, CERTIFICATE}:
+            raise BadInputError("no fuzzer made it")
+        plan = _plan_decoder.decode(await self._storage.blobs.get(run.campaign.plan))
+        # No digest covers the fuzzer's commands.
+        are_offered = {*header.target.fuzz_commands} <= {*plan.target.fuzz_commands}
+        are_offered &= {seed.name for seed in header.seeds} <= {*plan.target.drawn_seeds}
+        if not are_offered or (build.digest, header.topology) != (run.build.digest, plan.topology):
+            raise BadInputError(f"it is not a run of what job {run.job} fuzzes")
+
+    async def start_campaign(
+        self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str
+    ) -> list[str]:
+        """Creates one fuzzing job for each seed, and returns their ids."""
+        await self.require_bundle(plan.target)
+        existing = await self.require_key_for("campaign", key)
+        blob = await self._put(msgspec.msgpack.encode(plan))
+        if existing and existing.campaign:
+            blob = await self._as_before(existing.campaign.plan, blob, CampaignPlan)
+        build = await asyncio.to_thread(build_of, plan.target)
+        runs = [
+            Job(
+                job=job_id_for(key, run),
+                kind="campaign",
+                target=plan.target.filed_under[:MAX_NAME_LENGTH],
+                build=build,
+                group=jobs.CAMPAIGNS,
+                cores=plan.target.cores,
+                campaign=jobs.Campaign(blob, seed, events, count=len(seeds)),
+                submitted_by=by,
+                submitted_unix_s=self._farm_time(),
+            )
+            for run, seed in enumerate(seeds)
+        ]
+        async with self.claiming(key, "campaign"):
+            await self._create(runs[0])
+            for start in range(1, len(runs), CREATE_AT_ONCE):
+                await asyncio.gather(*map(self._create, runs[start : start + CREATE_AT_ONCE]))
+        return [job.job for job in runs]
+
+    async def store_build(self, target: Target) -> StoredBuild:
+        """Saves one version of a controller on the stores, so that workers can replay traces
+        against it.
+        """
+        await self.require_bundle(target)
+        blob = await self._put(msgspec.msgpack.encode(target))
+        build = await asyncio.to_thread(build_of, target)
+        return StoredBuild(target.filed_under[:MAX_NAME_LENGTH], build, blob)
+
+    async def save_bundle(self, bundle: str, archive: Path, by: str) -> None:
+        """Saves the archive of a large build. Many traces may name it, so it is never deleted.
+
+        The ledger records that it is saved. To find the blob would not prove that, since an upload
+        that failed may have left a single copy. For the same reason, the mark of a bundle that has
+        been lost is withdrawn before it is uploaded again.
+        """
+        is_marked, version = await self._mark_of_bundle(bundle)
+        with suppress(store.UnavailableError), _nothing_changed():
+            if is_marked and not await self._is_on_a_store(bundle):
+                await self._mark_bundle(bundle, _LOST_BUNDLE, version)
+        await self._put(archive)
+        _, version = await self._mark_of_bundle(bundle)
+        mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True))
+        await self._mark_bundle(bundle, mark, version)
+
+    async def has_bundle(self, bundle: str) -> bool:
+        """Whether it has been saved, and has not been lost since."""
+        is_marked, _ = await self._mark_of_bundle(bundle)
+        return is_marked and await self._is_on_a_store(bundle)
+
+    async def _mark_of_bundle(self, bundle: str) -> tuple[bool, int]:
+        """Whether the ledger calls it saved, and the version of its log."""
+        page = await self._storage.ledger.read(f"bundle.{bundle}")
+        return bool(page.entries) and page.entries[-1] != _LOST_BUNDLE, page.version
+
+    async def _mark_bundle(self, bundle: str, mark: bytes, after: int) -> None:
+        with suppress(store.ConflictError):  # another upload of it has got there first
+            await append_settled(self._storage.ledger, f"bundle.{bundle}", mark, after)
+
+    async def _is_on_a_store(self, blob: str) -> bool:
+        """Raises UnavailableError if only a store that is out of reach could have it."""
+        try:
+            await self._storage.blobs.size_bytes(blob)
+        except (store.NoSuchBlobError, store.DamagedError):
+            return False
+        return True
+
+    async def require_bundle(self, target: Target) -> None:
+        """Refuses a controller whose files are in a separate archive that the farm does not have.
+
+        No worker could run it.
+        """
+        for bundle in target.bundles:
+            if not await self.has_bundle(bundle.blob_id):
+                raise BadInputError(
+                    f"the farm does not have the bundle of {target.name[:MAX_NAME_LENGTH]} "
+                    f"(first send it with PUT /v1/bundles/{bundle.blob_id})"
+                )
+
+    async def start_replays(self, wanted: ReplayRequest, key: str, by: str) -> Job:
+        """Creates a job that replays a saved trace, on the controller build in the trace or on
+        another.
+        """
+        stored = wanted.build
+        existing = await self.require_key_for("replay", key)
+        if stored and existing and existing.replaying and existing.replaying.build:
+            as_before = await self._as_before(existing.replaying.build, stored.blob, Target)
+            stored = replace(stored, blob=as_before)
+        # The ledger is asked first. While a store is away, the others cannot say that it is gone.
+        with _nothing_changed():
+            if not await self.registry.hold(wanted.trace):
+                raise NotFoundError(f"the retention has deleted the trace {wanted.trace}")
+        # Checked now, since a job would wait for ever for a missing blob to come back.
+        for blob in (wanted.trace, *([stored.blob] if stored else [])):
+            try:
+                await self._storage.blobs.size_bytes(blob)
+            except store.NoSuchBlobError:
+                raise NotFoundError(f"the farm has no trace or build {blob}") from None
+        job = Job(
+            job=job_id_for(key),
+            kind="replay",
+            target=stored.target if stored else "the build that it carries",
+            build=stored.build if stored else None,
+            group=jobs.REPLAYS,
+            cores=wanted.cores,
+            trace=wanted.trace,
+            replaying=jobs.Replaying(wanted.times, stored.blob if stored else None),
+            submitted_by=by,
+            submitted_unix_s=self._farm_time(),
+        )
+        async with self.claiming(key, "replay"):
+            return await self._create(job)
+
+    async def attempts(self, job: Job) -> list[Attempt]:
+        """The record of each of the job's replays that has ended."""
+        log = await read_history(self._storage, job.job)
+        entries = await asyncio.to_thread(lambda: [*map(history.decode, log)])
+        return [each.entry.attempt for each in entries if isinstance(each.entry, Ended)]
+
+    async def status(self, job_id: str) -> Job:
+        """A job's latest record, freshly read from the stores. The start of its id is enough."""
+        await self._catalog.refresh()
+        job = self._catalog.find(job_id)
+        if job is None:
+            raise NotFoundError(f"there is no job {job_id} (`winnow status` lists them)")
+        return job
+
+    async def cancel(self, job_id: str, by: str) -> Job:
+        """Ends a job. One that has ended already stays as it is."""
+
+        def change(job: Job) -> Job:
+            if not job.is_open:
+                return job
+            reason = f"cancelled by {by}"
+            return replace(
+                job, state="cancelled", reason=reason, owner=None, ended_unix_s=self._farm_time()
+            )
+
+        return await self._catalog.update((await self.status(job_id)).job, change)
+
+    async def history(self, job: Job) -> history.JobHistory:
+        log = await read_history(self._storage, job.job)
+        return await asyncio.to_thread(history.history_of, job.job, log)
+
+    async def _register(self, data: bytes, cover: Cover, trace: str, by: str) -> None:
+        """Records that a trace is safely on the stores. Its job is created only after that."""
+        saved = Saved(self._farm_time(), by, is_kept_for_good=cover.header.made_by == "replay")
+        await self.registry.register(trace, data, saved)
+
+    async def _as_before(self, earlier: str, blob: str, shape: type) -> str:
+        """The blob that a key's first request has named, if only its encoding differs."""
+        blobs = self._storage.blobs
+        with suppress(store.NoSuchBlobError):
+            if earlier != blob and await holds_the_same(
+                blobs, earlier, await blobs.get(blob), shape
+            ):
+                return earlier
+        return blob
+
+    async def _put(self, data: bytes | Path) -> str:
+        with _nothing_changed():
+            return await self._storage.blobs.put(data)
+
+    async def _create(self, job: Job) -> Job:
+        """Saves a new job, unless a request with the same key has done so already.
+
+        Gives the job's latest record, which may be far ahead of the one that is asked for.
+        """
+        current = await self._catalog.create(job)
+        _require_same(current, job)
+        return current
+
+
+async def _examine(data: bytes, slots: asyncio.Semaphore) -> tuple[Cover, str, Build]:
+    """Checks a trace file, and gives its header and summary, its id, and its build."""
+    async with slots:
+        return await asyncio.to_thread(_identify, data, await vet(parse_cover, data))
+
+
+def _identify(data: bytes, cover: Cover) -> tuple[Cover, str, Build]:
+    # The controller's files are dropped at once, since unpacked they may take much memory.
+    header = replace(cover.header, target=replace(cover.header.target, files=()))
+    # Of the attachments, only the diagnosis and the others' names are needed.
+    attached = dict.fromkeys(cover.attachments, b"")
+    attached[FIRST_GUESS] = cover.attachments.get(FIRST_GUESS, b"")
+    build = build_of(cover.header.target)
+    return Cover(header, cover.summary, attached), hashing.blob_id(data), build
+
+
+def _minimization(
+    cover: Cover, trace: str, build: Build, job_id: str, by: str, now_unix_s: float
+) -> Job:
+    violation, target = cover.summary.violation, cover.header.target.filed_under
+    if violation is None:
+        raise BadInputError(
+            "the trace has no violation, so there is nothing to minimize "
+            "(--no-minimize only saves it)"
+        )
+    recorded_unix_s = cover.header.started_unix_s
+    is_credible = recorded_unix_s <= now_unix_s + CLOCKS_AGREE_S
+    return Job(
+        job=job_id,
+        kind="minimize",
+        target=target[:MAX_NAME_LENGTH],
+        build=build,
+        recorded_unix_s=min(recorded_unix_s, now_unix_s) if is_credible else jobs.UNDATED,
+        group=jobs.group_of(target, violation),
+        invariant=violation.invariant[:MAX_NAME_LENGTH],
+        symptom=violation.witnesses[0].text[:MAX_NAME_LENGTH],
+        first_guess=first_guess_in(cover.attachments),
+        trace=trace,
+        cores=cover.header.target.cores,
+        original_inputs=cover.summary.inputs,
+        recording_doubt=jobs.doubt_about(cover.summary),
+        was_frozen=bool(cover.summary.frozen_s and cover.summary.doubt),
+        submitted_by=by,
+        submitted_unix_s=now_unix_s,
+    )
+
+
+def _require_same(existing: Job, wanted: Job) -> None:
+    """Raises KeyInUseError if a request reuses the idempotency key of a different request.
+
+    `existing` is the job that the key already has, and `wanted` the one that is asked for now.
+    """
+    if existing.campaign and wanted.campaign and not existing.campaign.count:
+        wanted = replace(wanted, campaign=replace(wanted.campaign, count=0))
+    if _request_of(existing) != _request_of(wanted):
+        raise KeyInUseError(existing)
+
+
+def _request_of(job: Job) -> tuple[object, ...]:
+    """The parts of a job's record that its request has chosen."""
+    if job.kind == "minimize":
+        return job.kind, job.trace, job.build and job.build.label, job.may_be_duplicate
+    return job.kind, job.campaign, job.replaying, job.replaying and job.trace
+
+
+def _log_of_key(key: str) -> str:
+    return f"key.{job_id_for(key)}"
+
+
+@contextmanager
+def _nothing_changed() -> Iterator[None]:
+    """For a write that nothing refers to yet, so that it makes no difference whether it landed."""
+    try:
+        yield
+    except store.UnknownOutcomeError as error:
+        raise store.UnavailableError(str(error)) from error
+
+
+@contextmanager
+def _partly_done() -> Iterator[None]:
+    """Turns any storage error in this block into UnknownOutcomeError.
+
+    It is for the later steps of a request. Part of the request is saved by then, so the client must
+    not be told that nothing was changed.
+    """
+    try:
+        yield
+    except store.StoreError as error:
+        raise store.UnknownOutcomeError(str(error)) from error

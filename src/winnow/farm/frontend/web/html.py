@@ -1,0 +1,60 @@
+"""What every page shares: the templates, the headers, and failures shown as pages."""
+
+import time
+from datetime import UTC, datetime
+from urllib.parse import parse_qs, quote
+
+from fastapi import Request, Response
+from fastapi.responses import RedirectResponse
+from jinja2 import PackageLoader
+
+from winnow.farm.frontend.api.common import Context
+from winnow.farm.frontend.api.shapes import ApiError
+from winnow.report.page.render import duration, make_environment
+
+MAX_FORM_BYTES = 2**16
+
+# The templates escape every value. Should some markup get past that, the browser will not run it.
+HEADERS = {
+    "Content-Security-Policy": "default-src 'none'; style-src 'self'; script-src 'self'; "
+    "connect-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; "
+    "frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-store",
+}
+
+
+def _ago(unix_s: float) -> str:
+    seconds = time.time() - unix_s
+    return "just now" if seconds < 180 else f"{duration(seconds)} ago"
+
+
+templates = make_environment(PackageLoader("winnow.farm.frontend.web"))
+templates.filters |= {
+    "ago": _ago,
+    "utc": lambda unix_s: f"{datetime.fromtimestamp(unix_s, UTC):%Y-%m-%d %H:%M:%S} UTC",
+}
+
+
+def page(template: str, status: int = 200, **values: object) -> Response:
+    text = templates.get_template(template).render(values)
+    return Response(text.encode(errors="replace"), status, HEADERS, "text/html")
+
+
+def see(path: str) -> Response:
+    """Sends the browser on to another page."""
+    return RedirectResponse(path, 303, HEADERS)
+
+
+async def form_of(request: Request, farm: Context) -> dict[str, list[str]]:
+    """The fields of a posted form. Those that were left empty are missing."""
+    async with farm.form_intake.body(request, MAX_FORM_BYTES) as data:
+        return parse_qs(data.decode(errors="replace"))
+
+
+def problem_page(request: Request, problem: ApiError, status: int) -> Response:
+    """Says why a page cannot be shown, or sends a visitor who has no token to the sign-in form."""
+    if problem.code == "no-token":
+        wanted = f"{request.url.path}?{request.url.query}".removesuffix("?")
+        return see(f"/login?then={quote(wanted if request.method == 'GET' else '/')}")
+    return page("problem.html", status, problem=str(problem), visitor=None)

@@ -1,0 +1,235 @@
+"""The pages: the list of bugs, one bug, the list of jobs, one job, and the farm's machines."""
+
+import uuid
+from functools import partial
+from itertools import islice
+from typing import Annotated, Literal
+
+import msgspec
+from fastapi import APIRouter, Query, Request, Response
+from msgspec.structs import replace
+
+from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob
+from winnow.farm.frontend.api.reading import download, view_of
+from winnow.farm.frontend.web.drawings import explanation_of, search_of
+from winnow.farm.frontend.web.html import form_of, page, see
+from winnow.farm.frontend.web.session import Guest
+from winnow.farm.jobs import CAMPAIGNS, Job, State
+from winnow.farm.run_tally import tally_since
+from winnow.farm.triage.records import BugEdit, BugFilter, BugState
+from winnow.trace.errors import BadInputError
+
+LISTED = 50
+MOST_BUGS = 200
+
+router = APIRouter(tags=["page"], include_in_schema=False)
+
+Skip = Annotated[int, Query(ge=0, le=10**9)]
+
+
+@router.get("/")
+async def night(
+    request: Request,
+    farm: Farm,
+    visitor: Guest,
+    triage: Bugs,
+    hours: Annotated[int, Query(ge=1, le=10**5)] = 24,
+    skip: Skip = 0,
+    search: str = "",
+    state: BugState | Literal[""] = "",
+    target: str = "",
+    invariant: str = "",
+    build: str = "",
+) -> Response:
+    catalog, since_unix_s = farm.coordinator.catalog, farm.storage.ledger.unix_s() - 3600 * hours
+    bugs = triage.sorter.bugs(since_unix_s)
+    wanted = BugFilter(search, state or None, target, invariant, build)
+    passing = bugs if wanted == BugFilter() else triage.bugs(since_unix_s, wanted)
+    return page(
+        "night.html",
+        visitor=visitor,
+        bugs=bugs,
+        runs=tally_since(catalog, since_unix_s),
+        nights=[
+            await _with_verdict(farm, job)
+            for job in islice(catalog.nights(), LISTED)
+            if job.is_open or (job.ended_unix_s or 0) >= since_unix_s
+        ],
+        wanted=wanted,
+        listed=passing[skip : skip + MOST_BUGS],
+        next_skip=skip + MOST_BUGS if passing[skip + MOST_BUGS :] else 0,
+        here_with=lambda **changes: f"/?{request.url.include_query_params(**changes).query}",
+        hours=hours,
+    )
+
+
+async def _with_verdict(farm: Farm, night: Job) -> Job:
+    """Adds the verdict to a night that ended without one in its record, as a cancelled one does."""
+    if night.is_open or night.verdict is not None:
+        return night
+    return replace(night, verdict=(await farm.coordinator.nights.report(night)).verdict)
+
+
+def _shortage(farm: Farm) -> str:
+    """Why no job can finish on the workers that the farm has. It is empty if jobs can."""
+    if not farm.coordinator.dispatcher.scheduler.count_by_name():
+        return "There are no workers, so every job waits."
+    return farm.coordinator.census.shortage()
+
+
+def _standing(farm: Farm, job: Job) -> str:
+    if farm.coordinator.backlog.waits_for_look_alikes(job):
+        return "it waits for the results of failures that look like it"
+    return job.standing()
+
+
+@router.get("/bugs/{bug}")
+async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip = 0) -> Response:
+    found = triage.bug(bug)
+    failures = triage.sorter.failures(found.bug)[skip : skip + LISTED]
+    others = [
+        each
+        for each in triage.sorter.bugs(0)
+        if each.target == found.target and each.bug != found.bug and each.state != "unsorted"
+    ]
+    others.sort(key=lambda each: each.group != found.group)
+    job = farm.coordinator.catalog.get(found.job)
+    assert job is not None
+    is_sorted = found.state != "unsorted"
+    return page(
+        "bug.html",
+        visitor=visitor,
+        bug=found,
+        job=job,
+        failures=failures,
+        skip=skip,
+        others=others[:MOST_BUGS],
+        explanation=await explanation_of(farm, job, found.bug) if is_sorted else "",
+        key=uuid.uuid4().hex,
+    )
+
+
+@router.post("/bugs/{bug}")
+async def change_bug(request: Request, farm: Farm, visitor: Guest, bug: Id) -> Response:
+    form = await form_of(request, farm)
+    visitor.check(form)
+    await farm.prove(farm.storage.require_writable())
+    triage, key = farm.coordinator.triage, form.get("key", [uuid.uuid4().hex])[0]
+    match form:
+        case {"action": ["merge"], "into": [into]}:
+            changed = await triage.merge(bug, into, key, visitor.name)
+        case {"action": ["ask-to-merge"], "into": [into]}:
+            await farm.prove(triage.refresh())
+            return page(
+                "merge.html", visitor=visitor, bug=triage.bug(bug), into=triage.bug(into), key=key
+            )
+        case {"action": ["split"], "job": jobs}:
+            changed = await triage.split(bug, tuple(jobs), key, visitor.name)
+        case {"action": ["unmerge"]}:
+            changed = await triage.split(bug, (), key, visitor.name)
+        case {"action": ["mute"]} if not form.get("muted", [""])[0].strip():
+            raise BadInputError("go back and say why the bug is muted, for whoever finds it so")
+        case {"action": ["edit" | "mute"]}:
+            changed = await triage.edit(bug, _edit_of(form), key, visitor.name)
+        case {"action": ["unmute"]}:
+            changed = await triage.edit(bug, replace(_edit_of(form), muted=""), key, visitor.name)
+        case _:
+            raise BadInputError("choose the failures to split off, or the bug to merge into")
+    return see(f"/bugs/{changed.bug}")
+
+
+def _edit_of(form: dict[str, list[str]]) -> BugEdit:
+    """The change to a bug that sets its fields to the form's values. An empty one is cleared.
+
+    A field that still has what the page showed is left alone, since it may have been changed since.
+    """
+    names = BugEdit.__struct_fields__
+    values = {name: form.get(name, [""])[0].strip() for name in names}
+    shown = {name: form.get(f"shown_{name}", [""])[0].strip() for name in names}
+    try:
+        return msgspec.convert(dict(values.items() - shown.items()), BugEdit)
+    except msgspec.ValidationError as error:
+        raise BadInputError(f"the form is not valid: {error}") from error
+
+
+@router.get("/jobs")
+async def jobs_page(
+    farm: Farm, visitor: Guest, state: State | None = None, before: IdFilter = None
+) -> Response:
+    catalog = farm.coordinator.catalog
+    await farm.prove(catalog.refresh())
+    found = catalog.records({"state": state} if state else {}, before, LISTED)
+    return page(
+        "jobs.html",
+        visitor=visitor,
+        jobs=[msgspec.json.decode(record, type=Job) for _, record in found],
+        counts=catalog.count_by_state(),
+        standing_of=partial(_standing, farm),
+        shortage=_shortage(farm),
+        state=state,
+        has_more=len(found) == LISTED,
+    )
+
+
+@router.get("/jobs/{job}")
+async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) -> Response:
+    coordinator, now_unix_s = farm.coordinator, farm.storage.ledger.unix_s()
+    if found.night is not None:
+        report = await coordinator.nights.report(found)
+        return page(
+            "coverage.html",
+            visitor=visitor,
+            report=report,
+            shortage=_shortage(farm),
+            now_unix_s=now_unix_s,
+        )
+    bug = triage.sorter.bug_of(found.job)
+    has_search = found.kind == "minimize" and found.state != "queued"
+    return page(
+        "job.html",
+        visitor=visitor,
+        job=found,
+        standing=_standing(farm, found),
+        shortage=_shortage(farm),
+        ahead=coordinator.backlog.ahead_of(found),
+        bug=bug and triage.bug(bug),
+        search=await search_of(farm, found) if has_search else "",
+        now_unix_s=now_unix_s,
+    )
+
+
+@router.get("/jobs/{job}/story")
+async def story_page(farm: Farm, visitor: Guest, found: NamedJob) -> Response:
+    """Explains one job's result as a bug's page does, so that two failures can be compared."""
+    bug = farm.coordinator.triage.sorter.bug_of(found.job) or found.job
+    explanation = await explanation_of(farm, found, bug)
+    return page("story.html", visitor=visitor, job=found, explanation=explanation)
+
+
+@router.get("/farm")
+async def farm_page(farm: Farm, visitor: Guest) -> Response:
+    """The page that shows the stores, the workers, and how the workers are divided among jobs.
+
+    It is shown even while the stores are down.
+    """
+    view, held = view_of(farm.coordinator), farm.coordinator.catalog.held
+    shares = sorted(view.shares, key=lambda each: (each.group != CAMPAIGNS, -each.share, each.job))
+    return page(
+        "farm.html",
+        visitor=visitor,
+        view=view,
+        workers=farm.coordinator.roster.workers(),
+        shortage=_shortage(farm),
+        shares=[(share, held.get(share.job)) for share in shares[:LISTED]],
+        widest=max(
+            (max(each.share, each.running + each.speculating) for each in shares), default=0
+        ),
+    )
+
+
+@router.get("/files/{blob}/{name}.trace")
+async def download_as(farm: Farm, visitor: Guest, blob: Id, name: Id) -> Response:
+    response = await download(farm, blob)
+    response.headers["Content-Disposition"] = f'attachment; filename="{name}.trace"'
+    response.headers["X-Content-Type-Options"] = "nosniff"
+    return response

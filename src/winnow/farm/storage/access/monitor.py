@@ -1,0 +1,174 @@
+"""What a coordinator knows of the stores: their health, their time, and how far their log is.
+
+Their health lets it refuse new work quickly, and say why. No promise rests on that.
+
+The highest version of the replicated log that it has seen is called its floor. It keeps that on its
+own disk, so that it notices if three or more stores lose writes together.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+import zlib
+from pathlib import Path
+
+from winnow.farm.config import COPIES
+from winnow.farm.storage.access.calls import Caller, Head, Report
+from winnow.farm.storage.access.clock import FarmClock
+from winnow.farm.storage.access.interface import Health, StoreHealth, UnavailableError
+from winnow.farm.tasks import keep_running
+
+ASK_EVERY_S = 0.25
+# After this long without an answer, a store counts as unreachable.
+FRESH_S = 2.0
+# No version of the ledger reaches this. A coordinator that finds writes missing raises its floor to
+# it, and so refuses all work until an operator starts a new epoch.
+_OUT_OF_REACH = 2**62
+
+logger = logging.getLogger(__name__)
+
+
+class StoreMonitor:
+    def __init__(self, caller: Caller, folder: Path) -> None:
+        self.clock = FarmClock()
+        self._caller = caller
+        self._heard: dict[str, tuple[float, Report]] = {}
+        self._path = folder / f"ledger-floor-{caller.access.farm_id}"
+        self._floor = (0, 0)  # a decree and a version
+        with contextlib.suppress(OSError, ValueError):
+            decree, version, checksum = map(int, self._path.read_text().split())
+            if checksum == _checksum((decree, version)):
+                self._floor = (decree, version)
+
+    async def run(self) -> None:
+        await keep_running(self._keep_saving(), self._caller.for_each_store(self._keep_asking))
+
+    def reports(self) -> dict[str, Report]:
+        since_s = time.monotonic() - FRESH_S
+        heard = sorted(self._heard.items())
+        return {name: report for name, (at_s, report) in heard if at_s > since_s}
+
+    def floor(self) -> tuple[int, int]:
+        """The furthest point of the replicated log that this coordinator has seen.
+
+        It is a pair: a number that rises when an operator forces a restart or restores a backup,
+        and the log's version. A later answer below it means that the stores have lost writes.
+        """
+        return self._floor
+
+    def saw(self, head: Head, floor_when_asked: tuple[int, int]) -> None:
+        """Notes how far the replicated log had got in a store's answer.
+
+        Raises UnavailableError if that is short of what had been seen before the request, since the
+        stores have then lost writes that they acknowledged.
+        """
+        position = (head.epoch.decree, head.version)
+        if position < floor_when_asked:
+            self._floor = (self._floor[0], _OUT_OF_REACH)
+            raise UnavailableError(_GONE_BACK)
+        self._floor = max(self._floor, position)
+
+    def lack_of_ledger(self) -> str | None:
+        """Why the farm's replicated log cannot be used now, such as a lack of quorum.
+
+        None if it can.
+        """
+        if self._floor[1] == _OUT_OF_REACH:
+            return _GONE_BACK
+        voters, reports = [store.name for store in self._caller.access.voters], self.reports()
+        serving = [name for name in voters if name in reports and reports[name].is_serving]
+        if len(serving) >= (quorum := self._caller.access.quorum):
+            return None
+        absent = ", ".join(name for name in voters if name not in reports)
+        return (
+            f"no storage quorum: {len(serving)} of {len(voters)} stores are serving, and {quorum}"
+            f" are needed{f'; waiting for {absent}' if absent else ''}"
+        )
+
+    def lack_of_room(self) -> str | None:
+        """Why new work must be refused for want of disk space, or None if there is room."""
+        access, reports = self._caller.access, self.reports()
+        voters = [reports[store.name] for store in access.voters if store.name in reports]
+        # The ledger may grow into half of the reserve, while other stores take the blobs.
+        needs = [(voters, 0.5, access.quorum)]
+        if not access.has_bucket:
+            needs.append(([*reports.values()], 1, COPIES))
+        for stores, share, least in needs:
+            full = [each for each in stores if each.free_bytes < each.reserve_bytes * share]
+            if full and len(stores) - len(full) < least:
+                return (
+                    f"the disk of {full[0].name} is nearly full ({full[0].free_bytes // 2**20} MiB"
+                    " free): make room, or set a retention"
+                )
+        return None
+
+    def _lack_of_blob_servers(self) -> str | None:
+        count = sum(report.takes_blobs for report in self.reports().values())
+        if self._caller.access.has_bucket:
+            return None if count else "no store can reach the bucket"
+        if count < COPIES:
+            return f"no storage quorum: {count} stores can save a trace, and {COPIES} are needed"
+        # A quorum of the voters' blob servers must confirm which machines are the farm's stores.
+        access, reports = self._caller.access, self.reports()
+        count = sum(
+            each.name in reports and reports[each.name].takes_blobs for each in access.voters
+        )
+        if count < access.quorum:
+            return f"no storage quorum: {count} voters take traces, and {access.quorum} are needed"
+        return None
+
+    def health(self) -> Health:
+        reports = self.reports()
+        stores = tuple(
+            StoreHealth(report.name, report.shown_state, self._detail_of(report), report.free_bytes)
+            if (report := reports.get(store.name))
+            else StoreHealth(store.name, "unreachable")
+            for store in self._caller.access.stores
+        )
+        refusal = self.lack_of_room() or self.lack_of_ledger() or self._lack_of_blob_servers()
+        return Health(refusal, stores)
+
+    def _detail_of(self, report: Report) -> str:
+        return "; ".join(filter(None, (report.detail, self.clock.complaint_about(report.name))))
+
+    async def _keep_asking(self, name: str) -> None:
+        while True:
+            store, asked_s = self._caller.members.named(name), time.monotonic()
+            if (report := await self._caller.report(store)) is not None:
+                self._heard[store.name] = (time.monotonic(), report)
+                if report.unix_s is not None and store in self._caller.access.voters:
+                    self.clock.hear(store.name, report.unix_s, asked_s, time.monotonic())
+            await asyncio.sleep(ASK_EVERY_S)
+
+    async def _keep_saving(self) -> None:
+        """Keeps the furthest version of the replicated log that has been seen in a file on this
+        machine.
+
+        That lets the coordinator notice lost writes even after a restart. The file is not synced,
+        since its loss only weakens that check.
+        """
+        saved = self._floor
+        while True:
+            await asyncio.sleep(ASK_EVERY_S)
+            if (floor := self._floor) != saved:
+                try:
+                    await asyncio.to_thread(self._save, floor)
+                    saved = floor
+                except OSError as error:
+                    logger.warning("%s cannot be written: %s", self._path, error)
+                    await asyncio.sleep(10)
+
+    def _save(self, floor: tuple[int, int]) -> None:
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._path.write_text(f"{floor[0]} {floor[1]} {_checksum(floor)}\n")
+
+
+def _checksum(floor: tuple[int, int]) -> int:
+    return zlib.crc32(b"%d %d" % floor)
+
+
+_GONE_BACK = (
+    "the stores have gone back in time: they have forgotten writes that they acknowledged (see"
+    " docs/operations.md, When the farm waits)"
+)

@@ -1,0 +1,217 @@
+"""Blobs in an S3 bucket, for those who already run Ceph, Swift, SeaweedFS or a cloud.
+
+The stores then keep no copies, so the promise that an acknowledged trace is never lost rests on the
+bucket. Blobs still pass through a store, which checks them on the way. So no worker holds the
+bucket's keys, with which it could overwrite or delete any trace.
+"""
+
+import asyncio
+import contextlib
+import datetime
+import math
+import random
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterable,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterator,
+)
+from functools import partial
+from typing import TypeVar
+
+from obstore.exceptions import BaseError
+from obstore.store import S3Store
+
+from winnow.farm.config import BucketConfig
+from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, UnavailableError
+from winnow.farm.storage.blobs.remote import Listing, Stock
+from winnow.farm.storage.blobs.sealed import Key, SealedReader, WrongBytesError, first_line, joined
+from winnow.trace.hashing import CHUNK_BYTES
+
+# A smaller blob is uploaded in one request, and a larger one in parts of this size. S3 wants at
+# least 5 MiB in each part.
+PART_BYTES = 8 * 2**20
+# Our callers try again by themselves, and would rather hear of an outage soon.
+RETRY = datetime.timedelta(seconds=2)
+# A request fails once nothing has come for the first of these times. A download goes at the pace of
+# its reader, so the limit on a whole request must be far longer.
+SILENCE, LONGEST_REQUEST = datetime.timedelta(seconds=30), datetime.timedelta(days=1)
+# A bucket that asks us to slow down is working, so a request is repeated after about these pauses.
+SLOW_DOWN_PAUSES_S = (0.5, 1.0, 2.0, 4.0)
+# A bucket that answers may still refuse writes, so each store writes an empty file this often. When
+# a blob has been refused, it tries a file of that size at once, and again until that is taken.
+TRY_WRITING_EVERY_S = 15.0
+TRY_AGAIN_S = 1.0
+TRY_AGAIN_BYTES_PER_S = 1e6
+
+Answer = TypeVar("Answer")
+
+
+class BlobBucket:
+    """Keeps a blob server's copies in an S3 bucket. Its methods are those of BlobFolder."""
+
+    def __init__(self, bucket: BucketConfig) -> None:
+        settings = {
+            "endpoint": bucket.endpoint,
+            "region": bucket.region,
+            "access_key_id": bucket.access_key,
+            "secret_access_key": bucket.secret_key,
+        }
+        self._store = S3Store.from_url(
+            bucket.url,
+            # What is not given comes from the usual AWS_ variables, or from the machine's role.
+            config={name: value for name, value in settings.items() if value},  # type: ignore[arg-type]
+            client_options={
+                "allow_http": bucket.endpoint.startswith("http://"),
+                "read_timeout": SILENCE,
+                "timeout": LONGEST_REQUEST,
+            },
+            retry_config={"max_retries": 2, "retry_timeout": RETRY},
+        )
+        self._fault = "it has not yet written to the bucket"
+        self._has_doubt = asyncio.Event()
+        self._refused_bytes = 0  # of the last blob that was refused, up to one part
+
+    async def keep_trying_to_write(self, store: str) -> None:
+        """Finds out whether the bucket takes writes, which `stock` then tells."""
+        name = f"written-by-{store}"
+        while True:
+            self._has_doubt.clear()
+            size_bytes, self._refused_bytes = self._refused_bytes, 0
+            try:
+                # The empty file comes last, to give the room back.
+                for trial in (bytes(size_bytes), b"") if size_bytes else (b"",):
+                    with _outages():
+                        await self._store.put_async(name, trial, use_multipart=False)
+                self._fault = ""
+            except UnavailableError as error:
+                self._refused_bytes = self._refused_bytes or size_bytes
+                size = f" of {size_bytes:,} bytes" if size_bytes else ""
+                self._fault = f"it can take no trace{size}, since {error}"
+            await asyncio.sleep(max(TRY_AGAIN_S, size_bytes / TRY_AGAIN_BYTES_PER_S))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0 if self._fault else TRY_WRITING_EVERY_S):
+                    await self._has_doubt.wait()
+
+    async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
+        """Uploads a blob.
+
+        If a piece fails its check, the upload is abandoned and replaces nothing.
+        """
+        pieces, start = aiter(checked), bytearray()
+        async for piece in pieces:
+            start += piece
+            if len(start) >= PART_BYTES:
+                break
+        try:
+            with _outages():
+                if len(start) < PART_BYTES:
+                    put = partial(
+                        self._store.put_async, str(key), bytes(start), use_multipart=False
+                    )
+                    await _slowing_down(put)
+                else:
+                    whole = joined(bytes(start), pieces)
+                    await self._store.put_async(
+                        str(key), whole, chunk_size=PART_BYTES, max_concurrency=4
+                    )
+        except UnavailableError:
+            self._refused_bytes = min(len(start), PART_BYTES)
+            self._has_doubt.set()
+            raise
+
+    async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
+        """Where one generation of the blob is damaged, it goes on with the next."""
+        manifest, damage = None, None
+        with _outages():
+            async for name, size_bytes in self._copies_of(blob_id):
+                try:
+                    reader = SealedReader(blob_id, self._pieces_of(name, 0, size_bytes))
+                    is_at_the_start = manifest is None
+                    if manifest is None:
+                        manifest = await reader.manifest()
+                        yield first_line(manifest)
+                    if first or not is_at_the_start:
+                        offset = len(first_line(manifest)) + first * CHUNK_BYTES
+                        reader = SealedReader(blob_id, self._pieces_of(name, offset, size_bytes))
+                    async for chunk in reader.chunks(manifest, first):
+                        yield chunk
+                        first += 1
+                    return
+                except WrongBytesError as error:
+                    damage = error
+        if damage is None:
+            raise NoSuchBlobError("the bucket does not have it")
+        raise DamagedError(f"the bucket's copy is damaged: {damage}") from damage
+
+    async def confirm(self, key: Key) -> None:
+        async for _ in self.read(key.blob_id):
+            pass
+
+    async def delete(self, key: Key, unix_s: float = math.inf, heir: int | None = None) -> None:
+        with _outages():
+            await self._store.delete_async(str(key))
+
+    async def listing(self, prefix: str) -> Listing:
+        with _outages():
+            names = await self._sizes_from(prefix)
+        return Listing(frozenset(filter(Key.parse, names)))
+
+    async def stock(self, revisions: bool) -> Stock:
+        with _outages():
+            await self._sizes_from("probe")
+        return Stock(free_bytes=0, has_room=True, lacking=0, fault=self._fault)
+
+    async def _copies_of(self, blob_id: str) -> AsyncIterator[tuple[str, int]]:
+        """The name and the size of each generation. The usual one comes first, with no listing."""
+        usual = str(Key(blob_id))
+        tried = None
+        with contextlib.suppress(FileNotFoundError):
+            tried = usual, (await self._store.head_async(usual))["size"]
+        if tried is not None:
+            yield tried
+        # A listing fails if the whole bucket is missing, so that is not mistaken for a missing
+        # blob.
+        for name, size_bytes in (await self._sizes_from(blob_id)).items():
+            if Key.parse(name) and (name, size_bytes) != tried:
+                yield name, size_bytes
+
+    async def _sizes_from(self, start: str) -> dict[str, int]:
+        """The objects whose names begin with `start`, each with its size in bytes."""
+        sizes: dict[str, int] = {}
+        async for page in self._store.list(offset=start):
+            for found in page:
+                if not found["path"].startswith(start):
+                    return sizes
+                sizes[found["path"]] = found["size"]
+        return sizes
+
+    async def _pieces_of(self, name: str, offset: int, size_bytes: int) -> AsyncIterator[bytes]:
+        if offset >= size_bytes:  # the bucket's refusal would look like an outage
+            return
+        found = await _slowing_down(
+            lambda: self._store.get_async(name, options={"range": {"offset": offset}})
+        )
+        async for piece in found.stream(min_chunk_size=CHUNK_BYTES):
+            yield bytes(piece)
+
+
+async def _slowing_down(request: Callable[[], Awaitable[Answer]]) -> Answer:
+    for pause_s in SLOW_DOWN_PAUSES_S:
+        try:
+            return await request()
+        except BaseError as error:
+            if "<Code>SlowDown</Code>" not in str(error):
+                raise
+        await asyncio.sleep(pause_s * random.uniform(0.5, 1.5))
+    return await request()
+
+
+@contextlib.contextmanager
+def _outages() -> Iterator[None]:
+    try:
+        yield
+    except (BaseError, FileNotFoundError) as error:
+        raise UnavailableError(f"the bucket fails: {str(error).splitlines()[0]}") from error

@@ -1,0 +1,79 @@
+"""Makes sure that only the copies on the farm's present stores count.
+
+Say that store1 has been replaced, and that its old machine comes back with a coordinator and the
+old configuration. That coordinator saves a trace on the old machine, store2 and store3. Nobody will
+ever look for it on the old machine, so the farm would have only two copies.
+
+A quorum of the voters has saved each list of the stores that was committed, and any two quorums
+overlap. So work on blobs counts only once a quorum of the voters have answered since it began, and
+it is done again if their answers have changed the caller's list.
+"""
+
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+
+from winnow.farm.storage.access.interface import StoreError, UnavailableError
+from winnow.farm.storage.access.members import Members, saved_members
+from winnow.farm.storage.blobs.hedging import Answer, TooFewAnswersError, first_answers
+from winnow.farm.storage.blobs.remote import KnownStores, RemoteStore
+
+
+async def on_the_present_stores(
+    stores: Sequence[RemoteStore], work: Callable[[], Awaitable[Answer]]
+) -> Answer:
+    """Does the work, and does it again for as long as that shows a store to be new."""
+    while isinstance(stores, KnownStores):
+        before = stores.members_hash
+        try:
+            answer = await work()
+        except StoreError:
+            if stores.members_hash == before:
+                raise
+        else:
+            if stores.members_hash == before:
+                return answer
+    return await work()
+
+
+async def vouched_for(
+    stores: Sequence[RemoteStore], work: Callable[[], Awaitable[Answer]]
+) -> Answer:
+    """As `on_the_present_stores`, and a quorum of the voters must confirm which those are."""
+
+    async def work_and_hear() -> Answer:
+        began_s = time.monotonic()
+        answer = await work()
+        if isinstance(stores, KnownStores):
+            await _hear_a_quorum(stores, began_s)
+        return answer
+
+    return await on_the_present_stores(stores, work_and_hear)
+
+
+async def _hear_a_quorum(stores: KnownStores, since_s: float) -> None:
+    voters, quorum = stores[: stores.members.voter_count], stores.members.quorum
+    unheard = [store for store in voters if store.heard_s < since_s]
+    if (wanted := quorum - len(voters) + len(unheard)) > 0:
+        try:
+            await first_answers(unheard, RemoteStore.ask_for_members, wanted)
+        except TooFewAnswersError as error:
+            raise UnavailableError(
+                f"no storage quorum: fewer than {quorum} of the voters answer ({error})"
+            ) from error
+
+
+def following_the_launcher(
+    stores: KnownStores, folder: Path, farm_id: str
+) -> Callable[[], Members]:
+    """Gives a function for a blob server's list of the stores.
+
+    That list includes what the store's launcher has saved in `folder` up to the moment of the call.
+    """
+
+    def members() -> Members:
+        if (saved := saved_members(folder, farm_id)) != stores.members:
+            stores.learn(saved)
+        return stores.members
+
+    return members

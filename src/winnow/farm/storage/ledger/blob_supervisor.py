@@ -1,0 +1,110 @@
+"""Keeps a store's blob server running, and polls its health.
+
+That server holds traces and other files. It runs whether or not the store is taking part in the
+replicated log, but not on a machine that was replaced, where nobody would look for an upload.
+"""
+
+import asyncio
+import contextlib
+import logging
+import sys
+from asyncio.subprocess import Process
+from collections.abc import Callable
+from pathlib import Path
+
+from winnow.farm.config import Access
+from winnow.farm.storage.blobs.remote import CallFailedError, Stock, remote_stores
+from winnow.farm.storage.ledger.watchdog import STUCK_S, child, work_of
+
+ASK_EVERY_S = 0.5
+ANSWER_S = 3.0
+RESTART_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class BlobSupervisor:
+    """Starts a store's blob server, and starts it again when it exits or hangs."""
+
+    def __init__(self, access: Access, config_path: Path, name: str, folder: Path) -> None:
+        self._access = access
+        self._name = name
+        self._command = [sys.executable, "-m", "winnow.farm.storage.blobs", "--name", name]
+        self._command += ["--config", str(config_path), "--dir", str(folder)]
+        self.stock: Stock | None = None
+        self._silence = "its blob server is starting"
+        self._process: Process | None = None
+
+    def complaint(self) -> str:
+        """Why this store cannot yet be counted on to hold all its stored files, or "" if it can."""
+        if self.stock is None:
+            return self._silence
+        if self.stock.is_jammed:
+            return "it can take no trace, since the uploads that it has begun do not end"
+        if self._access.has_bucket:
+            return self.stock.fault
+        if self.stock.fault:
+            return f"it cannot use {self.stock.fault} in blobs/: check its file system"
+        if lost := self.stock.lost:
+            return f"LOST: every copy of {lost:,} of its blobs is damaged or gone (see its log)"
+        if self.stock.lacking is None:
+            return "it is comparing its blobs with the other stores'"
+        if self.stock.lacking:
+            return f"it lacks {self.stock.lacking:,} of its blobs"
+        if self.stock.unheard:
+            return f"it may lack blobs that only {' or '.join(self.stock.unheard)} has"
+        if self.stock.scarce:
+            return "some blobs that it may have held do not have three copies yet"
+        return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
+
+    def warning(self) -> str:
+        """A warning for the operator about a machine's used-up disk quota, or else ""."""
+        if self.stock is None or not self.stock.greedy:
+            return ""
+        return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
+
+    async def keep_running(self, may_run: Callable[[], bool]) -> None:
+        while True:
+            self.stock = None
+            while not may_run():
+                await asyncio.sleep(ASK_EVERY_S / 10)
+            async with child(self._command) as self._process:
+                await self._outlast(self._process, may_run)
+            logger.warning("the blob server ended with status %s", self._process.returncode)
+            await asyncio.sleep(RESTART_S)
+
+    def restart(self) -> None:
+        """Ends the blob server, so that its successor takes stock of the disk afresh."""
+        self.stock = None
+        if self._process is not None:
+            with contextlib.suppress(ProcessLookupError):
+                self._process.kill()
+
+    async def _outlast(self, process: Process, may_run: Callable[[], bool]) -> None:
+        """Returns once the blob server has exited, must stop, or has not answered for STUCK_S.
+
+        One that has never answered is still starting, and may take as long as it keeps working.
+        """
+        silent_s, has_answered, work = 0.0, False, work_of(process.pid)
+        while process.returncode is None and silent_s < STUCK_S and may_run():
+            await asyncio.sleep(ASK_EVERY_S)
+            has_answered |= self.stock is not None
+            before, work = work, work_of(process.pid)
+            is_well = self.stock is not None if has_answered else work != before
+            silent_s = 0.0 if is_well else silent_s + ASK_EVERY_S
+
+    async def keep_asking(self) -> None:
+        async with remote_stores(self._access) as stores:
+            (own,) = (store for store in stores if store.name == self._name)
+            while True:
+                before = self.complaint()
+                try:
+                    async with asyncio.timeout(ANSWER_S):
+                        self.stock = await own.stock()
+                except (CallFailedError, TimeoutError) as error:
+                    self.stock = None
+                    self._silence = f"its blob server fails: {str(error) or 'it does not answer'}"
+                is_counting = self.stock is not None and self.stock.lacking and self.complaint()
+                if self.complaint() != before and not is_counting:
+                    logger.info("%s", self.complaint() or "it has all its blobs")
+                await asyncio.sleep(ASK_EVERY_S / 5 if self.complaint() else ASK_EVERY_S)

@@ -1,0 +1,64 @@
+"""Keeps one store's list of the farm's stores up to date, and tells whether it is still on it.
+
+Nothing that the ledger promises rests on a replaced machine's finding that out. A vote is only ever
+an answer to a call that names the machine's identity, and nobody makes such a call any longer.
+"""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from winnow.farm.config import StoreAddress, host_and_port
+from winnow.farm.storage.access.calls import Caller, Report
+from winnow.farm.storage.access.members import save_members, saved_members
+
+ASK_EVERY_S = 1.0
+
+
+class StorePlace:
+    def __init__(self, own: StoreAddress, caller: Caller, folder: Path) -> None:
+        self.own = own
+        self.has_asked = False
+        self.reports: dict[str, Report] = {}  # the voters' last
+        self._caller = caller
+        self._folder = folder
+        self._saving = asyncio.Lock()
+        caller.learn(saved_members(folder, caller.access.farm_id))
+
+    @property
+    def objection(self) -> str:
+        """Why this machine must stay out, or "" if it need not."""
+        listed = self._caller.members.named(self.own.name)
+        if listed.identity == self.own.identity:
+            return ""
+        return (
+            f"another machine has its place: incarnation {listed.incarnation} of {listed.name} is"
+            f" at {host_and_port(listed.host, listed.ledger_port)} (see docs/operations.md,"
+            " Replacing a machine)"
+        )
+
+    @property
+    def is_a_voter(self) -> bool:
+        return self.own in self._caller.members.voters
+
+    def may_serve(self) -> bool:
+        return self.has_asked and not self.objection
+
+    async def run(self) -> None:
+        """Keeps asking the voters for their reports, by which both sides learn the later list."""
+        while True:
+            self.reports = await self._caller.reports(self._caller.members.voters)
+            # A disk that cannot be written is reported elsewhere, and this is tried again.
+            with contextlib.suppress(OSError):
+                await self.save()
+            self.has_asked = True
+            await asyncio.sleep(ASK_EVERY_S)
+
+    async def save(self) -> None:
+        def write_if_changed() -> None:
+            farm_id, members = self._caller.access.farm_id, self._caller.members
+            if saved_members(self._folder, farm_id) != members:
+                save_members(self._folder, farm_id, members)
+
+        async with self._saving:
+            await asyncio.to_thread(write_if_changed)

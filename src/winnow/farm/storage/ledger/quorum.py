@@ -1,0 +1,158 @@
+"""The one rule that says which stores may go on without the others. It does no I/O.
+
+An acknowledged write is on a quorum of disks: four of six, or three of five. Some stores may start
+a new epoch if every quorum includes one of them whose disk is sound. A store is *sure* if it has
+run without a break since it caught up. Any other is *in doubt*, and two of those may have bad
+disks. So the rule is
+
+    absent stores + the stores in doubt, but two at most  <  the quorum
+
+    stores that answer    of six voters                 of five voters
+            6             go on
+            5             go on                         go on
+            4             go on if three are sure       go on if three are sure
+            3             wait                          go on if three are sure
+
+Two quorums of six share two stores. So there, four that are sure have each write twice, and one of
+them may have forgotten it without knowing, as a VM does that is reverted with its memory.
+
+A replaced machine may come back with any disk, and knows nothing of its successor. Nor does a voter
+that was away. Three such machines and two bad disks could go on under an old list. So a new list is
+*admitted* only once it is saved by a quorum of voters of which no old machine can come back. That
+leaves at most two places in any earlier list that are filled by a machine that knows no better.
+Until then, epochs keep their former voters, and a new machine has no vote.
+"""
+
+import collections
+import statistics
+from collections.abc import Collection, Mapping
+
+from winnow.farm.config import quorum_of
+from winnow.farm.storage.access.calls import Epoch, Head, Report
+from winnow.farm.storage.access.members import Members
+
+BAD_DISKS = 2  # that the farm bears at a time
+# A disk counts as slow if a write takes this long, and this many times as long as on most others.
+SLOW_WRITE_S, SLOW_FACTOR = 0.1, 4
+
+
+def contacts_of(name: str, reports: Mapping[str, Report]) -> set[str]:
+    """Those of these stores that are in touch with the named one, both ways."""
+    return {other for other in reports[name].hears & reports.keys() if name in reports[other].hears}
+
+
+def sure_among(reports: Mapping[str, Report]) -> set[str]:
+    """The stores that are sure of themselves, and linked with two others, directly or through one.
+
+    A store that has gone back in time finds that out when it meets one that has not (see
+    witnesses.py). Two may go back together, but one of any three has not.
+    """
+
+    def linked_with(name: str) -> set[str]:
+        contacts = contacts_of(name, reports)
+        return contacts.union(*(contacts_of(each, reports) for each in contacts)) - {name}
+
+    return {
+        name
+        for name, report in reports.items()
+        if report.is_sure and len(linked_with(name)) >= BAD_DISKS
+    }
+
+
+def obstacle(members: Members, reports: Mapping[str, Report]) -> str | None:
+    """Why the voters that gave these reports may not start an epoch, or None if they may."""
+    heads = {name: report.head for name, report in reports.items() if not report.is_unread}
+    sure, best = sure_among(reports), most_advanced(heads)
+    voters = [store.name for store in members.voters]
+    # If a sixth voter is being added, the last writes were acknowledged by three of the first five.
+    best_head = heads[best] if best else None
+    former_count = best_head.epoch.voter_count if best_head else len(voters)
+    if reason := _lack_of_proof(voters, heads, sure) or _lack_of_proof(
+        voters[:former_count], heads, sure
+    ):
+        return reason
+    fit = {name: head for name, head in heads.items() if not reports[name].is_unfit}
+    if len(fit) < members.quorum:
+        others = ", ".join(name for name in voters if name not in fit)
+        return f"{members.quorum} stores must be able to write: waiting for {others}"
+    if best is not None and best_head not in fit.values():
+        return f"only a store that cannot write has the last writes: waiting for {best}"
+    if {members.named(name).identity for name in reports} <= {*former_voters(heads)}:
+        return None
+    return why_not_admitted(members, former_voters(heads), fit)
+
+
+def former_voters(heads: Mapping[str, Head | None]) -> tuple[str, ...]:
+    """The identities of the voters of the best copy's epoch, or none if no epoch has run."""
+    best = heads.get(most_advanced(heads) or "")
+    return () if best is None or best.epoch == Epoch() else best.epoch.voters
+
+
+def why_not_admitted(
+    members: Members, former: tuple[str, ...], names: Collection[str], is_decreed: bool = False
+) -> str | None:
+    """Why the named stores may not change the voters from `former` to those of `members`.
+
+    Unless an operator orders the change, a quorum of the former voters must take part in it too.
+    """
+    if former == members.voters_identities:
+        return None
+    absent = [store for store in members.voters if store.name not in names]
+    present = sum(members.named(name).identity in former for name in names)
+    if former and not is_decreed and present < (quorum := quorum_of(len(former))):
+        awaited = ", ".join(store.name for store in absent if store.identity in former)
+        return (
+            f"{quorum} of the former stores must admit the new ones:"
+            f" waiting for {awaited or 'an operator'}"
+        )
+    doubled = members.with_old_machines
+    if len({*names} - {*doubled}) < members.quorum:
+        awaited = "".join(f"{store.name}, or for " for store in absent if store.name not in doubled)
+        return (
+            f"the old machines of {', '.join(doubled)} could come back and go on without the last"
+            f" writes: waiting for {awaited}`winnow configure --erased`"
+        )
+    return None
+
+
+def _lack_of_proof(
+    voters: list[str], heads: Mapping[str, Head | None], sure: set[str]
+) -> str | None:
+    """Why a write that a quorum of these voters acknowledged may be on none of these disks."""
+    absent = [name for name in voters if name not in heads]
+    in_doubt = [name for name in voters if name in heads and name not in sure]
+    bad = [name for name in in_doubt if heads[name] in (None, Head())]
+    is_new_farm = not absent and all(head and not head.version for head in heads.values())
+    # If more disks are plainly bad than the farm bears, there is no telling how many others are.
+    suspects = len(in_doubt) if len(bad) > BAD_DISKS else min(len(in_doubt), BAD_DISKS)
+    if is_new_farm or len(absent) + suspects < quorum_of(len(voters)):
+        return None
+    if absent:
+        return (
+            "no quorum is running, and too few stores answer to tell which has the last writes:"
+            f" waiting for {', '.join(absent)}"
+        )
+    return (
+        f"the disks of {', '.join(bad)} are empty or damaged, and the others may lack the last"
+        " writes: waiting for an operator"
+    )
+
+
+def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
+    """Names the store whose copy of the ledger is from the latest epoch, with the highest version.
+
+    If several such copies differ in content, it picks the content that most stores have.
+    """
+    held = {name: head for name, head in heads.items() if head is not None}
+    holders = collections.Counter(held.values())
+
+    def rank(name: str) -> tuple[Epoch, int, int]:
+        return held[name].epoch, held[name].version, holders[held[name]]
+
+    return max(held, key=rank, default=None)
+
+
+def has_a_slow_disk(name: str, reports: Mapping[str, Report]) -> bool:
+    """Such a store should not lead, since every answer waits for the leader's disk."""
+    usual_s = statistics.median_high(report.write_s for report in reports.values())
+    return reports[name].write_s > max(SLOW_WRITE_S, SLOW_FACTOR * usual_s)

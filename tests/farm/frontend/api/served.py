@@ -1,0 +1,58 @@
+"""The real API over a real socket, on storage in memory. No job is ever started."""
+
+import asyncio
+import socket
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+import uvicorn
+
+from tests.farm.storage.access.memory import Contents, MemoryStorage
+from winnow.farm.config import Token
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.app import make_app
+from winnow.farm.frontend.api.connections import GuardedProtocol
+from winnow.minimize.search import Limits
+
+TOKENS = (
+    Token(name="viewer", right="read", secret="r"),
+    Token(name="ci", right="submit", secret="s"),
+)
+MAX_TRACE_BYTES = 10 * 2**20
+
+
+@dataclass(frozen=True)
+class Served:
+    url: str
+    port: int
+    storage: MemoryStorage
+
+
+@contextmanager
+def served(contents: Contents | None = None) -> Iterator[Served]:
+    storage = MemoryStorage(contents)
+    listener = socket.create_server(("127.0.0.1", 0))
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    is_over = threading.Event()
+
+    async def serve() -> None:
+        app = make_app(
+            Coordinator("test", storage, 0.1, Limits()), TOKENS, MAX_TRACE_BYTES, "secret"
+        )
+        settings = uvicorn.Config(app, http=GuardedProtocol, lifespan="off", log_config=None)
+        server = uvicorn.Server(settings)
+        serving = asyncio.create_task(server.serve([listener]))
+        await asyncio.to_thread(is_over.wait)
+        server.should_exit = server.force_exit = True
+        await serving
+
+    thread = threading.Thread(target=asyncio.run, args=(serve(),))
+    thread.start()
+    port = listener.getsockname()[1]
+    try:
+        yield Served(f"http://127.0.0.1:{port}", port, storage)
+    finally:
+        is_over.set()
+        thread.join()

@@ -1,0 +1,38 @@
+"""What a client hears from a coordinator that is told to stop."""
+
+import asyncio
+import socket
+import threading
+from typing import Any
+
+import httpx
+import pytest
+import uvicorn
+import uvloop
+
+from winnow.farm.coordinator.__main__ import _Server
+from winnow.farm.frontend.api.connections import GuardedProtocol
+from winnow.farm.tasks import stop
+
+
+def test_a_request_that_is_under_way_gets_no_status_that_would_call_it_failed() -> None:
+    listener = socket.create_server(("127.0.0.1", 0))
+    url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+    async def serve_until_asked() -> None:
+        has_begun = asyncio.Event()
+
+        async def app(scope: Any, receive: Any, send: Any) -> None:
+            has_begun.set()
+            await asyncio.Future()
+
+        settings = uvicorn.Config(app, http=GuardedProtocol, lifespan="off", log_config=None)
+        serving = asyncio.create_task(_Server(settings).serve([listener]))
+        await has_begun.wait()
+        await stop(serving)
+
+    coordinator = threading.Thread(target=uvloop.run, args=(serve_until_asked(),), daemon=True)
+    coordinator.start()
+    with pytest.raises((httpx.ReadError, httpx.RemoteProtocolError)):
+        httpx.post(url, trust_env=False, timeout=60)
+    coordinator.join()

@@ -1,0 +1,111 @@
+"""Only a copy on one of the farm's present stores counts, whatever the caller's file says."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from copy import deepcopy
+from pathlib import Path
+
+import pytest
+
+from bench.storage.blob_rig import BlobRig, blob_servers
+from bench.storage.rig import until
+from winnow.farm.config import COPIES
+from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.members import Members, save_members
+from winnow.farm.storage.blobs.placement import homes_of
+from winnow.trace.hashing import blob_id
+
+pytestmark = pytest.mark.anyio
+
+SIX = tuple(f"store{number}" for number in range(1, 7))
+
+
+@pytest.fixture
+async def rig(tmp_path: Path) -> AsyncIterator[BlobRig]:
+    async with blob_servers(tmp_path / "old", stores=6) as running:
+        yield running
+
+
+def a_trace_for(rig: BlobRig, *names: str, start: int = 0) -> bytes:
+    zones = {store.name: store.zone for store in rig.farm.store.access.stores}
+    traces = (b"trace %d" % number for number in range(start, start + 1000))
+    return next(data for data in traces if {*names} <= {*homes_of(blob_id(data), zones, zones)})
+
+
+@contextlib.asynccontextmanager
+async def replacing(
+    rig: BlobRig, names: tuple[str, ...], told: tuple[str, ...]
+) -> AsyncIterator[BlobRig]:
+    """Gives a rig for the new machines. The old ones run on, and `rig` keeps the old files.
+
+    Only the launchers of the stores in `told` have saved the new list.
+    """
+    with contextlib.closing(BlobRig(rig.folder.with_name("new"))) as new:
+        new.farm = deepcopy(rig.farm)
+        for name in names:
+            new.farm.replace_store(name, "127.0.0.2")
+        access = new.farm.store.access
+        for name in told:
+            save_members(rig.folder / name, access.farm_id, Members.of(access))
+        yield new
+
+
+async def require_three_true_copies(
+    rig: BlobRig, old: tuple[str, ...], told: tuple[str, ...]
+) -> None:
+    async with replacing(rig, old, told) as new:
+        await new.start(*old)
+        for is_worker in (False, True):
+            async with rig.client(is_worker) as outdated:
+                name = await outdated.put(a_trace_for(rig, *old, start=1000 * is_worker))
+                assert len(rig.copies(name).keys() - {*old} | new.copies(name).keys()) >= COPIES
+
+
+async def test_a_replaced_machine_counts_as_no_copy(rig: BlobRig) -> None:
+    await require_three_true_copies(rig, old=SIX[:1], told=SIX[3:])
+
+
+async def test_three_old_machines_that_come_back_together_count_as_no_copies(rig: BlobRig) -> None:
+    await require_three_true_copies(rig, old=SIX[:3], told=SIX[3:])
+
+
+async def test_a_replaced_machine_makes_no_quorum_with_three_stores(rig: BlobRig) -> None:
+    rig.kill(*SIX[1:3])
+    async with replacing(rig, SIX[:1], told=SIX[5:]), rig.client() as outdated:
+        with pytest.raises(UnavailableError, match="quorum"):
+            await outdated.put(a_trace_for(rig, "store1"))
+
+
+async def test_nodes_with_the_old_files_use_two_new_machines_with_no_restart(rig: BlobRig) -> None:
+    async with rig.client() as outdated:
+        before = await outdated.put(a_trace_for(rig, *SIX[:2]))
+        rig.kill(*SIX[:2])
+        async with replacing(rig, SIX[:2], told=SIX[4:]) as new:
+            await new.start(*SIX[:2])
+            await until(lambda: len(new.copies(before)) == 2)
+            rig.kill(*SIX[2:4])
+            after = await outdated.put(b"after")
+            assert len(rig.copies(after) | new.copies(after)) >= COPIES
+            assert blob_id(await outdated.get(before)) == before
+
+
+@pytest.mark.parametrize("count", [5, 6])
+async def test_coordinators_and_workers_save_blobs_while_two_stores_are_lost(
+    tmp_path: Path, count: int
+) -> None:
+    async with blob_servers(tmp_path, stores=count) as rig:
+        rig.kill(*SIX[:2])
+        for is_worker in (False, True):
+            async with rig.client(is_worker) as blobs:
+                for data in (b"trace %d of %d" % (number, is_worker) for number in range(20)):
+                    assert await blobs.get(await blobs.put(data)) == data
+
+
+async def test_a_deleted_blob_can_be_saved_again_while_a_store_with_its_tombstone_is_lost(
+    rig: BlobRig,
+) -> None:
+    data = a_trace_for(rig, "store1")
+    async with rig.client() as blobs:
+        await blobs.delete(blob_id(data))
+        rig.kill("store1")
+        assert await blobs.get(await blobs.put(data)) == data

@@ -1,0 +1,173 @@
+"""Stores that go back in time with their memory, or that only look as if they had."""
+
+import asyncio
+import signal
+from pathlib import Path
+
+import pytest
+
+from bench.storage.rig import Rig, patiently, until
+from tests.farm.storage.ledger.saving import ENTRIES, entries_of, save_things
+from tests.farm.storage.ledger.voters import Voters, running_voters
+from winnow.farm.storage.access.interface import EMPTY
+from winnow.farm.storage.ledger.witnesses import LAPSE_S
+
+pytestmark = pytest.mark.anyio
+
+RESUMPTION_S = 30
+
+
+@pytest.mark.parametrize("is_the_leader", [False, True])
+async def test_six_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost(
+    tmp_path: Path, is_the_leader: bool
+) -> None:
+    """Of the four that are left, only one has the write."""
+    async with running_voters(tmp_path, 6) as farm:
+        leader, follower, other, holder, *laggards = await farm.whole()
+        reverted, lost = (leader, follower) if is_the_leader else (follower, leader)
+        revert = farm.snapshot(reverted, is_noticed=False)
+        farm.cut_off(laggards)
+        await asyncio.gather(farm.write(leader, "forgotten"), asyncio.sleep(2))
+        await farm.kill(lost, other)
+        await revert()
+        farm.cut_off([])
+        await farm.write(reverted, "later", RESUMPTION_S)
+        assert await farm.entries(holder) == ["forgotten", "later"]
+
+
+async def test_a_reverted_leader_gets_no_rival_write_onto_the_disks_of_two_laggards(
+    tmp_path: Path,
+) -> None:
+    """If it did, their copy would look like the most advanced one."""
+    async with running_voters(tmp_path, 6) as farm:
+        leader, *others = await farm.whole()
+        laggards, holders = others[:2], others[2:]
+        farm.cut_off(laggards)
+        await farm.entries(leader)
+        revert = farm.snapshot(leader, is_noticed=False)
+        await farm.write(leader, "forgotten")
+        farm.cut_off([leader])
+        await revert()
+        farm.cut_off(holders)
+        for number in range(10):
+            assert not await farm.try_to_write([leader, *laggards], f"rival{number}")
+            await asyncio.sleep(0.2)
+        heads = [farm.report(name).head for name in (leader, *laggards)]
+        assert all(head and head.version == 0 for head in heads)
+        await farm.kill(*holders[1:])
+        farm.cut_off([])
+        assert (await farm.entries(leader, RESUMPTION_S))[0] == "forgotten"
+
+
+@pytest.mark.parametrize(("count", "reverted_count"), [(5, 1), (6, 2)])
+async def test_stores_that_are_reverted_by_long_make_no_quorum_with_two_laggards(
+    tmp_path: Path, count: int, reverted_count: int
+) -> None:
+    async with running_voters(tmp_path, count) as farm:
+        names = await farm.whole()
+        reverted, laggards, holders = names[:reverted_count], names[-4:-2], names[-2:]
+        reverts = [farm.snapshot(name, is_noticed=True) for name in reverted]
+        farm.cut_off(laggards)
+        await asyncio.gather(farm.write(names[0], "forgotten"), asyncio.sleep(LAPSE_S + 1))
+        farm.cuts |= {frozenset((holder, name)) for holder in holders for name in reverted}
+        await asyncio.gather(*(revert() for revert in reverts))
+        farm.cut_off(holders)
+        await asyncio.gather(*(assert_no_answer(farm, name) for name in reverted + laggards))
+        assert all(farm.report(name).state == "waiting" for name in reverted)
+
+        farm.cut_off([])
+        await farm.whole()
+        assert await farm.entries(laggards[0]) == ["forgotten"]
+        assert not farm.set_aside_files()
+
+
+async def assert_no_answer(farm: Voters, name: str) -> None:
+    with pytest.raises(TimeoutError):
+        await farm.entries(name, within_s=20)
+
+
+async def test_three_sure_stores_go_on_with_a_fourth_though_two_of_them_have_never_met(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        leader, cut_off, restarted, fourth, *lost = await farm.whole()
+        farm.cut_off([cut_off])
+        await farm.kill(restarted)
+        await farm.start(restarted)
+        await farm.whole(restarted)
+        await farm.write(leader, "before")
+        await farm.kill(fourth, *lost)
+        await farm.start(fourth)
+        farm.cut_off([])
+        assert await farm.entries(cut_off, RESUMPTION_S) == ["before"]
+
+
+async def test_three_of_five_go_on_if_one_restarted_during_a_cut_and_two_are_lost_as_it_heals(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 5) as farm:
+        leader, lost, cut_off, restarted, _ = await farm.whole()
+        farm.cut_off([cut_off])
+        await farm.kill(restarted)
+        await farm.start(restarted)
+        await farm.whole(restarted)
+        await farm.kill(leader, lost)
+        farm.cut_off([])
+        await farm.write(cut_off, "after", RESUMPTION_S)
+
+
+async def pause(rig: Rig, *names: str) -> None:
+    rig.signal(signal.SIGSTOP, *names)
+    await asyncio.sleep(LAPSE_S + 1)
+    rig.signal(signal.SIGCONT, *names)
+
+
+async def restart(rig: Rig, *names: str) -> None:
+    await rig.kill(*names)
+    rig.start(*names)
+
+
+async def assert_writes_resume(rig: Rig, log: str) -> None:
+    async with rig.client() as storage:
+        await patiently(lambda: storage.ledger.append(log, [b"x"], EMPTY, "id"), RESUMPTION_S)
+
+
+async def test_four_stores_go_on_though_one_pauses_or_restarts_after_two_were_lost(
+    six: Rig,
+) -> None:
+    await save_things(six)
+    await six.kill(*six.stores[:2])
+    for number, fault in enumerate((pause, restart, pause, restart)):
+        await assert_writes_resume(six, f"before.{number}")
+        await six.serving(*six.stores[2:])
+        leader = await six.leader()
+        await fault(six, leader if number < 2 else max(set(six.stores[2:]) - {leader}))
+        await assert_writes_resume(six, f"after.{number}")
+    assert await entries_of(six) == ENTRIES
+
+
+async def test_five_stores_go_on_though_two_pause_after_one_was_lost(six: Rig) -> None:
+    await save_things(six)
+    await six.kill("store6")
+    await pause(six, "store1", "store2")
+    await assert_writes_resume(six, "after")
+    assert await entries_of(six) == ENTRIES
+
+
+async def test_four_stores_go_on_if_two_are_lost_just_as_a_paused_one_wakes(six: Rig) -> None:
+    await save_things(six)
+    blob_servers = set(six.children("store3")) - set(six.server_pids("store3"))
+    await pause(six, "store3")
+    await six.kill("store1", "store2")
+    await assert_writes_resume(six, "after")
+    assert await entries_of(six) == ENTRIES
+    # Had it been reverted, its blob server would have an old idea of what its disk holds.
+    assert "may have gone back in time" in six.farm.log_of("store3").read_text()
+    await until(lambda: blob_servers.isdisjoint(six.children("store3")))
+
+
+@pytest.mark.xfail(reason="a pause looks like a revert", raises=TimeoutError, strict=True)
+async def test_three_of_five_go_on_though_one_was_paused_after_two_were_lost(rig: Rig) -> None:
+    await rig.kill("store4", "store5")
+    await pause(rig, "store3")
+    await assert_writes_resume(rig, "after")
