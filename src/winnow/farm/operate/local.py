@@ -30,7 +30,7 @@ Role = Literal["store", "coordinator", "worker"]
 
 STOP_S = 15.0
 
-_MODULES = {"store": "launcher", "coordinator": "coordinator", "worker": "worker"}
+_MODULES = {"store": "storage.ledger", "coordinator": "coordinator", "worker": "worker"}
 # A node waits for a line on its input, which it gets once its process is on the list. If we are
 # killed before that, it exits. So no node ever runs that `winnow down` does not know of.
 _ONCE_LISTED = ("/bin/sh", "-c", 'read -r _ && exec "$@" </dev/null', "winnow")
