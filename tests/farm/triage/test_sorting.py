@@ -167,6 +167,23 @@ def test_an_unexamined_failure_leaves_its_bug_once_another_bug_explains_it_as_we
         assert members(sorted_from(*steps, Merged(other, one))) == {one: "abcde"}
 
 
+def test_packed_failures_are_filed_as_duplicates_are_and_weigh_as_many_as_they_count() -> None:
+    first, packed = _result("a", "takeover"), _unexamined("p", "takeover")
+    sorter, bug = sorted_from(first), digest("dead-link", "takeover")
+
+    def counts() -> dict[str, tuple[int, int, int]]:
+        return {it.bug: (it.failures, it.unexamined, it.recent_failures) for it in sorter.bugs(0)}
+
+    sorter.take_packed(packed, 1000)
+    assert counts() == {bug: (1, 0, 1), "dead-link": (1000, 1000, 1000)}
+    sorter.take_job(replace(first, job="b"))
+    assert counts() == {bug: (1002, 1000, 1002)}
+    sorter.take_packed(replace(packed, ended_unix_s=900.0), 5000)
+    assert counts() == {bug: (5002, 5000, 5002)} and sorter.bug(bug, 0).last_unix_s == 900
+    sorter.take_packed(packed, 0)
+    assert counts() == {bug: (2, 0, 2)}
+
+
 def test_one_result_is_enough_to_file_the_duplicates_of_a_crash() -> None:
     jobs = _result("a", "takeover"), _unexamined("c", "takeover")
     guess = replace(diagnosis("takeover"), stack=("route", "check"))
@@ -265,14 +282,7 @@ def test_a_failure_that_a_pause_of_its_machine_has_caused_excuses_no_other(
     ("first_shape", "shape"),
     [
         pytest.param("flap", None, id="a duplicate"),
-        pytest.param(
-            "flap",
-            "flap",
-            id="a result",
-            marks=pytest.mark.xfail(
-                reason="the bug is then summed up anew", strict=True, raises=AssertionError
-            ),
-        ),
+        pytest.param("flap", "flap", id="a result"),
         pytest.param(None, None, id="a duplicate in an unsorted pile"),
     ],
 )

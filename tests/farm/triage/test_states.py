@@ -241,6 +241,9 @@ def test_a_summary_that_is_kept_up_is_the_same_as_one_that_is_made_anew(seed: in
         queued = failure(f"j{now_s}", None, submitted_s, build=build, recorded_unix_s=recorded_s)
         like = chance.choice(["v1-1", "crash"])
         steps += [queued, replace(queued, state="duplicate", duplicate_of=like)][: now_s % 9 + 1]
+        if now_s % 4 == 0:
+            shape, inputs = ("flap", "crash")[now_s % 3 == 0], 3 + now_s % 5
+            steps.append(replace(queued, job=f"r{now_s}", state="done", shape=shape, inputs=inputs))
     for step in steps:
         for sorter in (kept, anew):
             sorter.take_job(step) if isinstance(step, Job) else sorter.take_entry(step)

@@ -45,6 +45,9 @@ class Failure(Struct, frozen=True, gc=False):
     is_by_skipping: bool = False  # it came back while idle time was skipped, and never in real time
     freeze: Freeze = ""
     repeat: int = 1
+    # A night's duplicates that lie in packs have no jobs. One record stands for `count` alike ones.
+    is_packed: bool = False
+    count: int = 1
 
 
 class Road(Struct, frozen=True):

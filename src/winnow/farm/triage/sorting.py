@@ -33,6 +33,7 @@ from winnow.farm.triage import records
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 from winnow.farm.triage.records import Bug, BugState, Entry, Failure, News
 from winnow.farm.triage.states import BugStates
+from winnow.trace.targets.build import Build
 
 _STATE_ORDER = get_args(BugState)
 _MOST_ROADS = 8
@@ -68,6 +69,8 @@ class _Summary(NamedTuple):
     failures: list[Failure]  # oldest first
     news: list[News]  # of its fixes and returns
     best_of_parts: Callable[[], set[str]]  # worked out only if a retention asks
+    roads: Counter[str]
+    best_results: dict[tuple[str, str, Build | None], Failure]  # by pile, road and build
 
 
 class Sorter:
@@ -103,7 +106,31 @@ class Sorter:
         self._explanations.take_job(job)
         self._known_looks.add((member.target, member.look_alikes.signature))
         self._minimized_by.setdefault(member.trace, job.job)
-        self._file([job.job, *self._ended[member.look_alikes]])
+        self._file([job.job])
+        self._file(self._ended[member.look_alikes], are_unchanged=True)
+
+    def take_packed(self, like: Job, count: int) -> None:
+        """Counts so many failures that lie in packs, in place of any earlier count of them.
+
+        `like` is the record that stands for them all (packs/counts.py). They are filed as one
+        duplicate with that record would be.
+        """
+        before, member = self._members.get(like.job), _member_of(like)
+        member = member._replace(failure=replace(member.failure, is_packed=True, count=count))
+        if before is None and count:
+            if self.states.take_job(like):
+                self._summaries.clear()
+            self._members[like.job] = member
+            self._ended[member.look_alikes].append(like.job)
+            self._file([like.job])
+        elif before and count:
+            self._members[like.job] = member
+            self._recount(before.failure, member.failure)
+        elif before:
+            pile = self._pile_of.pop(like.job)
+            self._ended[self._members.pop(like.job).look_alikes].remove(like.job)
+            self._take_out(like.job, pile)
+            self._summaries.pop(self.resolve(pile), None)
 
     def take_entry(self, entry: Entry) -> None:
         self._summaries.clear()
@@ -177,7 +204,8 @@ class Sorter:
         found, failures, *_ = self._summary(bug)
         earlier = bisect_left(failures, since_unix_s, key=lambda each: each.submitted_unix_s)
         state = "new" if found.state == "ongoing" and not earlier else found.state
-        return replace(found, state=state, recent_failures=len(failures) - earlier)
+        recent = sum(each.count for each in failures[earlier:])
+        return replace(found, state=state, recent_failures=recent)
 
     def failures(self, bug: str) -> list[Failure]:
         """The failures that belong to a bug, the newest first."""
@@ -224,7 +252,7 @@ class Sorter:
             news += [] if summary.bug.muted else first + later
         return news
 
-    def _file(self, jobs: Collection[str]) -> None:
+    def _file(self, jobs: Collection[str], *, are_unchanged: bool = False) -> None:
         """Works out anew which bug each of these jobs' failures belongs to.
 
         Minimized failures are placed first, since one that was never minimized goes to the same bug
@@ -238,7 +266,8 @@ class Sorter:
                 pile = pile or self._pile_of.get(self._minimized_by.get(member.trace, ""))
                 pile = pile or self._pile_of.get(member.duplicate_of)
                 pile = pile or explained_by(member.look_alikes, member.traits)
-            self._move(job, pile or member.own_pile)
+            if not are_unchanged or self._pile_of[job] != (pile or member.own_pile):
+                self._move(job, pile or member.own_pile)
 
     def _pile_that_explains(self, look_alikes: LookAlikes, traits: Traits) -> str | None:
         """The bug under which to list a failure that was never minimized, or None if that is
@@ -259,41 +288,64 @@ class Sorter:
     def _move(self, job: str, pile: str) -> None:
         was_in = self._pile_of.get(job)
         is_added = (was_in and self.resolve(was_in)) != self.resolve(pile) and self._add(job, pile)
-        before, self._pile_of[job] = was_in or pile, pile
-        self._piles[before].discard(job)
+        self._take_out(job, was_in or pile)
+        self._pile_of[job] = pile
         self._piles[pile].add(job)
-        if not self._piles[before]:
-            del self._piles[before]
         for each in filter(None, (was_in, None if is_added else pile)):
             self._summaries.pop(self.resolve(each), None)
+
+    def _take_out(self, job: str, pile: str) -> None:
+        self._piles[pile].discard(job)
+        if not self._piles[pile]:
+            del self._piles[pile]
+
+    def _recount(self, before: Failure, failure: Failure) -> None:
+        """Brings a bug's summary up to date with a new count of packed failures."""
+        if summary := self._summaries.get(self.resolve(self._pile_of[failure.job])):
+            bug, failures, more = summary.bug, summary.failures, failure.count - before.count
+            failures[bisect_left(failures, _order_of(before), key=_order_of)] = failure
+            bug = replace(
+                bug,
+                failures=bug.failures + more,
+                unexamined=bug.unexamined + more,
+                last_unix_s=max(bug.last_unix_s, _last_seen(failure)),
+            )
+            self._summaries[bug.bug] = summary._replace(bug=bug)
 
     def _add(self, job: str, pile: str) -> bool:
         """Counts a failure in the summary of a bug that lacks it, if only the counts can change.
 
-        Otherwise it returns False, and the bug must be summed up anew, which takes seconds for a
-        million failures. Nearly all of a night's duplicates have an earlier one that is just alike.
+        Otherwise it returns False, and the bug must be summed up anew from all its failures. Nearly
+        all of a night's duplicates and results have an earlier one that is just alike.
         """
         summary, failure = self._summaries.get(self.resolve(pile)), self._members[job].failure
-        if summary is None or failure.shape or failure.is_by_skipping:
+        if summary is None or failure.is_by_skipping:
             return False
         bug, failures = summary.bug, summary.failures
         if bug.is_by_skipping or bug.freeze:
             return False
         position = bisect_left(failures, _order_of(failure), key=_order_of)
+        alike = failures[max(position - _LOOKED_BACK, 0) : position]
+        if failure.shape:
+            best = summary.best_results.get((pile, failure.shape, failure.build))
+            is_later = failure.ended_unix_s >= (bug.listed_unix_s or 0)
+            alike = [best] if best and is_later and _order_of(best) < _order_of(failure) else []
         if not any(
             self._pile_of[earlier.job] == pile
             and _size_of(earlier) <= _size_of(failure)
             and self.states.adds_nothing(failure, earlier)
-            for earlier in reversed(failures[max(position - _LOOKED_BACK, 0) : position])
+            for earlier in reversed(alike)
         ):
             return False
         failures.insert(position, failure)
+        summary.roads.update(filter(None, [failure.shape]))
         bug = replace(
             bug,
-            failures=len(failures),
-            unexamined=bug.unexamined + failure.is_unexamined,
+            failures=bug.failures + failure.count,
+            unexamined=bug.unexamined + failure.is_unexamined * failure.count,
+            roads=_commonest(summary.roads),
             open_jobs=bug.open_jobs + (failure.state in OPEN_STATES),
-            last_unix_s=failures[-1].submitted_unix_s,
+            last_unix_s=max(bug.last_unix_s, _last_seen(failure)),
         )
         self._summaries[bug.bug] = summary._replace(bug=bug)
         return True
@@ -323,14 +375,14 @@ class Sorter:
             symptom=best.symptom,
             shape=best.failure.shape,
             group=best.group,
-            failures=len(failures),
-            unexamined=sum(each.is_unexamined for each in failures),
+            failures=sum(each.count for each in failures),
+            unexamined=sum(each.count for each in failures if each.is_unexamined),
             mistake=best.mistake,
             shapes=len(roads),
-            roads=tuple(records.Road(*each) for each in roads.most_common(_MOST_ROADS)),
+            roads=_commonest(roads),
             open_jobs=sum(each.state in OPEN_STATES for each in failures),
             first_unix_s=failures[0].submitted_unix_s,
-            last_unix_s=failures[-1].submitted_unix_s,
+            last_unix_s=max(map(_last_seen, failures)),
             job=best.failure.job,
             inputs=best.failure.inputs,
             orderings=best.failure.orderings,
@@ -344,7 +396,10 @@ class Sorter:
         )
         summary, news = self.states.complete(summary, failures, self._pile_of)
         best_of_parts = cache(lambda: set() if bug == best.group else self._best_of_parts(members))
-        return _Summary(summary, failures, news, best_of_parts)
+        best_results: dict[tuple[str, str, Build | None], Failure] = {}
+        for each in sorted((each for each in failures if each.shape), key=_size_of):
+            best_results.setdefault((self._pile_of[each.job], each.shape or "", each.build), each)
+        return _Summary(summary, failures, news, best_of_parts, roads, best_results)
 
     def _best_of_piles(self, members: list[_Member]) -> list[str]:
         return _best_of_each(members, lambda each: self._pile_of[each.failure.job])
@@ -404,7 +459,7 @@ def _are_by_skipping(members: list[_Member]) -> bool:
     others = (each for each in members if not each.failure.is_by_skipping)
     return all(
         each.failure.is_unexamined
-        and each.failure.state == "not-certified"
+        and (each.failure.state == "not-certified" or each.failure.is_packed)
         and each.look_alikes in looks
         for each in others
     )
@@ -420,11 +475,19 @@ def _freeze_of_all(members: list[_Member]) -> Freeze:
     return "blamed" if are_alike else "suspected"
 
 
+def _commonest(roads: Counter[str]) -> tuple[records.Road, ...]:
+    return tuple(records.Road(*each) for each in roads.most_common(_MOST_ROADS))
+
+
+def _last_seen(failure: Failure) -> float:
+    return failure.ended_unix_s if failure.is_packed else failure.submitted_unix_s
+
+
 def _order_of(failure: Failure) -> tuple[float, str]:
     return failure.submitted_unix_s, failure.job
 
 
-def _size_of(failure: Failure) -> tuple[bool, bool, bool, float, int]:
+def _size_of(failure: Failure) -> tuple[bool, bool, bool, bool, float, int]:
     inputs = math.inf if failure.inputs is None else failure.inputs
-    flaws = failure.shape is None, failure.is_in_doubt, failure.repeat > 1
+    flaws = failure.shape is None, failure.is_packed, failure.is_in_doubt, failure.repeat > 1
     return *flaws, inputs, failure.orderings or 0
