@@ -78,7 +78,7 @@ def keep_last_writers_last(progress: Progress) -> None:
     holding_since_s = inf
     stopping, tick = Barriers.stopping, Barriers.tick
 
-    def reasons_to_wait(barriers: Barriers, message: SentMessage, group: int) -> list[Hashable]:
+    def reasons_to_wait(barriers: Barriers, message: SentMessage, group: str) -> list[Hashable]:
         nonlocal holding_since_s
         standing = (each.then for each in edges if progress.number >= (each.since or 0))
         if not any(each and message.fits(each) for each in standing):

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from winnow.diagnosis.record import Diagnosis
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Knowledge
+from winnow.protocols.openflow import TYPE_NUMBERS
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Fate, Input, Message, Record, Settle, StateChange
 from winnow.trace.scenarios.kinds import FAULT_KINDS, RECOVERY_OF
 from winnow.trace.scenarios.lines import SETTLE, Line
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.scenarios.scenario import format_line, load_scenario
 from winnow.trace.targets.declaration_checks import declaration_of
 from winnow.trace.targets.declarations import DeclaredInput

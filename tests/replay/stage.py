@@ -10,6 +10,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from winnow.protocols.openflow import TYPE_NUMBERS
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import ReplayPlan
@@ -33,7 +34,6 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.targets.target import Fingerprints, Target
 from winnow.trace.topologies.topology_file import load_topology
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.fabric.messages import flow_mod, message
 from winnow.diagnosis.diagnose import diagnose
 from winnow.minimize.passes.stronger import each_less_one_extra
+from winnow.protocols.openflow import TYPE_NUMBERS
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive.planner import Planner
 from winnow.replay.rewrites.catalogue import rewrites_of
@@ -18,7 +19,6 @@ from winnow.trace import events
 from winnow.trace.events import NO_CAUSE, Fate, MessageRoute, Trace
 from winnow.trace.scenarios.kinds import undo_of
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Check, StatePattern, Target
 from winnow.trace.topologies.topology_file import load_topology

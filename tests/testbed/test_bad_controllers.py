@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, RING, SETTLE, all_of, flow_mods, run, toy
+from winnow.protocols.openflow import type_of
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.options import Options
@@ -18,7 +19,6 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.target import Check
 

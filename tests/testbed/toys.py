@@ -4,11 +4,11 @@ import json
 from pathlib import Path
 from typing import TypeVar
 
+from winnow.protocols.openflow import type_of
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.trace.events import Message, Record, Trace
 from winnow.trace.file import read_trace
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target import Check, Peers, StatePattern, Target, TargetFile
 from winnow.trace.topologies.topology_file import load_topology

@@ -8,6 +8,8 @@ from collections import defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, class_of, grants_mastership
 from winnow.trace.events import (
     Caught,
     Connection,
@@ -20,16 +22,11 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, subtype_of
 
 # The inputs that change what the tables should say. All others are faults of the control plane.
 CHANGES = frozenset(
     ("link-down", "link-up", "switch-down", "switch-up", "port-down", "port-up", "host-move")
 ) | {"run", "apply", "undo", "invoke"}
-_WRITES = (bytes([TYPE_NUMBERS["FLOW_MOD"]]), bytes([TYPE_NUMBERS["GROUP_MOD"]]))
-_ROLE_REQUEST = bytes([TYPE_NUMBERS["ROLE_REQUEST"]])
-_ROLE_REPLY = bytes([TYPE_NUMBERS["ROLE_REPLY"]])
-_GENERATION = slice(16, 24)
 _LEAST_QUIET_S = 0.12  # the shortest silence after which the testbed judges a run for the last time
 
 
@@ -127,13 +124,14 @@ class Chronicle:
     def _take_message(self, position: int, message: Message) -> None:
         if message.source < 0 and message.dest < 0:
             return
-        message_type = message.data[1:2]
-        if message_type in _WRITES:
+        message_class = class_of(message.data)
+        if message_class is MessageClass.WRITE:
             self._work.append(position)
-        elif message_type in (_ROLE_REQUEST, _ROLE_REPLY):
+        elif message_class in (MessageClass.CLAIM, MessageClass.GRANT):
             self.roles[max(message.source, message.dest)].append((position, message))
-            if message_type == _ROLE_REPLY and subtype_of(message.data) == "master":
-                self._take_grant(position, message.source, message.dest, message.data[_GENERATION])
+            if grants_mastership(message.data):
+                generation = SOUTHBOUND.generation_of(message.data)
+                self._take_grant(position, message.source, message.dest, generation)
 
     def _take_grant(self, position: int, switch: int, master: int, generation: bytes) -> None:
         is_new = self._masters.get(switch, master) != master

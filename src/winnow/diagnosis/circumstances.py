@@ -10,17 +10,20 @@ from collections.abc import Hashable, Iterator, Sequence
 
 from winnow.diagnosis.chronicle import Chronicle, Step
 from winnow.diagnosis.record import Circumstance
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, type_of
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of
-from winnow.trace.scenarios.openflow_types import type_of
 
 _BREAKS_A_CONNECTION = ("switch-down", "switch-up", "channel-down", "channel-reset")
-LOSSES: dict[str, Circumstance] = {
-    "PORT_STATUS": "report-lost",
-    "PACKET_IN": "report-lost",
-    "FLOW_MOD": "write-lost",
-    "GROUP_MOD": "write-lost",
-    "ROLE_REQUEST": "role-lost",
-    "ROLE_REPLY": "role-lost",
+_LOSSES_BY_CLASS: dict[MessageClass, Circumstance] = {
+    MessageClass.PORT_REPORT: "report-lost",
+    MessageClass.FRAME_IN: "report-lost",
+    MessageClass.WRITE: "write-lost",
+    MessageClass.CLAIM: "role-lost",
+    MessageClass.GRANT: "role-lost",
+}
+LOSSES = {
+    name: loss for each, loss in _LOSSES_BY_CLASS.items() for name in SOUTHBOUND.types_of(each)
 }
 
 

@@ -29,10 +29,10 @@ from winnow.diagnosis.record import FIRST_GUESS, Circumstance, Course, Diagnosis
 from winnow.diagnosis.route import onset_of
 from winnow.diagnosis.stack import stack_of
 from winnow.diagnosis.upsets import disputed_state, last_talk, upsets_since
+from winnow.protocols.southbound import claims_mastership, grants_mastership
 from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import exact_kind_of, touched_by
-from winnow.trace.scenarios.openflow_types import full_type_of
 from winnow.trace.violation import Witness
 
 _DEAD = ("dead-link", "dead-switch")
@@ -194,10 +194,10 @@ def _of_mastership(chronicle: Chronicle, subject: str) -> _Harm:
         if isinstance(record, Connection):
             if record.replica == master:
                 master, harm = None, _Harm(None, position, "never-mended", True)
-        elif full_type_of(record.data) == "ROLE_REQUEST master":
+        elif claims_mastership(record.data):
             is_lost = chronicle.outcomes.get(position, record.fate) is not Fate.DELIVERED
             harm = _Harm(None, position, "request-lost" if is_lost else "request-refused", True)
-        elif full_type_of(record.data) == "ROLE_REPLY master":
+        elif grants_mastership(record.data):
             master = ~record.dest
         elif record.source >= 0 and ~record.dest == master:  # it has given the role up
             master, harm = None, _Harm(None, position, "answered-wrongly", True)

@@ -14,19 +14,17 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.fabric.checking.walk import Arrival, Walk, walk
+from winnow.fabric.device import Forwarding
 from winnow.fabric.network import Network
-from winnow.fabric.switches.pipeline import Forwarding
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_of
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Trace
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.violation import Hop, Witness
 
-# A role request is among them because a switch refuses the writes of a slave.
-_WRITES = frozenset(
-    bytes([TYPE_NUMBERS[name]])
-    for name in ("FLOW_MOD", "GROUP_MOD", "PORT_MOD", "METER_MOD", "ROLE_REQUEST")
-)
+# Claims are followed too, because a switch refuses the writes of a slave.
+_FOLLOWED = (MessageClass.WRITE, MessageClass.CLAIM)
 _SOUND = ("", "")
 _BURSTS_FOLLOWED = 5
 
@@ -106,7 +104,7 @@ def _turns_of(trace: Trace, follower: "_Follower", since: int) -> list[Turn]:
         may_differ = position == since or record.time_us >= follower.next_expiry_us
         if type(record) is Message or type(record) is Outcome:
             sent = records[record.message] if type(record) is Outcome else record
-            if type(sent) is Message and sent.dest >= 0 and sent.data[1:2] in _WRITES:
+            if type(sent) is Message and sent.dest >= 0 and class_of(sent.data) in _FOLLOWED:
                 is_delivered, at_s = record.fate is Fate.DELIVERED, record.time_us / 1e6
                 may_differ |= is_delivered and follower.deliver(sent.dest, sent, at_s)
         elif type(record) is Input:

@@ -11,9 +11,9 @@ from winnow.fabric.checking.paths import Paths
 from winnow.fabric.checking.reachability import Reachability
 from winnow.fabric.checking.real_frames import HostFlow, RealFrames
 from winnow.fabric.checking.walk import Arrival, Ending, Walk
+from winnow.fabric.device import Device, Effects
 from winnow.fabric.frame import Frame
 from winnow.fabric.storms import STORM_WARNING, Storms
-from winnow.fabric.switches.datapath import Effects
 from winnow.fabric.switches.switch import Switch
 from winnow.fabric.wiring import Place, Wiring
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
@@ -38,7 +38,7 @@ class Network:
         topology: Topology,
         replicas: int,
         limits: Switches,
-        make_switch: Callable[[int, dict[int, bool], Switches], Switch] = Switch,
+        make_switch: Callable[[int, dict[int, bool], Switches], Device] = Switch,
     ) -> None:
         self.topology = topology
         self.wiring = Wiring(topology)

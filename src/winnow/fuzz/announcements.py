@@ -13,12 +13,13 @@ from math import inf
 from msgspec.structs import replace
 
 from winnow.fuzz.terrain import Terrain
+from winnow.protocols.southbound import SOUTHBOUND
 from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort
 
 # These may be caught while the next fault waits for the controller to act on a move.
-_ANSWERS = ("FLOW_MOD", "BARRIER_REQUEST", "BARRIER_REPLY")
+_ANSWERS = (SOUTHBOUND.entry_write, "BARRIER_REQUEST", "BARRIER_REPLY")
 # For so many bursts after a switch has reconnected, no host moves to it. If its table-miss entry
 # may have been dropped, it sends no packet-ins until the controller next checks its tables.
 _UNSTEADY_AFTER_RECONNECT = 2
@@ -118,7 +119,7 @@ class Announcements:
             return wanted
         # Only if nothing else is under way does a flow-mod at the new switch show that it heard.
         *traps, move = self._lines
-        acted = Selector(move.switch, "to-switch", "FLOW_MOD")
+        acted = Selector(move.switch, "to-switch", SOUTHBOUND.entry_write)
         caught = {trap.selector.type if trap.selector else "an input" for trap in traps}
         # A second move needs only that the first has been read, and may race with its replication.
         # It has been once the controller has been idle for longer than its answer usually takes.

@@ -11,15 +11,14 @@ means the same in every run and on every topology, and workers can share what th
 
 import re
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_of, full_type_of
 from winnow.trace.events import Message, StateChange
 from winnow.trace.scenarios.lines import Direction, Selector
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, full_type_of
 from winnow.trace.scenarios.shapes import body_of, is_text, words_of
 from winnow.trace.targets.processes import PEER_PORT
 
 Sign = str
-
-_ECHOES = (TYPE_NUMBERS["ECHO_REQUEST"], TYPE_NUMBERS["ECHO_REPLY"])
 
 _WORD = rb"[A-Za-z][A-Za-z_-]{2,23}"
 # In JSON the keys are the same in most messages, and the values tell a vote from a heartbeat.
@@ -38,7 +37,7 @@ def sign_of(record: Message | StateChange) -> Sign | None:
     data = record.data
     if record.source < 0 and record.dest < 0:
         return _peer_sign(record)
-    if len(data) < 2 or data[1] in _ECHOES:
+    if len(data) < 2 or class_of(data) is MessageClass.KEEPALIVE:
         return None
     return f"{'to-switch' if record.dest >= 0 else 'to-controller'} {full_type_of(data)}"
 

@@ -23,6 +23,8 @@ from winnow.fuzz.situations import switches_of
 from winnow.fuzz.sketch import Role, Sketch, SketchStep, SketchTrap
 from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, class_named
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Action, Line, Ordering, ReplicaName, Selector
 from winnow.trace.targets.layout import Layout
@@ -149,7 +151,9 @@ class SketchPlayer:
     def _answer_s(self) -> float:
         """A generous bound on the time from a host's move to the first flow-mod, if one comes."""
         reactions = self._knowledge.reactions.get("host-move", {})
-        delays_s = (each.delay_s for sign, each in reactions.items() if "FLOW_MOD" in sign)
+        delays_s = (
+            each.delay_s for sign, each in reactions.items() if SOUTHBOUND.entry_write in sign
+        )
         return round(3 * min(delays_s, default=math.inf) + _LEAST_PATIENCE_S, 4)
 
     def _end_burst(self, timing: Line) -> list[Line]:
@@ -368,7 +372,7 @@ class SketchPlayer:
             is_narrowed = has_roles and trap.role == "backup"
             return [replace(selector, receiver="backup") if is_narrowed else selector]
         # Every replica hears of a port, and only the master's copy may matter.
-        if has_roles and selector.type == "PORT_STATUS":
+        if has_roles and class_named(selector.type) is MessageClass.PORT_REPORT:
             selector = replace(selector, replica=trap.role)
         own = sorted(switches_of(line))
         if trap.where == "anywhere" or not self._scene.switches:

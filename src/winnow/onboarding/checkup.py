@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from winnow.onboarding.channels import ChannelReport, channel_reports, unseen_connections
 from winnow.onboarding.omissions import omissions
+from winnow.protocols.southbound import SOUTHBOUND, type_of
 from winnow.replay.learn.profile import learn_profile
 from winnow.testbed.errors import StartError
 from winnow.testbed.options import Options
@@ -21,7 +22,6 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import SETTLE, Line
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.target import INVARIANTS, Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
@@ -153,7 +153,7 @@ def _late_s(trace: Trace) -> float:
     settles = [at for at, each in enumerate(trace.records) if isinstance(each, Settle)]
     watch = trace.records[settles[0] : settles[1]] if len(settles) > 1 else []
     messages = (each for each in watch if isinstance(each, Message) and each.dest >= 0)
-    times_us = [each.time_us for each in messages if type_of(each.data) == "FLOW_MOD"]
+    times_us = [each.time_us for each in messages if type_of(each.data) == SOUTHBOUND.entry_write]
     return round((times_us[-1] - watch[0].time_us) / 1e6, 3) if times_us else 0.0
 
 

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.fabric.openflow.describe import describe_message
+from winnow.protocols.southbound import type_of
 from winnow.trace.events import (
     Caught,
     Connection,
@@ -21,7 +22,6 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.scenarios.lines import Selector
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.processes import CONTROLLER
 from winnow.trace.words import describe_line, describe_node
 

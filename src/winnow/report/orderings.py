@@ -7,11 +7,11 @@ from collections.abc import Iterator, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.protocols.southbound import type_of
 from winnow.replay.plan import PlacedEdge, ReplayPlan, as_played, stored_plan
 from winnow.replay.words import describe_duration, describe_edge
 from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Record, Settle, Trace
 from winnow.trace.scenarios.lines import WAVE_S, Line, Selector
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.scenarios.rounds import start_of_last_round
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.words import describe_line, describe_node, describe_selector

@@ -10,6 +10,7 @@ from multiprocessing import Pipe
 from multiprocessing.connection import Connection
 from typing import Any, NoReturn, cast
 
+from winnow.fabric.device import Device
 from winnow.fabric.network import Network
 from winnow.fabric.switches.switch import Switch
 from winnow.testbed.options import Options
@@ -23,10 +24,10 @@ def make_network(
     if options.switch_processes == "shared":
         return Network(topology, target.replicas, target.switches)
 
-    def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> Switch:
+    def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> Device:
         remote = _RemoteSwitch(Switch(number, ports, limits))
         resources.callback(remote.end)
-        return cast(Switch, remote)
+        return cast(Device, remote)
 
     return Network(topology, target.replicas, target.switches, make_switch)
 

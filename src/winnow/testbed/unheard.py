@@ -9,10 +9,11 @@ the recorded one (see trace/sameness.py).
 
 from dataclasses import dataclass
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_of
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Message
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.scenarios.openflow_types import type_of
 
 
 @dataclass(frozen=True)
@@ -82,7 +83,9 @@ class UnheardMoves:
     def _told_since(self, position: int) -> set[int]:
         sent = (each for each in self._testbed.recording.since(position) if type(each) is Message)
         return {
-            ~each.dest for each in sent if each.source >= 0 and type_of(each.data) == "PACKET_IN"
+            ~each.dest
+            for each in sent
+            if each.source >= 0 and class_of(each.data) is MessageClass.FRAME_IN
         }
 
     def _is_listening(self, switch: int, replica: int) -> bool:

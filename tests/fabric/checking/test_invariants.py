@@ -7,8 +7,8 @@ from tests.fabric.messages import apply, bucket, flow_mod, group_mod, match, out
 from tests.fabric.rig import EDGE, MACS, SPARE, Rig
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.view import NetworkView
+from winnow.protocols.openflow import type_of
 from winnow.trace.errors import BadInputError
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.target import INVARIANTS
 from winnow.trace.topologies.generators import generate
 from winnow.trace.violation import Hop, Witness

@@ -12,12 +12,12 @@ import typer
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
 from winnow.cli.output import example, finish, invocation, printable
 from winnow.cli.trace_argument import TraceArgument
+from winnow.protocols.southbound import SOUTHBOUND
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.flaws import listing, suggestion
 from winnow.trace.scenarios.lines import ACTIONS
-from winnow.trace.scenarios.openflow_types import TYPE_NAMES
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.layout import machine_count
 from winnow.trace.words import counted, describe_length, describe_speed
@@ -122,7 +122,7 @@ def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
     ):
         for name in named.difference(there):
             raise BadInputError(f"--{what}: there is no {what} {name} (it has {listing(there)})")
-    known = [*TYPE_NAMES, *ACTIONS, *(state.name for state in target.states)]
+    known = [*SOUTHBOUND.classes, *ACTIONS, *(state.name for state in target.states)]
     for name in types:
         if name.lower() not in map(str.lower, known):
             raise BadInputError(f'--type: there is no type "{name}" ({suggestion(name, known)})')

@@ -20,9 +20,9 @@ from msgspec import Struct
 
 from winnow.fabric.checking.reachability import Reachability
 from winnow.fabric.checking.walk import Arrival, Ending, Walk, ending_at, walk
+from winnow.fabric.device import Device
 from winnow.fabric.openflow.fields import DESTINATION_MASK
 from winnow.fabric.switches.pipeline import Forwarding
-from winnow.fabric.switches.switch import Switch
 from winnow.fabric.switches.tables import Rule
 from winnow.fabric.wiring import Wiring
 from winnow.trace.targets.reach import BROADCAST
@@ -96,7 +96,7 @@ class _Lead(Struct, frozen=True):
 
 class Paths:
     def __init__(
-        self, wiring: Wiring, switches: Mapping[int, Switch], reachability: Reachability
+        self, wiring: Wiring, switches: Mapping[int, Device], reachability: Reachability
     ) -> None:
         self._reachability = reachability
         self._wiring = wiring

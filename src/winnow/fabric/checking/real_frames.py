@@ -13,9 +13,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.fabric.checking.walk import Arrival, Ending, Trail, Walk, ending_at, walk, walk_frame
+from winnow.fabric.device import Device
 from winnow.fabric.frame import Frame
 from winnow.fabric.switches.pipeline import Forwarding
-from winnow.fabric.switches.switch import Switch
 from winnow.fabric.wiring import Wiring
 from winnow.trace.targets.reach import BROADCAST, Expectation
 
@@ -35,7 +35,7 @@ class RealFrames:
     def __init__(
         self,
         wiring: Wiring,
-        switches: Mapping[int, Switch],
+        switches: Mapping[int, Device],
         expected: Callable[[str, str, str], Expectation],
     ) -> None:
         self._expected = expected

@@ -11,7 +11,7 @@ from winnow.fabric.switches import channels, commands, groups, meters, multipart
 from winnow.fabric.switches.datapath import FLOW_REMOVED, PORT_STATUS
 from winnow.fabric.switches.pipeline import PACKET_IN
 from winnow.fabric.switches.switch import FEATURES
-from winnow.trace.scenarios.openflow_types import type_name
+from winnow.protocols.openflow import type_name
 
 _LONGEST_LINE = 400
 _ERROR_NAMES = {error.value: error.name for error in Error}

@@ -6,7 +6,7 @@ from functools import lru_cache
 from struct import Struct as Layout
 from typing import TypeVar
 
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, TypeName
+from winnow.protocols.openflow import TYPE_NUMBERS, TypeName
 
 Parsed = TypeVar("Parsed")
 

@@ -13,7 +13,7 @@ from winnow.fabric.switches.groups import Groups
 from winnow.fabric.switches.meters import Meters
 from winnow.fabric.switches.ports import Port
 from winnow.fabric.switches.tables import SEND_FLOW_REMOVED, FlowEntry, Rule, Tables
-from winnow.trace.scenarios.openflow_types import TypeName
+from winnow.protocols.openflow import TypeName
 from winnow.trace.targets.target import Switches
 
 FLOW_REMOVED = Layout("!QHBB8s2H16s")

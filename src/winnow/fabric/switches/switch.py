@@ -18,7 +18,7 @@ from winnow.fabric.switches.multipart import answer_multipart
 from winnow.fabric.switches.pipeline import Forwarding, Passage
 from winnow.fabric.switches.ports import PORT_ADDED, PORT_MODIFIED, Port
 from winnow.fabric.switches.tables import Rule
-from winnow.trace.scenarios.openflow_types import type_name
+from winnow.protocols.openflow import type_name
 
 FEATURES = Layout("!QIBB2xII")
 _CONFIG = Layout("!HH")

@@ -17,6 +17,8 @@ from collections.abc import Hashable, Iterator
 
 from msgspec.structs import replace
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_named
 from winnow.replay.derive import limits
 from winnow.replay.derive.pruning import Expected, Window, at_any_switch, by_role
 from winnow.replay.graph import Edge, Rule
@@ -199,7 +201,8 @@ def _can_be_held(wave: Wave) -> bool:
     fingerprint = wave.fingerprint
     was_kept_waiting = (wave.delivered_us or 0) - wave.sent_us > 1e6 * WAVE_S
     is_a_guess = wave.is_anonymous and not (was_kept_waiting and wave.held_by is None)
-    return not (fingerprint.state or fingerprint.type == "PACKET_IN" or is_a_guess)
+    is_a_frame = class_named(fingerprint.type) is MessageClass.FRAME_IN
+    return not (fingerprint.state or is_a_frame or is_a_guess)
 
 
 def _can_be_told_apart(wave: Expected, earlier: list[Expected], is_long: bool) -> bool:

@@ -19,6 +19,8 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, type_of
 from winnow.replay.derive import limits
 from winnow.replay.graph import START, Edge
 from winnow.replay.history import Habits
@@ -26,11 +28,12 @@ from winnow.replay.learn.leadership import is_unsettling
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of
 from winnow.trace.scenarios.lines import ALL_PROCESSES, Selector
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.targets.layout import Layout
 
-_CLAIM_OF_MASTERSHIP = Selector(direction="to-switch", type="ROLE_REQUEST", subtype="master")
+_CLAIM_OF_MASTERSHIP = Selector(
+    direction="to-switch", type=SOUTHBOUND.type_for(MessageClass.CLAIM), subtype="master"
+)
 _ALL_TIMERS = Selector(timers=ALL_PROCESSES)
 # The winner's timer fired a little before its victory showed, since the votes take their time.
 _FIRED_AT_SHARE = 0.8

@@ -17,26 +17,25 @@ Two things in a recording say which messages to hold:
 Where neither does, the search tries the kinds of message in turn (`late_edges`).
 """
 
-import struct
 from collections import defaultdict
 from collections.abc import Container, Hashable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, class_named, full_type_of, type_of
 from winnow.replay.derive import limits
 from winnow.replay.derive.absent import IN_PORT
-from winnow.replay.derive.reading import FLOW_MOD_MATCH_AT, Mark
+from winnow.replay.derive.reading import Mark
 from winnow.replay.graph import Edge
 from winnow.replay.history import Burst, Habits, History, Wave
 from winnow.trace.events import Connection, Fate, Message, Node, Outcome, Trace
 from winnow.trace.scenarios.lines import WAVE_S, Selector
-from winnow.trace.scenarios.openflow_types import full_type_of, type_of
 from winnow.trace.violation import Witness
 
 # A replica may be taking several switches over at once, and any of them may be the one.
 _MOST_UNANSWERED = 3
-_FLOW_MOD = struct.Struct("!24xB5xH18xH")  # the table, the priority and the length of the match
 
 
 def unanswered(trace: Trace, burst: list[Mark], habits: Habits) -> tuple[Edge, ...]:
@@ -78,7 +77,7 @@ def _came_together(one: Message, other: Message) -> bool:
 
 
 def _is_a_question(kind: str) -> bool:
-    return kind.endswith("_REQUEST") and kind != "ECHO_REQUEST"
+    return class_named(kind) in (MessageClass.QUERY, MessageClass.BARRIER, MessageClass.CLAIM)
 
 
 def last_writers(trace: Trace, bursts: list[list[Mark]], habits: Habits) -> tuple[Edge, ...]:
@@ -103,7 +102,9 @@ def last_writers(trace: Trace, bursts: list[list[Mark]], habits: Habits) -> tupl
             last = next(iter(writes[write.entry].values()))
             if writes[write.entry][write.writer].content != last.content:
                 since = next(mark for mark in reversed(inputs) if mark.position < write.position)
-                flow_mods = Selector(write.switch, "to-switch", "FLOW_MOD", ~last.writer)
+                flow_mods = Selector(
+                    write.switch, "to-switch", SOUTHBOUND.entry_write, ~last.writer
+                )
                 after_s = (trace.records[last.position].time_us - inputs[-1].time_us) / 1e6
                 edges[write.switch] = _late(
                     flow_mods, since.number, inputs[-1].number, after_s, habits
@@ -142,12 +143,9 @@ def _writes_in(trace: Trace, start: int, end: int) -> Iterator[_Write]:
         message = trace.records[record.message] if isinstance(record, Outcome) else record
         if not (isinstance(message, Message) and message.dest >= 0):
             continue
-        data = message.data
-        if type_of(data) == "FLOW_MOD" and len(data) >= _FLOW_MOD.size:
-            table, priority, match_bytes = _FLOW_MOD.unpack_from(data)
-            match_end = FLOW_MOD_MATCH_AT + match_bytes
-            entry = message.dest, table, priority, data[FLOW_MOD_MATCH_AT:match_end]
-            yield _Write(position, message.dest, message.source, entry, data[match_end:])
+        if written := SOUTHBOUND.entry_of(message.data):
+            entry = message.dest, written.table, written.priority, written.match
+            yield _Write(position, message.dest, message.source, entry, written.content)
 
 
 def late_edges(histories: Sequence[History]) -> list[Edge]:
@@ -168,7 +166,7 @@ def _late_edges_in(burst: Burst, habits: Habits) -> Iterator[Edge]:
     last = burst[-2]
     writers = defaultdict(set)
     for each in (wave.fingerprint for step in burst for wave in step.waves):
-        if each.type == "FLOW_MOD" and each.switch is not None:
+        if each.type == SOUTHBOUND.entry_write and each.switch is not None:
             writers[each.switch].add(each.replica)
     contested = {switch for switch, replicas in writers.items() if len(replicas) > 1}
     since: dict[Selector, int | None] = {}
@@ -190,7 +188,7 @@ def _class_of(wave: Wave, contested: Container[int | None]) -> Selector | None:
     replicas write to the same switch.
     """
     whole = wave.fingerprint
-    if whole.type == "FLOW_MOD" and whole.switch in contested:
+    if whole.type == SOUTHBOUND.entry_write and whole.switch in contested:
         return replace(whole, subtype=None)
     is_heard = _is_a_question(whole.type) if whole.type else not whole.state
     kind = replace(whole, switch=None, replica=None, sender=None, receiver=None)

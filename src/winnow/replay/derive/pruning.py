@@ -16,13 +16,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND
 from winnow.replay.derive.reading import switches_named_by
 from winnow.replay.history import Burst, Habits, PlayedLine, Wave
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import ReplicaName, Selector
 
 # Which switches get these, and whether any does, depends on the paths that the controller chose.
-WRITES = ("FLOW_MOD", "GROUP_MOD", "METER_MOD", "BARRIER_REQUEST")
+_ALONG_PATHS = SOUTHBOUND.types_of(MessageClass.WRITE, MessageClass.BARRIER)
 
 
 class Expected(NamedTuple):
@@ -100,7 +102,7 @@ def windows_of(burst: Burst, kept: Container[int], habits: Habits) -> list[Windo
             fingerprint = wave.fingerprint
             if fingerprint.switch not in named:
                 fingerprint = replace(fingerprint, switch=None)
-            if fingerprint.type in WRITES:
+            if fingerprint.type in _ALONG_PATHS:
                 fingerprint = replace(fingerprint, subtype=None)
             if not is_delayed:
                 wave = replace(wave, delivered_us=wave.sent_us)
@@ -122,7 +124,7 @@ def at_any_switch(fingerprint: Selector) -> Selector:
     """Widens the description of a flow-mod or a like write so that it matches at any switch, since
     the controller may choose another path in the next run.
     """
-    return replace(fingerprint, switch=None) if fingerprint.type in WRITES else fingerprint
+    return replace(fingerprint, switch=None) if fingerprint.type in _ALONG_PATHS else fingerprint
 
 
 def by_role(fingerprint: Selector, window: Window, habits: Habits) -> Selector:

@@ -9,6 +9,8 @@ of several replicas writes last to an entry of a switch.
 from collections.abc import Iterator
 from itertools import pairwise
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND
 from winnow.replay.derive import limits
 from winnow.replay.derive.cuts import edge_to
 from winnow.replay.derive.pruning import Window
@@ -17,6 +19,7 @@ from winnow.replay.history import Habits
 from winnow.trace.scenarios.lines import Selector
 
 _MOST_REPORTERS = 32
+_FRAME_IN = SOUTHBOUND.type_for(MessageClass.FRAME_IN)
 
 
 def as_written(windows: list[Window], habits: Habits) -> Iterator[Edge]:
@@ -43,6 +46,6 @@ def among_reports(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     for index, window in enumerate(windows):
         reporters = window.opener.reporters
         if len(reporters) <= _MOST_REPORTERS:
-            reports = [Selector(switch, "to-controller", "PACKET_IN") for switch in reporters]
+            reports = [Selector(switch, "to-controller", _FRAME_IN) for switch in reporters]
             for first, then in pairwise(reports):
                 yield edge_to("race", windows, index, index, seconds, first=first, then=then)

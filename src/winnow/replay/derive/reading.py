@@ -11,6 +11,8 @@ from itertools import pairwise
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, class_named
 from winnow.replay.derive.waves import WaveGatherer, is_report
 from winnow.replay.history import Aim, Burst, PlayedLine
 from winnow.replay.learn.fingerprints import Fingerprinter
@@ -18,7 +20,6 @@ from winnow.trace.events import Caught, Input, Message, Record, Settle, StateCha
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.scenarios.selecting import selects
 
-FLOW_MOD_MATCH_AT = 48
 _CRASH_MARGIN = 1.5
 _CRASH_SLACK_US = 50_000
 
@@ -184,9 +185,8 @@ class BurstReader:
         assert isinstance(message, Message)
         fingerprint = self._fingerprinter.fingerprint_of(message)
         # Controllers shuffle their flow-mods, and it matters which entry is lost.
-        if fingerprint.type == "FLOW_MOD":
-            match = message.data[FLOW_MOD_MATCH_AT:]
-            fingerprint = replace(fingerprint, hex=match[: int.from_bytes(match[2:4])].hex())
+        if fingerprint.type and (entry := SOUTHBOUND.entry_of(message.data)):
+            fingerprint = replace(fingerprint, hex=entry.match.hex())
         return _narrowed(trap.line.selector or Selector(), fingerprint)
 
     def _reporters(self, index: int) -> tuple[int, ...]:
@@ -198,9 +198,9 @@ class BurstReader:
         for position in range(self._marks[index].position, self._marks[index + 1].position):
             if type(message := self._records[position]) is Message:
                 kind = self._fingerprinter.form_of(message).content.type
-                if kind == "PACKET_IN" and is_report(message, self._records):
+                if class_named(kind) is MessageClass.FRAME_IN and is_report(message, self._records):
                     reported.add(message.source)
-                elif kind == "FLOW_MOD" and message.dest in reported:
+                elif kind == SOUTHBOUND.entry_write and message.dest in reported:
                     answered[message.dest] = None
         return tuple(answered)
 

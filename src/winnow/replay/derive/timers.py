@@ -11,11 +11,12 @@ mattered:
 The search finds any other timer by trying longer waits.
 """
 
-import struct
 from collections.abc import Container, Iterator, Sequence
 
 from msgspec import Struct
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, class_of
 from winnow.replay.derive import limits
 from winnow.replay.derive.cuts import edge_to, kept_wait_s
 from winnow.replay.derive.pruning import Window
@@ -24,7 +25,6 @@ from winnow.replay.graph import END, Edge
 from winnow.replay.history import Habits
 from winnow.trace.events import Message, Trace
 from winnow.trace.scenarios.kinds import touched_by
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, type_of
 
 # If all the long waits of a trace add up to at most this many times `grace`, all are kept.
 _WAITS_KEPT_IN_GRACES = 2
@@ -37,9 +37,6 @@ _CRASH_MARGIN = 1.5
 _EXPIRY_MARGIN = 2  # controllers jitter their timeouts
 _JUST_BEFORE_IN_GRACES = 0.25
 _PAUSE_IN_DELAYS = 2  # the controller's batching delay is learned without its busy time
-_WRITES = ("FLOW_MOD", "GROUP_MOD")
-_FLOW_REMOVED = struct.Struct("!xB16xBxI")  # the type, the reason and the flow's age in seconds
-_TIMEOUT_REASONS = (0, 1)
 
 
 def wait(windows: list[Window], habits: Habits) -> Iterator[Edge]:
@@ -164,9 +161,13 @@ def _onset_s(trace: Trace, since: Mark, last: Mark) -> float:
     for record in trace.records[since.position : last.position]:
         if record.time_us > min(onset_us + longest_pause_us, latest_us):
             break
-        if isinstance(record, Message) and record.dest >= 0 and type_of(record.data) in _WRITES:
+        if isinstance(record, Message) and _is_a_write(record):
             onset_us = max(onset_us, record.time_us)
     return onset_us / 1e6
+
+
+def _is_a_write(message: Message) -> bool:
+    return message.dest >= 0 and class_of(message.data) is MessageClass.WRITE
 
 
 def _expired_lifetime_s(trace: Trace, since_s: float, until_s: float) -> float:
@@ -176,13 +177,5 @@ def _expired_lifetime_s(trace: Trace, since_s: float, until_s: float) -> float:
         if record.time_us < 1e6 * since_s:
             break
         if isinstance(record, Message) and record.source >= 0 and record.time_us <= 1e6 * until_s:
-            longest_s = max(longest_s, _age_at_timeout_s(record))
+            longest_s = max(longest_s, SOUTHBOUND.age_at_timeout_s(record.data))
     return longest_s
-
-
-def _age_at_timeout_s(message: Message) -> int:
-    if len(message.data) < _FLOW_REMOVED.size:
-        return 0
-    kind, reason, age_s = _FLOW_REMOVED.unpack_from(message.data)
-    has_timed_out = kind == TYPE_NUMBERS["FLOW_REMOVED"] and reason in _TIMEOUT_REASONS
-    return int(age_s) if has_timed_out else 0

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND
 from winnow.replay.history import Wave
 from winnow.replay.learn.fingerprints import ChatterFilter, Fingerprinter, Form, ends_of
 from winnow.trace.events import (
@@ -27,7 +29,7 @@ from winnow.trace.events import (
 from winnow.trace.scenarios.lines import WAVE_S
 
 # What a switch sends by itself, or because of what happened at another switch.
-_UNASKED = ("FLOW_REMOVED", "PACKET_IN")
+_UNASKED = SOUTHBOUND.types_of(MessageClass.REMOVAL, MessageClass.FRAME_IN)
 
 
 def is_report(event: Message | StateChange, records: Sequence[Record]) -> bool:

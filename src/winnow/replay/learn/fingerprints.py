@@ -19,10 +19,10 @@ from zlib import crc32
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.protocols.southbound import full_type_of
 from winnow.replay.learn.kinds import Dialect, kind_of, stream_of
 from winnow.trace.events import Connection, Input, Message, Node, Record, StateChange
 from winnow.trace.scenarios.lines import Selector
-from winnow.trace.scenarios.openflow_types import full_type_of
 from winnow.trace.scenarios.shapes import body_of, words_of
 from winnow.trace.targets.processes import PEER_PORT
 

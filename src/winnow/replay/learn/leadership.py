@@ -8,10 +8,10 @@ switches.
 from collections import Counter
 from itertools import pairwise
 
+from winnow.protocols.southbound import grants_mastership
 from winnow.trace.events import Input, Message, Node, Settle, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
 from winnow.trace.scenarios.lines import Action
-from winnow.trace.scenarios.openflow_types import full_type_of
 
 _LEADERS_SHARE = 0.75  # a replica leads if it is master of at least this share of the switches
 
@@ -28,7 +28,7 @@ def is_shared(trace: Trace) -> bool:
 
 
 def _grants_mastership(message: Message) -> bool:
-    return message.source >= 0 and full_type_of(message.data) == "ROLE_REPLY master"
+    return message.source >= 0 and grants_mastership(message.data)
 
 
 def is_unsettling(action: Action) -> bool:

@@ -12,6 +12,8 @@ from itertools import dropwhile
 
 from msgspec.structs import replace
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, class_of, full_type_of
 from winnow.replay.attempt import Extra
 from winnow.replay.graph import Edge
 from winnow.replay.learn.fingerprints import Fingerprinter
@@ -20,10 +22,10 @@ from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import Message
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
-from winnow.trace.scenarios.openflow_types import full_type_of, type_of
 
 _MOST_FORMS = 2
-_QUESTIONS = ("FEATURES_REQUEST", "MULTIPART_REQUEST", "BARRIER_REQUEST", "GET_CONFIG_REQUEST")
+_QUESTIONS = (MessageClass.QUERY, MessageClass.BARRIER)
+_NOT_WORK = (MessageClass.KEEPALIVE, MessageClass.FRAME_OUT)
 
 
 def unanswered_question(recording: FailedRun) -> Iterator[Rewrite]:
@@ -35,7 +37,7 @@ def unanswered_question(recording: FailedRun) -> Iterator[Rewrite]:
     if crashed is None or not recording.controller:  # with no store, derive/late.py is enough
         return
     sent = (it for it in recording.messages(recording.recent[-1].position) if it.source == ~crashed)
-    questions = [it for it in sent if it.dest >= 0 and type_of(it.data) in _QUESTIONS]
+    questions = [it for it in sent if it.dest >= 0 and class_of(it.data) in _QUESTIONS]
     for question in questions[-1:]:
         switch, asked_s = question.dest, question.time_us / 1e6
         others = [it for it in recording.steps if it.is_change and switch not in it.switches]
@@ -95,7 +97,7 @@ def unfinished_writing(recording: FailedRun) -> Iterator[Rewrite]:
     prompts = (it for it in recording.recent if it.is_change or it.line.replica == replica)
     cause = next((it for it in prompts if it.number < kill.number), None)
     sent = [it for it in recording.messages() if (~it.source, it.dest) == (replica, switch)]
-    sent = [it for it in sent if not type_of(it.data).startswith(("ECHO", "PACKET"))]
+    sent = [it for it in sent if class_of(it.data) not in _NOT_WORK]
     last = [it for it in sent if abs(it.time_us / 1e6 - kill.at_s) < recording.UNDER_WAY_S]
     if cause and last:
         reached = _kind_of(last[-1])
@@ -119,7 +121,7 @@ def unfinished_warmup(recording: FailedRun) -> Iterator[Rewrite]:
     before = (it for it in recording.recent if since_s < it.at_s < kill.at_s)
     starts = (it for it in before if (it.line.do, it.line.replica) == ("controller-start", replica))
     if start := next(starts, None):
-        write = Selector(direction="to-switch", type="FLOW_MOD", replica=replica, subtype="add")
+        write = Selector(None, "to-switch", SOUTHBOUND.entry_write, replica, subtype="add")
         frames = [replace(recording.frame, wait_s=0.0)] if recording.frame else []
         extras = (*after(start.number, replace(SETTLE, after=write)), *after(kill.number, *frames))
         yield Rewrite("unfinished-warmup", numbers_of((start.failure, start, kill)), extras)

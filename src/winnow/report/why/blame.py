@@ -11,10 +11,10 @@ from operator import attrgetter
 from msgspec import Struct
 
 from winnow.diagnosis.route import entry_that_turns_back
+from winnow.protocols.southbound import type_of
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Row, RowMaker, Said
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.violation import Hop
 from winnow.trace.words import describe_node
 

@@ -21,6 +21,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_named
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Mark, Row, RowMaker, Said, shortened, who_of, with_gaps
 from winnow.report.why.wording import describe_input, form_of
@@ -376,7 +378,7 @@ def _aim_of(step: Input) -> tuple[object, ...]:
 
 
 def _is_write(each: Happening) -> bool:
-    return each.type.startswith(("FLOW_MOD", "GROUP_MOD"))
+    return class_named(each.type) is MessageClass.WRITE
 
 
 def _content(each: Happening) -> tuple[str, str]:

@@ -9,8 +9,8 @@ from functools import cached_property
 
 from winnow.fabric.openflow.describe import describe_message
 from winnow.fabric.switches import tables
+from winnow.protocols.southbound import type_of
 from winnow.trace.events import Fate, Message, Trace
-from winnow.trace.scenarios.openflow_types import type_of
 
 _BY_COOKIE = re.compile(r"FLOW_MOD delete table=all match=any cookie=(0x\w+)/(0x\w+)")
 

@@ -5,12 +5,13 @@ or hosts.
 import re
 from itertools import product
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_named
 from winnow.trace.events import Trace
 from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Witness
 
 _MOST_HOPS = 6
-_WRITES = ("FLOW_MOD", "FLOW_REMOVED", "GROUP_MOD")
 
 
 class Suspects:
@@ -52,7 +53,7 @@ class Suspects:
             return False
         if self.is_about_roles:
             return text.startswith(("ROLE_", "ERROR", "connection"))
-        if not text.startswith(_WRITES):
+        if class_named(text) not in (MessageClass.WRITE, MessageClass.REMOVAL):
             return False
         bare = re.sub(r" \([^)]*\)", "", text) + " "
         if text.startswith("GROUP_MOD"):

@@ -8,10 +8,10 @@ from math import inf
 from socket import socket
 
 from winnow.fabric.openflow.wire import VERSION
+from winnow.protocols.southbound import SOUTHBOUND
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.poller import OpenWire
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.framing.splitters import split_openflow
 from winnow.testbed.health.phases import Phase, ReplicaHealth, Sign
 from winnow.testbed.policy import Channel
 from winnow.trace.events import Connection
@@ -288,7 +288,7 @@ class _Connection:
         if not self.has_spoken:
             self.has_spoken = True
             port.health.saw(Sign.SPEAKS)
-        messages, rest = split_openflow(self._unframed + data)
+        messages, rest = SOUTHBOUND.split(self._unframed + data)
         for message in messages:
             port.has_spoken |= message[0] == VERSION
             if message != _PROBE_REPLY:

@@ -21,28 +21,8 @@ from functools import partial
 from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
 from winnow.trace.targets.processes import ChannelSpec, Framing
 
-_OPENFLOW_HEADER_BYTES = 8
 _JSON_SPACE = re.compile(r"[ \t\r\n]*")
 _JSON = json.JSONDecoder(strict=False)
-
-
-def split_openflow(stream: bytes) -> tuple[list[bytes], bytes | None]:
-    """Returns the whole OpenFlow messages at the start of `stream`, and the bytes that remain.
-
-    In place of those bytes it returns None if a header gives an impossible length, since the start
-    of the next message can then never be found.
-    """
-    messages: list[bytes] = []
-    start, size = 0, len(stream)
-    while size - start >= _OPENFLOW_HEADER_BYTES:
-        length = stream[start + 2] << 8 | stream[start + 3]
-        if length < _OPENFLOW_HEADER_BYTES:
-            return messages, None
-        if start + length > size:
-            break
-        messages.append(stream[start : start + length])
-        start += length
-    return messages, stream[start:]
 
 
 def split_opaque(stream: bytes) -> Split:

@@ -58,7 +58,7 @@ class Barriers:
             if self._stops(barrier, message):
                 self.queues.add_reason(message, barrier)
 
-    def stopping(self, message: SentMessage, group: int) -> list[Barrier]:
+    def stopping(self, message: SentMessage, group: str) -> list[Barrier]:
         if not self._standing:
             return []
         near = (each for each in self._standing if each.then.group in (group, ANY_GROUP))

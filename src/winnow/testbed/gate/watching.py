@@ -6,15 +6,15 @@ from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
 
+from winnow.protocols.southbound import type_of
 from winnow.testbed.policy import Channel, Moment
 from winnow.trace.events import StateChange
 from winnow.trace.scenarios.lines import WAVE_S, Selector
-from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.scenarios.selecting import names_peers, selects, selects_message
 
-# Events are filed by their OpenFlow type's number, or under one of these, so that looking for one
+# Events are filed by their southbound type, or under one of these, so that looking for one
 # costs nothing for the thousands that are of other types.
-ANY_GROUP, _PEER_GROUP, _STATE_GROUP = -1, -2, -3
+ANY_GROUP, _PEER_GROUP, _STATE_GROUP = "any", "peer", "state"
 
 # A controller that is never idle would be waited for without end. So an ordering is also given up
 # after this many times its limit, and a little more, however busy the controller is.
@@ -32,9 +32,9 @@ class SentMessage:
     held_since: Moment | None = None  # when an ordering first held it back
 
     @property
-    def group(self) -> int:
-        is_openflow = self.channel.source >= 0 or self.channel.dest >= 0
-        return self.data[1] if is_openflow else _PEER_GROUP
+    def group(self) -> str:
+        is_southbound = self.channel.source >= 0 or self.channel.dest >= 0
+        return type_of(self.data) if is_southbound else _PEER_GROUP
 
     @property
     def ends(self) -> Hashable:
@@ -73,11 +73,11 @@ class LoggedState:
 LiveEvent = SentMessage | LoggedState
 
 
-def group_of(selector: Selector) -> int:
+def group_of(selector: Selector) -> str:
     if selector.state is not None:
         return _STATE_GROUP
     if selector.type is not None:
-        return TYPE_NUMBERS.get(selector.type, ANY_GROUP)
+        return selector.type
     return _PEER_GROUP if names_peers(selector) else ANY_GROUP
 
 
@@ -109,13 +109,13 @@ class EventLog:
     """
 
     def __init__(self) -> None:
-        self._groups: dict[int, list[LiveEvent]] = defaultdict(list)
+        self._groups: dict[str, list[LiveEvent]] = defaultdict(list)
 
-    def add(self, event: LiveEvent, group: int) -> None:
+    def add(self, event: LiveEvent, group: str) -> None:
         self._groups[group].append(event)
         self._groups[ANY_GROUP].append(event)
 
-    def of(self, group: int) -> Sequence[LiveEvent]:
+    def of(self, group: str) -> Sequence[LiveEvent]:
         """The events of one type. The list that is returned goes on growing as more events come."""
         return self._groups[group]
 

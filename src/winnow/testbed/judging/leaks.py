@@ -31,15 +31,21 @@ from winnow.fabric.checking.paths import Misdelivery
 from winnow.fabric.checking.real_frames import ARP, HostFlow
 from winnow.fabric.network import Network
 from winnow.fabric.wiring import Place
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_of
 from winnow.testbed.policy import Channel
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Witness
 
 _Subject = Place | int | str  # a port, a switch, a host or the rules
 _RULES = "rules"
-_NOT_ABOUT_TABLES = ("ECHO_", "PACKET_", "PORT_STATUS")  # how the names of such messages begin
+_NOT_ABOUT_TABLES = (
+    MessageClass.KEEPALIVE,
+    MessageClass.FRAME_IN,
+    MessageClass.FRAME_OUT,
+    MessageClass.PORT_REPORT,
+)
 
 
 @dataclass
@@ -75,7 +81,7 @@ class LeakWatch:
             self._has_lost_news = True
             if channel.route:
                 subjects = self._news
-            elif type_of(message).startswith(_NOT_ABOUT_TABLES):
+            elif class_of(message) in _NOT_ABOUT_TABLES:
                 subjects = set()
             else:
                 subjects = {max(channel.source, channel.dest)}

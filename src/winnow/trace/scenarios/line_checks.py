@@ -6,6 +6,7 @@ could not be kept.
 
 from collections.abc import Collection
 
+from winnow.protocols.southbound import SOUTHBOUND
 from winnow.trace.flaws import FlawError, check_choice, listing, suggestion
 from winnow.trace.scenarios.lines import (
     ALL_PROCESSES,
@@ -16,7 +17,6 @@ from winnow.trace.scenarios.lines import (
     Selector,
     role_names,
 )
-from winnow.trace.scenarios.openflow_types import SUBTYPES, TYPE_NAMES
 from winnow.trace.scenarios.selecting import replica_of
 from winnow.trace.targets.declaration_checks import declaration_of
 from winnow.trace.targets.layout import Layout, machine_count
@@ -193,9 +193,11 @@ class LineChecker:
             self._check_replica(selector.replica)
             self._check_replica(selector.sender, selector.sender_process)
             self._check_replica(selector.receiver, selector.receiver_process)
-            check_choice(selector.type, TYPE_NAMES, "there is no message type {}")
+            check_choice(selector.type, tuple(SOUTHBOUND.classes), "there is no message type {}")
             no_subtype = f"{selector.type or 'a message with no type'} has no subtype {{}}"
-            check_choice(selector.subtype, SUBTYPES.get(selector.type or "", ()), no_subtype)
+            check_choice(
+                selector.subtype, SOUTHBOUND.subtypes.get(selector.type or "", ()), no_subtype
+            )
             if self._states is not None:
                 check_choice(selector.state, self._states, "the target has no [[state]] {}")
             _check_one_sort(selector)

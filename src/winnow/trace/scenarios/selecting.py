@@ -8,9 +8,9 @@ from collections.abc import Callable
 
 from msgspec.structs import astuple, replace
 
+from winnow.protocols.southbound import subtype_of, type_of
 from winnow.trace.events import Message, MessageRoute, Node, Record, StateChange
 from winnow.trace.scenarios.lines import Line, Ordering, ReplicaName, Selector
-from winnow.trace.scenarios.openflow_types import subtype_of, type_of
 from winnow.trace.scenarios.shapes import chunk_head_bytes
 
 Renaming = Callable[[ReplicaName], ReplicaName]

@@ -1,6 +1,9 @@
-"""The names of the OpenFlow 1.3 message types, without the prefix OFPT_, and of their subtypes."""
+"""OpenFlow 1.3 as a southbound protocol. Types have the specification's names, less OFPT_."""
 
+import struct
 from typing import Literal, get_args
+
+from winnow.protocols.interface import MessageClass, Southbound, WrittenEntry
 
 # In the order of their numbers.
 TypeName = Literal[
@@ -34,6 +37,12 @@ _MULTIPARTS |= {12: "table-features", 13: "port-desc"}
 _ETHERTYPES = {0x0800: "ipv4", 0x0806: "arp", 0x86DD: "ipv6", 0x88CC: "lldp"}
 _VLAN_TAG = 0x8100
 
+_HEADER_BYTES = 8
+_FLOW_MOD = struct.Struct("!24xB5xH18xH")  # the table, the priority and the length of the match
+_MATCH_AT = 48
+_FLOW_REMOVED = struct.Struct("!18xBxI")  # the reason, and the entry's age in seconds
+_TIMEOUT_REASONS = (0, 1)
+
 # For each type that has subtypes: the offset of the byte that says which, and the name of each
 # value.
 _TELLING_BYTES: dict[int, tuple[int, dict[int, str]]] = {
@@ -47,7 +56,7 @@ _TELLING_BYTES: dict[int, tuple[int, dict[int, str]]] = {
 }
 _PACKET_IN, _PACKET_OUT = TYPE_NUMBERS["PACKET_IN"], TYPE_NUMBERS["PACKET_OUT"]
 
-SUBTYPES: dict[str, tuple[str, ...]] = {
+_SUBTYPES: dict[str, tuple[str, ...]] = {
     TYPE_NAMES[number]: tuple(dict.fromkeys(words.values()))
     for number, (_, words) in _TELLING_BYTES.items()
 } | dict.fromkeys(("PACKET_IN", "PACKET_OUT"), tuple(_ETHERTYPES.values()))
@@ -76,7 +85,64 @@ def _protocol_of(message: bytes, frame_at: int) -> str | None:
     return _ETHERTYPES.get(ethertype)
 
 
-def full_type_of(message: bytes) -> str:
-    """Names a message's type and any subtype, as in "FLOW_MOD delete" or "BARRIER_REPLY"."""
-    subtype = subtype_of(message)
-    return f"{type_of(message)} {subtype}" if subtype else type_of(message)
+def _split(stream: bytes) -> tuple[list[bytes], bytes | None]:
+    messages: list[bytes] = []
+    start, size = 0, len(stream)
+    while size - start >= _HEADER_BYTES:
+        length = stream[start + 2] << 8 | stream[start + 3]
+        if length < _HEADER_BYTES:
+            return messages, None
+        if start + length > size:
+            break
+        messages.append(stream[start : start + length])
+        start += length
+    return messages, stream[start:]
+
+
+def _entry_of(message: bytes) -> WrittenEntry | None:
+    if type_of(message) != "FLOW_MOD" or len(message) < _FLOW_MOD.size:
+        return None
+    table, priority, match_bytes = _FLOW_MOD.unpack_from(message)
+    match_end = _MATCH_AT + match_bytes
+    return WrittenEntry(table, priority, message[_MATCH_AT:match_end], message[match_end:])
+
+
+def _age_at_timeout_s(message: bytes) -> int:
+    if type_of(message) != "FLOW_REMOVED" or len(message) < _FLOW_REMOVED.size:
+        return 0
+    reason, age_s = _FLOW_REMOVED.unpack_from(message)
+    return int(age_s) if reason in _TIMEOUT_REASONS else 0
+
+
+_TYPES_BY_CLASS: dict[MessageClass, tuple[TypeName, ...]] = {
+    MessageClass.WRITE: ("FLOW_MOD", "GROUP_MOD", "METER_MOD", "PORT_MOD", "TABLE_MOD"),
+    MessageClass.BARRIER: ("BARRIER_REQUEST",),
+    MessageClass.QUERY: (
+        "FEATURES_REQUEST", "GET_CONFIG_REQUEST", "MULTIPART_REQUEST", "GET_ASYNC_REQUEST",
+        "QUEUE_GET_CONFIG_REQUEST",
+    ),
+    MessageClass.ANSWER: (
+        "FEATURES_REPLY", "GET_CONFIG_REPLY", "MULTIPART_REPLY", "GET_ASYNC_REPLY",
+        "QUEUE_GET_CONFIG_REPLY", "BARRIER_REPLY", "ERROR",
+    ),
+    MessageClass.CLAIM: ("ROLE_REQUEST",),
+    MessageClass.GRANT: ("ROLE_REPLY",),
+    MessageClass.PORT_REPORT: ("PORT_STATUS",),
+    MessageClass.REMOVAL: ("FLOW_REMOVED",),
+    MessageClass.FRAME_IN: ("PACKET_IN",),
+    MessageClass.FRAME_OUT: ("PACKET_OUT",),
+    MessageClass.KEEPALIVE: ("ECHO_REQUEST", "ECHO_REPLY"),
+    MessageClass.SETUP: ("HELLO", "SET_CONFIG", "SET_ASYNC", "EXPERIMENTER"),
+}  # fmt: skip
+
+OPENFLOW = Southbound(
+    classes={name: each for each, names in _TYPES_BY_CLASS.items() for name in names},
+    subtypes=_SUBTYPES,
+    entry_write="FLOW_MOD",
+    split=_split,
+    type_of=type_of,
+    subtype_of=subtype_of,
+    entry_of=_entry_of,
+    generation_of=lambda message: message[16:24],
+    age_at_timeout_s=_age_at_timeout_s,
+)
