@@ -346,7 +346,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A variable led a recorded invariant to the new build's script](bugs/a-variable-led-an-invariant-to-the-new-build.md)
 - [A webhook's receiver killed every coordinator](bugs/a-webhooks-receiver-killed-every-coordinator.md)
 - [A worker of another release was given tasks](bugs/a-worker-of-another-release-was-given-tasks.md)
-- [A worker on which the controller does not start holds a search still for over 30 s](bugs/a-sick-worker-holds-a-search.md)
+- [A worker on which the controller did not start held a search still for over 30 s](bugs/a-sick-worker-holds-a-search.md)
 - [A worker that had lost only the blobs kept taking tasks](bugs/a-worker-without-the-blobs-kept-taking-tasks.md)
 - [A worker that had missed an upgrade still got tasks](bugs/a-worker-that-missed-an-upgrade-got-tasks.md)
 - [A worker that hangs held up the same job again and again](bugs/a-hanging-worker-held-up-a-job-again-and-again.md)

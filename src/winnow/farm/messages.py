@@ -144,6 +144,7 @@ def is_well_formed(attempt: Attempt, limit_s: float) -> bool:
     return (
         (bool(violation.witnesses) if violation else attempt.outcome != "reproduced")
         and (attempt.doubted_violation is None or bool(attempt.doubted_violation.witnesses))
+        and attempt.cause is not Reason.OVERDUE  # only a coordinator can tell that
         and 0 <= attempt.seconds <= limit_s
         and all(map(math.isfinite, (*times_s, *(edge.seconds for edge in edges))))
         and all(index >= 0 for index in attempt.binding)

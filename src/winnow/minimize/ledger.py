@@ -30,7 +30,6 @@ from winnow.minimize.entries import (
     Verdict,
 )
 from winnow.replay.attempt import Attempt, Subsequence
-from winnow.trace.outcome import Reason
 from winnow.trace.violation import Violation
 
 
@@ -76,7 +75,7 @@ class Standing:
             return None
         if len(self.batch) == BATCH_SIZE:
             # A replay that flooded is replaced for lack of a log, but it did not show the bug.
-            replays = BATCH_SIZE + sum(each.attempt.cause is Reason.FLOOD for each in self.replaced)
+            replays = BATCH_SIZE + sum(each.attempt.is_miss_without_log for each in self.replaced)
             has_passed = self.batch_hits * BATCH_SIZE >= HITS_TO_CERTIFY * replays
             verdict: Verdict = "certified" if has_passed else "flaky"
             return Sealed(self.identity, verdict, BATCH_SIZE - self.batch_hits)

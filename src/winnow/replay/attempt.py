@@ -234,12 +234,17 @@ class Attempt(Struct, frozen=True):
         return self.cause in (Reason.SHORT_OF_CPU, Reason.DISK_FULL, Reason.OVER_LIMIT)
 
     @property
+    def is_miss_without_log(self) -> bool:
+        """Whether it counts against a certificate, although another replay must take its place."""
+        return self.cause in (Reason.FLOOD, Reason.OVERDUE)
+
+    @property
     def is_spoilt(self) -> bool:
         """Whether it proves nothing about the trace: the machine or Winnow kept it from a verdict,
         or the controller did not start. Any other inconclusive replay had its fair chance to
         reproduce the bug, and did not.
         """
-        has_started = self.has_run or self.cause is Reason.FLOOD
+        has_started = self.has_run or self.is_miss_without_log
         was_short = self.was_starved or self.has_run_short
         had_its_chance = self.is_unknown and has_started and not was_short
         return self.outcome == "inconclusive" and not had_its_chance

@@ -50,6 +50,7 @@ class Reason(StrEnum):
     BUSY_SPELL = "busy-spell", "unknown"  # it was busy for long without a pause, and then no more
     HANG = "hang", "unknown"  # it seemed to be deadlocked, or in an endless loop
     FLOOD = "flood", "unknown"  # it sent more than a trace can hold
+    OVERDUE = "overdue", "unknown"  # a farm stopped a replay that took far longer than others
     SHORT_OF_CPU = "short-of-cpu", "unknown"  # and it may have taken the cores from itself
     OUT_OF_MEMORY = "out-of-memory", "unknown"
     DISK_FULL = "disk-full", "unknown"

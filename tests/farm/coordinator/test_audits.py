@@ -28,7 +28,7 @@ def rejects(audits: Audits, auditor: Place) -> bool:
 def test_a_third_settles_a_disagreement_however_many_bad_files_there_are() -> None:
     audits = audits_of(3 * MOST_DISPUTES, LIAR, FIRST, SECOND)
     tries = [rejects(audits, auditor) for auditor in (LIAR, FIRST, FIRST, SECOND)]
-    assert (tries, audits.newly_at_fault) == ([False, True, False, True], ["liar"])
+    assert (tries, audits.newly_at_fault) == ([False, True, False, True], ["liar", "machine-liar"])
     while audits.waiting:
         assert rejects(audits, FIRST)
     assert audits.disputes_in_a_row < MOST_DISPUTES

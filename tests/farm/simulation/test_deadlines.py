@@ -199,11 +199,6 @@ def test_a_job_starts_a_replay_every_30_s_while_unhealthy_workers_keep_calling(
     assert longest_wait_of_a_slow_job_s(15.0, monkeypatch, keep_calling=True) <= 30
 
 
-@pytest.mark.xfail(
-    reason="a search waits for each replay of a batch, however slow",
-    strict=True,
-    raises=AssertionError,
-)
 def test_a_worker_on_which_the_controller_never_starts_holds_no_search_for_30_s(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

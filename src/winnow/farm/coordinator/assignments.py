@@ -1,5 +1,6 @@
 """What a coordinator knows of its workers, and of the tasks that they hold."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -10,7 +11,7 @@ from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.leases import MachineLease
 from winnow.farm.coordinator.scheduler import Claim
 from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import CALL_EVERY_S, Call, Replay, Task
+from winnow.farm.messages import CALL_EVERY_S, Call, Replay, Replayed, Task
 
 # A job that went before the others must get as far as starting a replay, even if more jobs are in
 # a hurry than there are workers. So its task cannot be pre-empted for the first of these times, nor
@@ -42,8 +43,9 @@ class Assignment:
     permit_needs: int = 0  # the permit counts once the run has saved this many entries
     is_sent: bool = False  # with its permit. Only then does the worker's loss count against the job
     is_held: bool = False  # the worker has said that it holds the task
-    has_started: bool = False  # the worker has said that the replay is under way
+    started_s: float = math.inf  # when the worker said that the replay is under way
     stop_reason: str | None = None  # set once the worker has been told to stop
+    stand_in: Replayed | None = None  # the answer that counts for a straggler once it has stopped
     helpers: list["KnownWorker"] = field(default_factory=list)  # that give it their cores
 
     def take_on(self, helper: "KnownWorker") -> None:
@@ -54,6 +56,10 @@ class Assignment:
     @property
     def cores(self) -> int:
         return 1 + len(self.helpers)
+
+    @property
+    def has_started(self) -> bool:
+        return self.started_s < math.inf
 
     @property
     def is_replay(self) -> bool:

@@ -16,9 +16,10 @@ that worker's next answers wait until this one has passed.
 
 When B rejects A's file, nobody knows which of the two is at fault, so C checks the same file. If
 B's word were enough, B could throw away every hit, and make a bug look fixed. Whoever is outvoted
-is at fault. So is a worker that alone reproduces a bug, again and again, where all the others do
-not. The job then gives it nothing more, and its minimizer carries on as if its answers had been
-lost. It does the same when an operator revokes a worker's machine.
+is at fault. So is a machine or a worker that alone reproduces a bug, again and again, where all the
+others do not. A machine is trusted as a whole, and so it is discredited as a whole: the job gives
+it nothing more, and its minimizer carries on as if the answers of all its workers had been lost.
+The job does the same when an operator revokes a machine.
 """
 
 import math
@@ -77,11 +78,12 @@ class Audits:
         self.discredited: frozenset[str] = frozenset()
         self._census = census
         self._unchecked: list[Unchecked] = []
-        self._opponents: defaultdict[Place, set[str]] = defaultdict(set)
-        self._outcomes: defaultdict[str, list[tuple[str, bool]]] = defaultdict(list)
-        self._workers: defaultdict[str, set[str]] = defaultdict(set)  # that answered, by machine
-        self._have_missed: set[str] = set()
-        self._outliers: set[str] = set()
+        self._opponents: defaultdict[str, set[str]] = defaultdict(set)  # see `_voice_of`
+        self._disputants: set[Place] = set()
+        self._outcomes: defaultdict[str, list[tuple[Place, bool]]] = defaultdict(list)
+        self._machines: set[str] = set()  # that have answered
+        self._have_missed: set[str] = set()  # machines and workers
+        self._outliers: set[Place] = set()
         self._replays: Counter[str] = Counter()  # by machine
         self._drawn: set[Place] = set()  # the workers whose next log is due for a spot check
 
@@ -91,37 +93,42 @@ class Audits:
 
     @property
     def shunned(self) -> frozenset[str]:
-        """The workers that were found faulty and get no more of this job's tasks.
+        """The machines and workers that were found faulty and get no more of this job's tasks.
 
         It is empty if the farm has too few other machines to do without them.
         """
-        names = self.discredited
-        return names if names and self._census.can_do_without(names) else frozenset()
+        return self._census.dispensable_among(self.discredited) if self.discredited else frozenset()
 
     @property
     def newly_at_fault(self) -> list[str]:
-        machines = self._workers.keys() if self._census.revoked else ()
-        revoked = {it for at in machines if at in self._census.revoked for it in self._workers[at]}
-        disputed = {place.worker for place in self._disputed}
-        return sorted((disputed | self._outliers | revoked) - self.discredited)
+        machines = self._machines if self._census.revoked else ()
+        revoked = {machine for machine in machines if machine in self._census.revoked}
+        faulty = revoked.union(*map(self.names_of, self._disputed | self._outliers))
+        return sorted(faulty - self.discredited)
+
+    def names_of(self, culprit: Place) -> frozenset[str]:
+        """Who is discredited for this worker's fault. The worker is named too, so that a farm which
+        cannot do without its machine still does without the worker.
+        """
+        return frozenset([self._voice_of(culprit), culprit.worker])
 
     def disbelieves(self, place: Place) -> bool:
-        return place.worker in self.shunned or place.machine in self._census.revoked
+        return place.is_among(self.shunned) or place.machine in self._census.revoked
 
     def is_trusted(self, place: Place) -> bool:
         return self._census.is_trusted(place)
 
     def note_outcome(self, subsequence: str, maker: Place, *, is_hit: bool) -> None:
-        self._workers[maker.machine].add(maker.worker)
+        self._machines.add(maker.machine)
         outcomes = self._outcomes[subsequence]
-        outcomes.append((maker.worker, is_hit))
+        outcomes.append((maker, is_hit))
         if not is_hit:
-            self._have_missed.add(maker.worker)
-        hitters = [worker for worker, is_hit in outcomes if is_hit]
-        missers = [worker for worker, is_hit in outcomes if not is_hit]
-        is_split = min(len(hitters), len(missers)) >= _TOO_MANY_FOR_LUCK
-        if is_split and len(set(hitters)) == 1 and hitters[0] not in self._have_missed:
-            self._outliers.add(hitters[0])
+            self._have_missed |= self.names_of(maker)
+        hitters = [place for place, is_hit in outcomes if is_hit]
+        if min(len(hitters), len(outcomes) - len(hitters)) >= _TOO_MANY_FOR_LUCK:
+            made_every_hit = frozenset.intersection(*map(self.names_of, hitters))
+            if made_every_hit - self._have_missed:
+                self._outliers.update(hitters)
 
     def add(self, answer: Answer, audit: Audit, maker: Place, has_counted: bool = False) -> None:
         """Has a file checked, unless it was kept only for a doubt that has passed meanwhile."""
@@ -154,7 +161,7 @@ class Audits:
         heard = [each for each in (unchecked.maker, unchecked.objector) if each]
         barred = self._census.full(heard, 1, len(heard) + 1, self.shunned)
         # Two that have disagreed would only do so again. It takes a third to say who is right.
-        with_opponents = barred.union(self._opponents.get(unchecked.maker, ()))
+        with_opponents = barred.union(self._opponents.get(self._voice_of(unchecked.maker), ()))
         has_third = self._census.has_others_than(with_opponents | self.shunned)
         return with_opponents if barred and has_third else barred
 
@@ -209,8 +216,9 @@ class Audits:
         against_it = [objector] if is_sound else [objector, auditor]
         for one, other in product(for_it, against_it):
             if one and other and one != other:
-                self._opponents[one].add(self._voice_of(other))
-                self._opponents[other].add(self._voice_of(one))
+                self._opponents[self._voice_of(one)].add(self._voice_of(other))
+                self._opponents[self._voice_of(other)].add(self._voice_of(one))
+                self._disputants |= {one, other}
         # One faulty machine may have left any number of files to be checked.
         is_explained = {*map(self._voice_of, self._disputed)} == {self._voice_of(maker)}
         self.disputes_in_a_row = 0 if is_sound else self.disputes_in_a_row + (not is_explained)
@@ -226,7 +234,7 @@ class Audits:
 
     @property
     def _disputed(self) -> set[Place]:
-        return {place for place, others in self._opponents.items() if len(others) > 1}
+        return {it for it in self._disputants if len(self._opponents[self._voice_of(it)]) > 1}
 
     def _of(self, audit: Audit) -> Unchecked:
         return next(each for each in self._unchecked if each.audit is audit)

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 
 from winnow.farm.coordinator.health.workers import WorkerHealth
-from winnow.farm.messages import Place
+from winnow.farm.messages import Place, machine_of
 
 # Workers vanish for a moment when they restart or change coordinators, and the rules must not
 # lapse for that. After a real loss, a task may wait this long for a worker that will not come.
@@ -84,7 +84,7 @@ class Census:
         """
         if len(used) < most_each:
             return frozenset()
-        present = [place for place in self._seen_s if place.worker not in shunned]
+        present = [place for place in self._seen_s if not place.is_among(shunned)]
         for kind in ("machine", "worker"):
             has_enough = len({getattr(place, kind) for place in present}) >= needed
             if has_enough or not self.trusts_one_machine:
@@ -94,7 +94,7 @@ class Census:
 
     def can_spread(self, tasks: int, shunned: Collection[str]) -> bool:
         """Whether `full` keeps so many tasks apart, or lets that rule lapse on a tiny farm."""
-        workers = {place.worker for place in self._seen_s if place.worker not in shunned}
+        workers = {place.worker for place in self._seen_s if not place.is_among(shunned)}
         return not self.trusts_one_machine or len(workers) >= tasks
 
     def can_do_without(self, shunned: Collection[str]) -> bool:
@@ -103,6 +103,13 @@ class Census:
         """
         machines = {place.machine for place in self._seen_s if not place.is_among(shunned)}
         return len(machines) >= (1 if self.trusts_one_machine else MACHINES_TO_CERTIFY)
+
+    def dispensable_among(self, names: Collection[str]) -> frozenset[str]:
+        """All these machines and workers, if the farm can do without them. Failing that, only the
+        workers, or else none.
+        """
+        workers = [name for name in names if machine_of(name) != name]
+        return frozenset(next((some for some in (names, workers) if self.can_do_without(some)), ()))
 
     def shortage(self) -> str:
         """A warning for the operator if too few machines have workers, and otherwise empty."""

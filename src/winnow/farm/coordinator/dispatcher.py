@@ -252,6 +252,15 @@ class Dispatcher:
             assignment.run.note_hang(assignment.task, assignment.began_s, now_s)
         elif assignment.stop_reason and now_s - self._stopping[assignment] > STOP_PATIENCE_S:
             self._lose(assignment, assignment.stop_reason, now_s)
+        elif assignment.stop_reason is None:
+            replay = (
+                assignment.task.work,
+                assignment.worker.call.where,
+                now_s - assignment.started_s,
+            )
+            if stand_in := assignment.run.health.stragglers.give_up_on(*replay):
+                assignment.stand_in = stand_in
+                self._stop(assignment, stand_in.attempt.reason)
 
     def _note_standstill(self, held_job: HeldJob, now_s: float) -> None:
         """Notes whether a job wants workers and has none, and whether any would do."""
@@ -283,7 +292,7 @@ class Dispatcher:
         """Handles what a worker says of its task: that it has started, has ended, or was
         dropped."""
         if call.task == assignment.task.id and call.has_started and not assignment.has_started:
-            assignment.has_started = True
+            assignment.started_s = now_s
             if held_job := self._held_job_of(assignment.run):
                 held_job.interrupted_s, held_job.started_s = None, now_s
         if call.task != assignment.task.id:
@@ -308,7 +317,11 @@ class Dispatcher:
         else:
             assignment.is_held = True
             is_fuzzing = isinstance(assignment.task.work, messages.Fuzz)
-            if is_fuzzing and call.runs and assignment.run.take_report(call.runs, now_s):
+            if (
+                is_fuzzing
+                and call.runs
+                and assignment.run.take_report(assignment.task, call.runs, now_s)
+            ):
                 self.changed.add(assignment.task.job)
             may_start = assignment.stop_reason is None and assignment.is_saved
             if call.wants_permit and may_start and not self.is_planning(assignment.run):
@@ -603,7 +616,11 @@ class Dispatcher:
             was_declined = assignment.worker.call.resting and not assignment.is_held
             if assignment.stop_reason is None and not was_declined:
                 held_job.untold.append(partial(held_job.run.note_vanished, assignment.task, reason))
-            held_job.untold.append(partial(held_job.run.lose, assignment.task, reason))
+            if assignment.stand_in is None:
+                held_job.untold.append(partial(held_job.run.lose, assignment.task, reason))
+            else:
+                answer = assignment.task, assignment.stand_in, assignment.began_s, now_s
+                held_job.untold.append(partial(held_job.run.finish, *answer))
             self._review(held_job, now_s)
 
     @staticmethod

@@ -59,12 +59,12 @@ class Permitted(FarmEntry, frozen=True):
 
 
 class Discredited(FarmEntry, frozen=True):
-    """A log entry: this worker was found to be faulty.
+    """A log entry: this machine or worker was found to be faulty.
 
     The minimizer forgets its answers, except those on which a certification rests.
     """
 
-    worker: str  # as in its Place
+    name: str = msgspec.field(name="worker")  # either of the two in a Place
     # Its replays for a certificate that has no verdict yet are forgotten too. Earlier versions kept
     # them, and their logs must still add up.
     voids_open_batches: bool = False
@@ -220,7 +220,7 @@ class JobHistory(Struct):
 def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
     history = JobHistory(job_id)
     attempts: dict[int, AttemptRow] = {}
-    makers: dict[int, str] = {}
+    makers: dict[int, Place] = {}
     for position, stamped in enumerate(map(decode, log)):
         entry, unix_s = stamped.entry, stamped.unix_s
         match entry:
@@ -231,10 +231,10 @@ def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
             case Permitted(number, worker, place):
                 attempts[number].worker = worker
                 attempts[number].machine = place.machine if place else None
-                makers[number] = place.worker if place else worker
-            case Discredited(worker, voids_open_batches=True):
+                makers[number] = place or Place(worker, worker)
+            case Discredited(name, voids_open_batches=True):
                 judged = {each.subsequence for each in history.verdicts}
-                for row in (attempts[at] for at, maker in makers.items() if maker == worker):
+                for row in (attempts[at] for at, maker in makers.items() if maker.is_among([name])):
                     is_undecided = row.in_batch and row.subsequence not in judged
                     row.voided |= is_undecided and row.outcome in ("reproduced", "missed")
             case Logged(number, blob):

@@ -10,6 +10,7 @@ from winnow.farm.coordinator.health.setbacks import (
     Kind,
     Setbacks,
 )
+from winnow.farm.coordinator.health.stragglers import Stragglers
 from winnow.farm.jobs import HELD_UP
 from winnow.farm.messages import Failed, Place
 
@@ -39,6 +40,7 @@ class JobHealth:
         self.is_resting = False  # the job starts no task just now
         self.are_workers_silent = False  # whether most of those with its tasks have stopped calling
         self.strikes = 0
+        self.stragglers = Stragglers()
         self._census = census
         self._shunned = shunned
         self._setbacks = Setbacks(lambda some: census.has_others_than(some | shunned()))
@@ -62,8 +64,10 @@ class JobHealth:
         self.benched = self._setbacks.benched(now_s)
         hung = {worker for worker, until_s in self._hung_until_s.items() if now_s < until_s}
         hung |= self._census.health.hung
-        if hung and not self._needs_the_hung and self._census.can_do_without(hung):
-            self.benched |= hung
+        slow = self.stragglers.places
+        if (hung or slow) and not self._needs_the_hung:
+            hung.update(name for place in slow for name in (place.machine, place.worker))
+            self.benched |= self._census.dispensable_among(hung)
         self.is_resting = now_s < self._struck_s + self._rest_s or (
             self._is_stalled and now_s < self._last_stall[0] + STALLED_REST_S
         )

@@ -261,7 +261,7 @@ class JobRun(ABC):
         audits = self._audits
         return any(not place.is_among(audits.barred_from_checking(it)) for it in audits.waiting)
 
-    def take_report(self, runs: OutcomeTally, now_s: float) -> bool:
+    def take_report(self, task: Task, runs: OutcomeTally, now_s: float) -> bool:
         """Takes the runs so far of a task that is fuzzing. True if the job's status has changed."""
         return False
 
@@ -298,6 +298,7 @@ class JobRun(ABC):
             del self._places[task.id]
             self.tasks -= 1
             self.health.note_answer()
+            self.health.stragglers.note_answer(task.work, outcome)
             self.absences.pop(_needs_of(task.work), None)
             return
         reason = outcome.reason
@@ -426,8 +427,8 @@ class LoggedRun(JobRun):
         match entry:
             case Permitted(number, worker, place):
                 self._makers[number] = place or Place(worker, worker)
-            case Discredited(worker):
-                self._audits.discredited |= {worker}
+            case Discredited(name):
+                self._audits.discredited |= {name}
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
         shunned = self._audits.shunned | self.health.benched
@@ -446,9 +447,9 @@ class LoggedRun(JobRun):
         return is_shunned
 
     def _discredit_faulty_workers(self) -> None:
-        for worker in self._audits.newly_at_fault:
-            logger.warning("job %s no longer trusts the worker %s", self.job.job, worker)
-            self._record(Discredited(worker, voids_open_batches=True))
+        for name in self._audits.newly_at_fault:
+            logger.warning("job %s no longer trusts %s", self.job.job, name)
+            self._record(Discredited(name, voids_open_batches=True))
 
     def _end(self, replay: Replay, replayed: Replayed) -> bool:
         """Records a replay's answer, and where its log is. False if it does not fit the replay."""

@@ -153,7 +153,7 @@ class CampaignRun(JobRun):
         # A controller with slow timers may make only a few events a second.
         return work, CHORE_LIMIT_S + campaign.events
 
-    def take_report(self, runs: OutcomeTally, now_s: float) -> bool:
+    def take_report(self, task: Task, runs: OutcomeTally, now_s: float) -> bool:
         if runs.runs.get(Reason.BUILD_AT_FAULT) and self._places:
             self._note_blame([place.machine for place in self._places.values()])
         if self._is_one_run:  # which counts as clean only once its trace has been checked
@@ -164,7 +164,8 @@ class CampaignRun(JobRun):
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         self._took_s, self._now_s, self._worked_s = now_s - began_s, now_s, now_s
         # A worker fails a task only if it has no run to tell of, whatever it has reported before.
-        self.take_report(outcome.outcomes if isinstance(outcome, Fuzzed) else OutcomeTally(), now_s)
+        runs = outcome.outcomes if isinstance(outcome, Fuzzed) else OutcomeTally()
+        self.take_report(task, runs, now_s)
         super().finish(task, outcome, began_s, now_s)
 
     def note_vanished(self, task: Task, reason: str) -> None:
@@ -242,7 +243,7 @@ class CampaignRun(JobRun):
         """Discards a worker's doubtful report of no violation, so that another fuzzes again."""
         assert self._maker is not None
         logger.warning("job %s is taken from %s: %s", self.job.job, self._maker.worker, reason)
-        self._audits.discredited |= {self._maker.worker}
+        self._audits.discredited |= self._audits.names_of(self._maker)
         self._rejected_runs += 1
         if self._rejected_runs >= _MOST_REJECTED_RUNS:
             self.failure = f"no verdict: {reason}"

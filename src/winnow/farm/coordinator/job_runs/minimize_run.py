@@ -376,7 +376,7 @@ class MinimizeRun(LoggedRun):
         """
         assert self._search is not None
         faulty, self._has_new_doubts = self._audits.discredited, False
-        doubtful = {number for number, maker in self._makers.items() if maker.worker in faulty}
+        doubtful = {number for number, maker in self._makers.items() if maker.is_among(faulty)}
         self._searched = list(without_answers(self._searched, doubtful, self._voids_open_batches))
         spare_logs = self._search.spare_logs
         self._search = Search(self._search.outline, self._limits)

@@ -1,0 +1,75 @@
+"""Finds the replays that take far longer on one machine than the like of them on others. No I/O.
+
+Say that a controller hangs as it starts, on one worker alone. Four of a certificate's replays end
+after 2 s, and the fifth would wait out the target's `startup`, while its search stands still. After
+15 s it is a *straggler*: it is stopped and made again elsewhere, and the job avoids that machine.
+
+The controller may just as well hang now and then on any machine. So a straggler counts against its
+certificate, as one more replay that did not show the bug. To stop it can then pass no batch that
+would have failed. Nor can it fail a dependable bug, since five hits of seven are enough.
+"""
+
+import math
+from collections import Counter
+from typing import NamedTuple
+
+from winnow.farm.coordinator.health.setbacks import MOST_SICK_MACHINES
+from winnow.farm.messages import Outcome, Place, Replay, Replayed, Work
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.outcome import Reason
+
+LEAST_PATIENCE_S = 15.0
+TIMES_THE_SLOWEST = 3
+LEAST_TO_COMPARE = 3
+MOST_OF_ONE_TRACE = 2
+
+
+class _Judged(NamedTuple):
+    inputs: int
+    switches: float
+    gaps_s: float
+    round_s: float
+
+
+def _size_of(kept: Subsequence) -> tuple[int, float, float]:
+    switches = math.inf if kept.switches is None else len(kept.switches)
+    return len(kept.inputs), switches, sum(gap.seconds for gap in kept.gaps)
+
+
+class Stragglers:
+    """Watches one search's replays in real time. The others skip the wait for a controller."""
+
+    def __init__(self) -> None:
+        self.places: set[Place] = set()  # where one was stopped
+        self._judged: list[_Judged] = []
+        self._stopped: Counter[Subsequence] = Counter()
+
+    def note_answer(self, work: Work, outcome: Outcome) -> None:
+        if isinstance(work, Replay) and isinstance(outcome, Replayed):
+            attempt = outcome.attempt
+            if work.real_time and not work.is_whole and attempt.outcome != "inconclusive":
+                round_s = attempt.seconds / max(attempt.rounds, 1)
+                self._judged.append(_Judged(*_size_of(work.subsequence), round_s))
+
+    def give_up_on(self, work: Work, place: Place, ran_s: float) -> Replayed | None:
+        """If this task is a straggler, gives the answer that stands for it once it has stopped."""
+        if ran_s < LEAST_PATIENCE_S or not (isinstance(work, Replay) and work.real_time):
+            return None
+        kept, machines = work.subsequence, {each.machine for each in (*self.places, place)}
+        if len(machines) > MOST_SICK_MACHINES or self._stopped[kept] >= MOST_OF_ONE_TRACE:
+            return None
+        inputs, switches, gaps_s = _size_of(kept)
+        others_s = [
+            each.round_s * kept.repeat
+            for each in self._judged
+            if each.inputs >= inputs and each.switches >= switches and each.gaps_s >= gaps_s
+        ]
+        if len(others_s) < LEAST_TO_COMPARE or ran_s < TIMES_THE_SLOWEST * max(others_s):
+            return None
+        self.places.add(place)
+        self._stopped[kept] += 1
+        why = f"it was stopped after {ran_s:.0f} s, since others took {max(others_s):.1f} s at most"
+        stand_in = Attempt(
+            "inconclusive", kept.identity(), reason=why, has_run=False, cause=Reason.OVERDUE
+        )
+        return Replayed(stand_in)
