@@ -210,8 +210,9 @@ SABOTAGES = {
         (
             Edit(
                 "farm/frontend/desk.py",
-                "        await self._catalog.refresh()\n        job = self._catalog.find(job_id)",
-                "        job = self._catalog.find(job_id)",
+                "        await self._catalog.refresh()\n"
+                "        job = self._catalog.find(job_id, team)",
+                "        job = self._catalog.find(job_id, team)",
             ),
         ),
     ),

@@ -4,7 +4,7 @@ import math
 import time
 import uuid
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Literal, TypeVar
 
 import typer
 
@@ -25,7 +25,9 @@ def connect() -> "Client":
     """A client of the farm that WINNOW_URL names, with the token in WINNOW_TOKEN."""
     from winnow.farm.client import Client
 
-    return Client.from_environment()
+    client = Client.from_environment()
+    client.priority = "urgent" if invocation.is_urgent else "normal"
+    return client
 
 
 def patiently(ask: Callable[[], Answer], within_s: float = math.inf) -> Answer:
@@ -50,5 +52,14 @@ def _given_or_new(key: str) -> str:
     return invocation.key
 
 
+def _note_priority(priority: str) -> str:
+    invocation.is_urgent = priority == "urgent"
+    return priority
+
+
+PriorityOption = Annotated[
+    Literal["normal", "urgent"],
+    typer.Option(callback=_note_priority, help="On a farm, urgent work goes before your team's."),
+]
 _KEY_HELP = "A request that is repeated with the same key takes effect only once."
 KeyOption = Annotated[str, typer.Option(callback=_given_or_new, show_default=False, help=_KEY_HELP)]

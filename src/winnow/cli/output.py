@@ -50,6 +50,7 @@ class Invocation:
     """The options of the current command that are needed to report its result or its failure."""
 
     wants_json: bool = False
+    is_urgent: bool = False
     key: str | None = None  # with which a request whose outcome is unknown can be repeated
 
 

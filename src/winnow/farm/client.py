@@ -23,6 +23,7 @@ from winnow.farm.config import Right
 from winnow.farm.frontend.api import shapes
 from winnow.farm.jobs import Job, Receipt
 from winnow.farm.records.history import JobHistory
+from winnow.farm.teams import Priority
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugFilter, StoredBuild
 from winnow.replay.attempt import Attempt
@@ -97,6 +98,7 @@ class Client:
             _check_url(url)
         if not (token and token.isascii() and token.isprintable()):
             raise BadInputError("the token is missing or wrong (set WINNOW_TOKEN)")
+        self.priority: Priority = "normal"  # of the jobs that this client starts, but for nights
         self._patience_s = patience_s
         self._chosen: str | None = None
         self._http = httpx.Client(
@@ -128,12 +130,14 @@ class Client:
         """
         self._send_bundles(_bundles_named_in(trace))
         options = {"minimize": minimize, "build": build, "may_be_duplicate": may_be_duplicate}
-        return self._post("traces", trace, Receipt, key, **options)
+        return self._post("traces", trace, Receipt, key, priority=self.priority, **options)
 
     def start_campaign(self, request: shapes.CampaignRequest, key: str | None = None) -> list[str]:
         """Starts fuzzing runs on the farm's workers, and returns the id of each run's job."""
         self._send_bundles(request.target.bundles)
-        return self._post("campaigns", request, shapes.CampaignReceipt, key).jobs
+        return self._post(
+            "campaigns", request, shapes.CampaignReceipt, key, priority=self.priority
+        ).jobs
 
     def start_night(self, request: shapes.NightRequest, key: str | None = None) -> Job:
         self._send_bundles(request.target.bundles)
@@ -146,7 +150,7 @@ class Client:
         return self._post("builds", target, StoredBuild, key, use=use)
 
     def start_replays(self, request: records.ReplayRequest, key: str | None = None) -> Job:
-        return self._post("replays", request, Job, key)
+        return self._post("replays", request, Job, key, priority=self.priority)
 
     def cancel(self, job: str) -> Job:
         return self._post(f"jobs/{_segment(job)}/cancel", b"", Job)
@@ -245,11 +249,19 @@ class Client:
     def tokens(self) -> list[shapes.TokenInfo]:
         return self._get("tokens", shapes.TokenListing).tokens
 
-    def make_token(self, name: str, right: Right, secret: str) -> None:
-        self._post("tokens", shapes.NewToken(name, right, secret), shapes.TokenInfo)
+    def make_token(
+        self, name: str, right: Right, secret: str, team: str | None = None
+    ) -> shapes.TokenInfo:
+        return self._post("tokens", shapes.NewToken(name, right, secret, team), shapes.TokenInfo)
 
     def revoke_token(self, name: str) -> None:
         self._post("tokens/revoke", {"name": name}, shapes.TokenListing)
+
+    def teams(self) -> shapes.TeamListing:
+        return self._get("teams", shapes.TeamListing)
+
+    def weigh_team(self, team: str, weight: float) -> shapes.TeamListing:
+        return self._post("teams", shapes.TeamWeight(team, weight), shapes.TeamListing)
 
     def workers(self) -> shapes.WorkerListing:
         return self._get("workers", shapes.WorkerListing)

@@ -6,6 +6,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
+from winnow.farm.teams import DEFAULT_TEAM, TeamName
 from winnow.trace.errors import BadInputError
 
 FEWEST_STORES = 5  # of a farm that survives the loss of any two
@@ -97,6 +98,7 @@ class Token(Section, frozen=True):
     name: str
     right: Right
     secret: str
+    team: TeamName = DEFAULT_TEAM
 
     def __post_init__(self) -> None:
         # An empty secret would let in every request that has no token at all.

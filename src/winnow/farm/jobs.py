@@ -8,6 +8,7 @@ from msgspec.structs import force_setattr, replace
 
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm.blame import Accusers
+from winnow.farm.teams import DEFAULT_TEAM, Priority, within
 from winnow.minimize.entries import SearchProgress
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
@@ -218,6 +219,8 @@ class Job(Struct, frozen=True, kw_only=True):
     verdict: JobVerdict | None = None  # of a campaign or a night, once it has ended
     cores: int = 1  # that its target asks for, for each run
     blame: Accusers | None = None  # who has reported the runs in `outcomes` that blame the build
+    team: str = DEFAULT_TEAM
+    priority: Priority = "normal"
 
     def __post_init__(self) -> None:
         # No coordinator gave a verdict to a campaign that was cancelled, or of an earlier release.
@@ -225,6 +228,11 @@ class Job(Struct, frozen=True, kw_only=True):
             reason = Reason.INVARIANTS_HELD if self.state == "done" else Reason.UNEXPLAINED
             verdict = verdict_of(Reason.VIOLATION if self.invariant else reason)
             force_setattr(self, "verdict", JobVerdict.of(verdict))
+
+    @property
+    def project(self) -> str:
+        """Tells this job's controller from all others, though two teams may use one name."""
+        return within(self.team, self.target)
 
     @property
     def is_open(self) -> bool:

@@ -93,7 +93,7 @@ def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], catalog: Cat
     ends = (
         it.ended_unix_s
         for it in catalog.nights()
-        if it.target == night.target and it.state == "done" and it.job != night.job
+        if it.project == night.project and it.state == "done" and it.job != night.job
     )
     end = next((it for it in ends if it and it <= night.submitted_unix_s), -math.inf)
 

@@ -47,6 +47,8 @@ from winnow.farm.night_report import is_known_in, report_on
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, Storage, StoreError
+from winnow.farm.teams import USUAL_COMMISSION, Commission
+from winnow.farm.triage.service import Triage
 from winnow.farm.triage.sorting import Sorter
 from winnow.fuzz.drawing import usable_weights
 from winnow.night.book import Book, Settlement, pack, unpack
@@ -106,14 +108,14 @@ class _Draft:
 
 
 class Nights:
-    def __init__(self, storage: Storage, catalog: Catalog, sorter: Sorter) -> None:
+    def __init__(self, storage: Storage, catalog: Catalog, triage: Triage) -> None:
         """`catalog` must not have read any job yet, since this object has to be told of
         every one.
         """
         self.open: set[str] = set()  # the nights that have not ended, and share the workers
         self._storage = storage
         self._catalog = catalog
-        self._sorter = sorter
+        self._triage = triage
         self._open_parts: dict[str, dict[str, Job]] = {}  # by night and job
         self._searches_s: dict[str, dict[str, float]] = defaultdict(dict)  # workers' time, likewise
         self._drafts: dict[str, _Draft] = {}
@@ -156,6 +158,7 @@ class Nights:
         by: str,
         now_unix_s: float,
         claiming: AbstractAsyncContextManager[None] | None = None,
+        commission: Commission = USUAL_COMMISSION,
     ) -> Job:
         """Creates the job for a night of fuzzing.
 
@@ -205,6 +208,7 @@ class Nights:
             group=NIGHTS,
             cores=target.cores,
             night=night,
+            team=commission.team,
             submitted_by=by,
             submitted_unix_s=now_unix_s,
         )
@@ -222,12 +226,20 @@ class Nights:
     async def _report(self, job: Job, book: Book) -> NightReport:
         assert job.night is not None
         coverage = await asyncio.to_thread(coverage_of, book, job.night.kinds, job.night.states)
-        return report_on(job, coverage, book.total.knowledge.failures, self._catalog, self._sorter)
+        return report_on(
+            job,
+            coverage,
+            book.total.knowledge.failures,
+            self._catalog,
+            self._triage.of(job.team).sorter,
+        )
 
     def _with_terms(self, job: Job, terms: NightTerms) -> Job:
         """Adds the bugs that the farm knows the build to have, since later builds hide that."""
         assert job.night is not None
-        known = (bug.bug for bug in self._sorter.bugs(0.0) if is_known_in(bug, job))
+        known = (
+            bug.bug for bug in self._triage.of(job.team).sorter.bugs(0.0) if is_known_in(bug, job)
+        )
         present = tuple(sorted({*terms.present, *known}))
         return replace(job, night=replace(job.night, terms=replace(terms, present=present)))
 
@@ -368,7 +380,9 @@ class Nights:
 
     def _book(self, draft: _Draft, job: Job, lesson: ShiftCounts | None) -> None:
         if job.campaign is None:
-            draft.book.take_failure(settlement_of(job, self._sorter), job.worker_s)
+            draft.book.take_failure(
+                settlement_of(job, self._triage.of(job.team).sorter), job.worker_s
+            )
             return
         if job.state == "failed":
             draft.book.why_failed = job.reason
@@ -458,6 +472,7 @@ class Nights:
                 cores=job.cores,
                 campaign=Campaign(night.plans[name], night.seed + number, night.events, name),
                 part_of=job.job,
+                team=job.team,
                 submitted_by=f"night {job.job}",
                 submitted_unix_s=now_unix_s,
             )

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from winnow.farm.jobs import NIGHT_IS_OVER, Job
+from winnow.farm.teams import DEFAULT_TEAM
 
 if TYPE_CHECKING:
     from winnow.farm.records.catalog import Catalog
@@ -45,11 +46,11 @@ class RunTally(Struct, frozen=True):
         return ""
 
 
-def tally_since(catalog: "Catalog", since_unix_s: float) -> RunTally:
+def tally_since(catalog: "Catalog", since_unix_s: float, team: str = DEFAULT_TEAM) -> RunTally:
     """Counts the clean, failing and unjudged runs of fuzzing jobs that ended after that time or go
     on.
     """
-    return tally_runs(catalog, catalog.runs_since(since_unix_s))
+    return tally_runs(catalog, (it for it in catalog.runs_since(since_unix_s) if it.team == team))
 
 
 def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:

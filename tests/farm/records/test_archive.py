@@ -73,7 +73,7 @@ async def test_an_older_coordinator_keeps_the_fields_that_a_newer_one_added() ->
     storage = MemoryStorage()
     catalog = await new_job(storage, "job")
     page = await storage.ledger.read("job.job")
-    added = {"priority": 3, "ranking": {"line": "novel", "why": "", "since": 7}}
+    added = {"colour": 3, "ranking": {"line": "novel", "why": "", "since": 7}}
     newer = json.dumps(json.loads(page.entries[0]) | added).encode()
     await storage.ledger.append("job.job", [newer], page.version)
     await catalog.update("job", lambda job: replace(job, state="running"))

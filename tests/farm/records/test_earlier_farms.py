@@ -46,7 +46,7 @@ class EarlierFarm:
     def __init__(self, storage: MemoryStorage) -> None:
         self.storage, self.catalog = storage, Catalog(storage.ledger)
         self.triage = Triage(storage.ledger, self.catalog)
-        self.nights = Nights(storage, self.catalog, self.triage.sorter)
+        self.nights = Nights(storage, self.catalog, self.triage)
         self.frontend = Frontend(storage, self.catalog)
 
 

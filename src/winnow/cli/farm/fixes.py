@@ -9,7 +9,7 @@ import typer
 from msgspec.structs import replace
 
 from winnow.cli import options
-from winnow.cli.connection import connect
+from winnow.cli.connection import PriorityOption, connect
 from winnow.cli.output import CommandError, Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
@@ -68,6 +68,7 @@ def fixed(
     ] = False,
     jobs: JobsOption = None,
     junit: options.JunitOption = None,
+    priority: PriorityOption = "normal",
 ) -> None:
     """Check whether a new build fixes a bug, with the build that the trace carries as a control.
 

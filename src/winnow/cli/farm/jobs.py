@@ -12,7 +12,7 @@ import msgspec
 import typer
 
 from winnow.cli import options
-from winnow.cli.connection import FIRST_ANSWER_S, KeyOption, connect, patiently
+from winnow.cli.connection import FIRST_ANSWER_S, KeyOption, PriorityOption, connect, patiently
 from winnow.cli.output import example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.farm.jobs import OPEN_STATES, Job, State
@@ -46,6 +46,7 @@ def submit(
     build: Annotated[
         str | None, typer.Option(metavar="LABEL", help="Its build's name. Default: as recorded.")
     ] = None,
+    priority: PriorityOption = "normal",
 ) -> None:
     """Save a trace on the farm, and have it minimized.
 
@@ -80,6 +81,7 @@ def campaign(
     env: options.EnvOption = None,
     build: options.BuildOption = None,
     key: KeyOption = "",
+    priority: PriorityOption = "normal",
 ) -> None:
     """Fuzz a controller on the farm's workers.
 

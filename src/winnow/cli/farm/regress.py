@@ -11,7 +11,7 @@ import typer
 from msgspec.structs import replace
 
 from winnow.cli import options
-from winnow.cli.connection import connect
+from winnow.cli.connection import PriorityOption, connect
 from winnow.cli.farm import fixes
 from winnow.cli.output import Status, example, finish, note
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
@@ -62,6 +62,7 @@ def regress(
     build: options.BuildOption = None,
     jobs: fixes.JobsOption = None,
     junit: options.JunitOption = None,
+    priority: PriorityOption = "normal",
 ) -> None:
     """Replay the bugs that were fixed against a build, and see that none is back.
 

@@ -9,6 +9,7 @@ import typer
 
 from winnow.cli.connection import connect
 from winnow.cli.output import Status, example, finish, note
+from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
 
 app = typer.Typer()
@@ -29,12 +30,17 @@ def make(
         Literal["read", "submit", "admin"],
         typer.Option(help="Whoever may submit can run programs on the workers."),
     ] = "read",
+    team: Annotated[
+        str | None, typer.Option(help="Whose work it sees, and adds to. Default: your own team.")
+    ] = None,
 ) -> None:
     """Make a token, and print its secret. The farm keeps only a hash of it."""
     secret = secrets.token_hex(24)
-    connect().make_token(name, right, secret)
+    made = connect().make_token(name, right, secret, team)
     note(f"The token {name!r} may {right}. Its secret is not shown again:")
-    finish(secret, {"name": name, "right": right, "token": secret})
+    finish(
+        secret, {"name": name, "right": right, "team": made.team, "secret": secret, "token": secret}
+    )
 
 
 @tokens.command("list", epilog=example("winnow token list"))
@@ -45,7 +51,7 @@ def list_tokens() -> None:
     for token in found:
         day = time.strftime("%Y-%m-%d", time.localtime(token.made_unix_s))
         origin = f"made by {token.made_by} on {day}" if token.made_by else "in coordinator.json"
-        lines.append(f"{token.name:24} {token.right:7} {origin}")
+        lines.append(f"{token.name:24} {token.right:7} {token.team:12} {origin}")
     finish("\n".join(lines), {"tokens": found})
 
 
@@ -57,6 +63,21 @@ def revoke(name: NameArgument) -> None:
     """
     connect().revoke_token(name)
     finish(f"The token {name!r} is revoked.", {"name": name})
+
+
+@app.command(epilog=example("winnow teams", "winnow teams routing --weight 2"))
+def teams(
+    team: Annotated[str | None, typer.Argument(help="The team whose weight is set.")] = None,
+    weight: Annotated[
+        float | None,
+        typer.Option(min=0.01, max=1000, help="Its part of the workers. Each team begins with 1."),
+    ] = None,
+) -> None:
+    """List the teams that share the farm, or set the weight of one."""
+    if (team is None) != (weight is None):
+        raise BadInputError("to set a weight, give both the team and --weight")
+    listing = connect().weigh_team(team, weight) if team and weight else connect().teams()
+    finish("\n".join(f"{each.team:24} weight {each.weight:g}" for each in listing.teams), listing)
 
 
 @app.command(epilog=example("winnow workers", "winnow workers --revoke w7"))

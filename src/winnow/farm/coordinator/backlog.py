@@ -128,7 +128,7 @@ class Backlog:
         if job.kind == "minimize":
             self._take_failure(job, is_waiting)
         if job.state == "done" and job.pattern:
-            self._needed_kinds[job.target][job.pattern] = job.needed_kinds
+            self._needed_kinds[job.project][job.pattern] = job.needed_kinds
 
     def needed_kinds_for(self, job: Job) -> tuple[str, ...]:
         """The kinds of input that the known bugs of this job's controller need, as a hint for
@@ -136,7 +136,7 @@ class Backlog:
 
         A job that must be minimized on its own, as a user's trace is by default, gets no hint.
         """
-        known = self._needed_kinds[job.target].values() if job.may_be_duplicate else ()
+        known = self._needed_kinds[job.project].values() if job.may_be_duplicate else ()
         return tuple(kind for kinds in known for kind in kinds)
 
     def _take_failure(self, job: Job, is_waiting: bool) -> None:

@@ -87,6 +87,7 @@ class Coordinator:
         """
         self.session = session
         self.configured_names: tuple[str, ...] = ()  # of all the farm's coordinators, for display
+        self.team_weights: dict[str, float] = {}  # which the list of tokens keeps up to date
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
         self.backlog = Backlog()
@@ -99,7 +100,7 @@ class Coordinator:
         self.census.trusts_one_machine = trusts_one_machine
         self.census.revoked = self.roster.revoked
         self.peers = Peers(session)
-        self.nights = Nights(storage, self.catalog, self.triage.sorter)
+        self.nights = Nights(storage, self.catalog, self.triage)
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
         self._night_homes = NightHomes(session, _now_s)
         self._limits = limits

@@ -24,6 +24,7 @@ from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.storage.access import interface as store
 from winnow.farm.storage.access.slim_traces import whole_trace
+from winnow.farm.teams import DEFAULT_TEAM, USUAL_COMMISSION, Commission, within
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.farm.vetting import vet
 from winnow.minimize.certificate import CERTIFICATE
@@ -34,6 +35,7 @@ from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover
+from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
@@ -48,6 +50,13 @@ MAX_NAME_LENGTH = 200
 CLOCKS_AGREE_S = 600.0
 
 _plan_decoder = msgspec.msgpack.Decoder(CampaignPlan)
+
+
+class _Mark(msgspec.Struct):
+    """Any entry in the log of a trace or a bundle."""
+
+    type: str
+    team: str = DEFAULT_TEAM
 
 
 class KeyInUseError(BadInputError):
@@ -78,6 +87,7 @@ class Frontend:
         by: str,
         label: str = "",
         may_be_duplicate: bool = False,
+        commission: Commission = USUAL_COMMISSION,
     ) -> Receipt:
         """Saves a user's trace, and starts a job to minimize it if `minimize` is set.
 
@@ -85,15 +95,19 @@ class Frontend:
         """
         # Only a trace that is merely to be replayed may be slim.
         whole = data
+        part = None if minimize else files_named_by(data)
         with suppress(store.NoSuchBlobError):  # it is then refused as no trace
-            whole = data if minimize else await whole_trace(data, self._storage.blobs)
+            if part and commission.team in await self.teams_with(part):
+                whole = await whole_trace(data, self._storage.blobs)
         cover, trace, build = await _examine(whole, self._users_slots)
         trace = trace if whole is data else hashing.blob_id(data)
-        await self.require_bundle(cover.header.target)
+        await self.require_bundle(cover.header.target, commission.team)
         build = replace(build, label=label or build.label)
         job = None
         if minimize:
-            job = _minimization(cover, trace, build, job_id_for(key), by, self._farm_time())
+            job = _minimization(
+                cover, trace, build, job_id_for(key), by, self._farm_time(), commission
+            )
             job = replace(job, may_be_duplicate=may_be_duplicate)
         existing = await self.require_key_for("minimize", key, trace)
         if existing and existing.trace != trace:
@@ -102,7 +116,7 @@ class Frontend:
             _require_same(existing, job)
         with _nothing_changed():
             await self.registry.put(data)
-        await self._register(data, cover, trace, by)
+        await self._register(data, cover, trace, by, commission.team)
         with _partly_done():
             if job or not existing:
                 async with self.claiming(key, trace):
@@ -157,9 +171,9 @@ class Frontend:
     async def _take_finding(self, campaign: str, trace: str, guessed_by: str) -> Receipt:
         data, cover, build = await self._fetch_a_workers(trace)
         job_id, by = jobs.finding_id_for(trace), f"campaign {campaign}"
-        job = _minimization(cover, trace, build, job_id, by, self._farm_time())
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
+        job = _minimization(cover, trace, build, job_id, by, self._farm_time(), _commission_of(run))
         if guessed_by:
             await self._require_made_by(run, cover, build)
         job = replace(
@@ -170,7 +184,7 @@ class Frontend:
             # The date in the trace is by a worker's clock. The farm knows when it gave the task.
             recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
         )
-        await self._register(data, cover, trace, by)
+        await self._register(data, cover, trace, by, job.team)
         with _partly_done():
             await self._catalog.create(job)
             if run and not run.is_open:
@@ -211,7 +225,8 @@ class Frontend:
         with suppress(BadInputError):
             data, cover, _ = await self._fetch_a_workers(trace)
             if cover.header.made_by == "fuzz":
-                await self._register(data, cover, trace, f"campaign {campaign}")
+                team = _commission_of(self._catalog.get(campaign)).team
+                await self._register(data, cover, trace, f"campaign {campaign}", team)
 
     async def _fetch_a_workers(self, trace: str) -> tuple[bytes, Cover, Build]:
         await self._storage.require_writable()
@@ -241,10 +256,16 @@ class Frontend:
             raise BadInputError(f"it is not a run of what job {run.job} fuzzes")
 
     async def start_campaign(
-        self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str
+        self,
+        plan: CampaignPlan,
+        seeds: range,
+        events: int,
+        key: str,
+        by: str,
+        commission: Commission = USUAL_COMMISSION,
     ) -> list[str]:
         """Creates one fuzzing job for each seed, and returns their ids."""
-        await self.require_bundle(plan.target)
+        await self.require_bundle(plan.target, commission.team)
         existing = await self.require_key_for("campaign", key)
         blob = await self._put(msgspec.msgpack.encode(plan))
         if existing and existing.campaign:
@@ -259,6 +280,8 @@ class Frontend:
                 group=jobs.CAMPAIGNS,
                 cores=plan.target.cores,
                 campaign=jobs.Campaign(blob, seed, events, count=len(seeds)),
+                team=commission.team,
+                priority=commission.priority,
                 submitted_by=by,
                 submitted_unix_s=self._farm_time(),
             )
@@ -270,40 +293,70 @@ class Frontend:
                 await asyncio.gather(*map(self._create, runs[start : start + CREATE_AT_ONCE]))
         return [job.job for job in runs]
 
-    async def store_build(self, target: Target) -> StoredBuild:
+    async def store_build(self, target: Target, team: str = DEFAULT_TEAM) -> StoredBuild:
         """Saves one version of a controller on the stores, so that workers can replay traces
         against it.
         """
-        await self.require_bundle(target)
+        await self.require_bundle(target, team)
         blob = await self._put(msgspec.msgpack.encode(target))
+        await self._mark_as_saved(blob, "", team)
         build = await asyncio.to_thread(build_of, target)
         return StoredBuild(target.filed_under[:MAX_NAME_LENGTH], build, blob)
 
-    async def save_bundle(self, bundle: str, archive: Path, by: str) -> None:
+    async def save_bundle(
+        self, bundle: str, archive: Path, by: str, team: str = DEFAULT_TEAM
+    ) -> None:
         """Saves the archive of a large build. Many traces may name it, so it is never deleted.
 
         The ledger records that it is saved. To find the blob would not prove that, since an upload
         that failed may have left a single copy. For the same reason, the mark of a bundle that has
         been lost is withdrawn before it is uploaded again.
         """
-        is_marked, version = await self._mark_of_bundle(bundle)
+        teams, version = await self._marks_in(f"bundle.{bundle}")
         with suppress(store.UnavailableError), _nothing_changed():
-            if is_marked and not await self._is_on_a_store(bundle):
+            if teams and not await self._is_on_a_store(bundle):
                 await self._mark_bundle(bundle, _LOST_BUNDLE, version)
         await self._put(archive)
-        _, version = await self._mark_of_bundle(bundle)
-        mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True))
-        await self._mark_bundle(bundle, mark, version)
+        await self._mark_as_saved(bundle, by, team)
 
-    async def has_bundle(self, bundle: str) -> bool:
-        """Whether it has been saved, and has not been lost since."""
-        is_marked, _ = await self._mark_of_bundle(bundle)
-        return is_marked and await self._is_on_a_store(bundle)
+    async def has_bundle(self, bundle: str, team: str = DEFAULT_TEAM) -> bool:
+        """Whether this team has saved it, and it has not been lost since."""
+        teams, _ = await self._marks_in(f"bundle.{bundle}")
+        return team in teams and await self._is_on_a_store(bundle)
 
-    async def _mark_of_bundle(self, bundle: str) -> tuple[bool, int]:
-        """Whether the ledger calls it saved, and the version of its log."""
-        page = await self._storage.ledger.read(f"bundle.{bundle}")
-        return bool(page.entries) and page.entries[-1] != _LOST_BUNDLE, page.version
+    async def teams_with(self, blob: str) -> set[str]:
+        """The teams that have sent this file, or whose jobs have made it."""
+        logs = await asyncio.gather(*(self._marks_in(f"{it}.{blob}") for it in ("trace", "bundle")))
+        return self._catalog.teams_with(blob).union(*(teams for teams, _ in logs))
+
+    async def build_in(self, blob: str) -> Build | None:
+        """The build that this stored trace carries. None if there is no such trace."""
+        blobs = self._storage.blobs
+        with suppress(store.NoSuchBlobError, BadInputError):
+            if await blobs.size_bytes(blob) <= MAX_FILE_BYTES:
+                whole = await whole_trace(await blobs.get(blob), blobs)
+                return (await _examine(whole, self._users_slots))[2]
+        return None
+
+    async def _marks_in(self, log: str) -> tuple[set[str], int]:
+        """The teams that have saved a file since it was last lost, and the version of its log."""
+        page = await self._storage.ledger.read(log)
+        teams: set[str] = set()
+        for entry in page.entries:
+            mark = msgspec.json.decode(entry, type=_Mark)
+            if entry == _LOST_BUNDLE:
+                teams.clear()
+            elif mark.type == "Saved":
+                teams.add(mark.team)
+        return teams, page.version
+
+    async def _mark_as_saved(self, bundle: str, by: str, team: str) -> None:
+        mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True, team=team))
+        while True:
+            teams, version = await self._marks_in(f"bundle.{bundle}")
+            if team in teams:
+                return
+            await self._mark_bundle(bundle, mark, version)
 
     async def _mark_bundle(self, bundle: str, mark: bytes, after: int) -> None:
         with suppress(store.ConflictError):  # another upload of it has got there first
@@ -317,19 +370,21 @@ class Frontend:
             return False
         return True
 
-    async def require_bundle(self, target: Target) -> None:
+    async def require_bundle(self, target: Target, team: str) -> None:
         """Refuses a controller whose files are in a separate archive that the farm does not have.
 
         No worker could run it.
         """
         for bundle in target.bundles:
-            if not await self.has_bundle(bundle.blob_id):
+            if not await self.has_bundle(bundle.blob_id, team):
                 raise BadInputError(
                     f"the farm does not have the bundle of {target.name[:MAX_NAME_LENGTH]} "
                     f"(first send it with PUT /v1/bundles/{bundle.blob_id})"
                 )
 
-    async def start_replays(self, wanted: ReplayRequest, key: str, by: str) -> Job:
+    async def start_replays(
+        self, wanted: ReplayRequest, key: str, by: str, commission: Commission = USUAL_COMMISSION
+    ) -> Job:
         """Creates a job that replays a saved trace, on the controller build in the trace or on
         another.
         """
@@ -357,6 +412,8 @@ class Frontend:
             cores=wanted.cores,
             trace=wanted.trace,
             replaying=jobs.Replaying(wanted.times, stored.blob if stored else None),
+            team=commission.team,
+            priority=commission.priority,
             submitted_by=by,
             submitted_unix_s=self._farm_time(),
         )
@@ -369,10 +426,10 @@ class Frontend:
         entries = await asyncio.to_thread(lambda: [*map(history.decode, log)])
         return [each.entry.attempt for each in entries if isinstance(each.entry, Ended)]
 
-    async def status(self, job_id: str) -> Job:
+    async def status(self, job_id: str, team: str | None = None) -> Job:
         """A job's latest record, freshly read from the stores. The start of its id is enough."""
         await self._catalog.refresh()
-        job = self._catalog.find(job_id)
+        job = self._catalog.find(job_id, team)
         if job is None:
             raise NotFoundError(f"there is no job {job_id} (`winnow status` lists them)")
         return job
@@ -394,9 +451,11 @@ class Frontend:
         log = await read_history(self._storage, job.job)
         return await asyncio.to_thread(history.history_of, job.job, log)
 
-    async def _register(self, data: bytes, cover: Cover, trace: str, by: str) -> None:
+    async def _register(self, data: bytes, cover: Cover, trace: str, by: str, team: str) -> None:
         """Records that a trace is safely on the stores. Its job is created only after that."""
-        saved = Saved(self._farm_time(), by, is_kept_for_good=cover.header.made_by == "replay")
+        saved = Saved(
+            self._farm_time(), by, is_kept_for_good=cover.header.made_by == "replay", team=team
+        )
         await self.registry.register(trace, data, saved)
 
     async def _as_before(self, earlier: str, blob: str, shape: type) -> str:
@@ -440,7 +499,13 @@ def _identify(data: bytes, cover: Cover) -> tuple[Cover, str, Build]:
 
 
 def _minimization(
-    cover: Cover, trace: str, build: Build, job_id: str, by: str, now_unix_s: float
+    cover: Cover,
+    trace: str,
+    build: Build,
+    job_id: str,
+    by: str,
+    now_unix_s: float,
+    commission: Commission,
 ) -> Job:
     violation, target = cover.summary.violation, cover.header.target.filed_under
     if violation is None:
@@ -456,7 +521,7 @@ def _minimization(
         target=target[:MAX_NAME_LENGTH],
         build=build,
         recorded_unix_s=min(recorded_unix_s, now_unix_s) if is_credible else jobs.UNDATED,
-        group=jobs.group_of(target, violation),
+        group=jobs.group_of(within(commission.team, target), violation),
         invariant=violation.invariant[:MAX_NAME_LENGTH],
         symptom=violation.witnesses[0].text[:MAX_NAME_LENGTH],
         first_guess=first_guess_in(cover.attachments),
@@ -467,7 +532,13 @@ def _minimization(
         was_frozen=bool(cover.summary.frozen_s and cover.summary.doubt),
         submitted_by=by,
         submitted_unix_s=now_unix_s,
+        team=commission.team,
+        priority=commission.priority,
     )
+
+
+def _commission_of(run: Job | None) -> Commission:
+    return Commission(run.team, run.priority) if run else USUAL_COMMISSION
 
 
 def _require_same(existing: Job, wanted: Job) -> None:

@@ -39,23 +39,28 @@ LONGEST_RUN_S = 2 * 86_400
 MEMORY_KIB = 32 * 1024
 
 # `first` and `last` are the ledger's versions at which the job was created and last changed.
+# `holdings` has each file and build that a record of a team's job has ever named.
 _SCHEMA = """
 CREATE TABLE jobs (
     job TEXT PRIMARY KEY, first INTEGER, last INTEGER,
-    state TEXT, kind TEXT, job_group TEXT, trace TEXT, part_of TEXT, submitted_by TEXT, record BLOB
+    state TEXT, kind TEXT, job_group TEXT, trace TEXT, part_of TEXT, submitted_by TEXT, team TEXT,
+    record BLOB
 );
+CREATE TABLE holdings (digest TEXT, team TEXT, PRIMARY KEY (digest, team)) WITHOUT ROWID;
 CREATE INDEX by_age ON jobs (first);
-CREATE INDEX by_state ON jobs (state, first);
+CREATE INDEX by_state ON jobs (state, first, team);
 CREATE INDEX by_group ON jobs (job_group, first);
 CREATE INDEX by_trace ON jobs (trace);
 CREATE INDEX by_submitter ON jobs (submitted_by);
 CREATE INDEX by_night ON jobs (part_of, last);
 """
 _UPSERT = """
-INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
+INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
 SET last = excluded.last, state = excluded.state, trace = excluded.trace, record = excluded.record
 WHERE excluded.last > last
 """
+
+_OF_TEAM = "team = coalesce(?, team)"  # None stands for every team
 
 _decoder = msgspec.json.Decoder(Job)
 
@@ -134,15 +139,24 @@ class Catalog:
         record, _ = self._look_up(job_id)
         return record is not None and f'"{name}":'.encode() not in record
 
-    def starting_with(self, short: str, column: Literal["job", "trace"]) -> list[str]:
+    def starting_with(
+        self, short: str, column: Literal["job", "trace"], team: str | None = None
+    ) -> list[str]:
         """Up to five ids of jobs, or of their traces, that begin with `short`."""
-        query = f"SELECT DISTINCT {column} FROM jobs WHERE {column} BETWEEN ? AND ? LIMIT 5"
-        rows = self._database.execute(query, [short, f"{short}~"])
+        query = f"""SELECT DISTINCT {column} FROM jobs
+            WHERE {column} BETWEEN ? AND ? AND {_OF_TEAM} LIMIT 5"""
+        rows = self._database.execute(query, [short, f"{short}~", team])
         return ids.starting_with(short, (each for (each,) in rows))
 
-    def find(self, short: str) -> Job | None:
+    def find(self, short: str, team: str | None = None) -> Job | None:
         """The job whose id is `short` or begins with it. Raises BadInputError if several do."""
-        return self.get(ids.the_only(short, self.starting_with(short, "job")) or short)
+        job = self.get(ids.the_only(short, self.starting_with(short, "job", team)) or short)
+        return job if job and team in (None, job.team) else None
+
+    def teams_with(self, digest: str) -> set[str]:
+        """The teams of which a job has had this file or build."""
+        rows = self._database.execute("SELECT team FROM holdings WHERE digest = ?", [digest])
+        return {team for (team,) in rows}
 
     def records(
         self, filters: dict[str, str], before: str | None, limit: int
@@ -208,8 +222,9 @@ class Catalog:
         """The record of every overnight fuzzing job, the newest first."""
         return self.jobs(job_group=NIGHTS)
 
-    def count_by_state(self) -> dict[str, int]:
-        return dict(self._database.execute("SELECT state, count(*) FROM jobs GROUP BY state"))
+    def count_by_state(self, team: str | None = None) -> dict[str, int]:
+        query = f"SELECT state, count(*) FROM jobs WHERE {_OF_TEAM} GROUP BY state"
+        return dict(self._database.execute(query, [team]))
 
     def is_in_use(self, trace: str) -> bool:
         """Whether some job still needs this trace, so that it must not be deleted.
@@ -301,7 +316,12 @@ class Catalog:
     def _take(self, job: Job, record: bytes, version: int) -> None:
         """Caches a job's record, unless a newer one is cached already."""
         columns = job.state, job.kind, job.group, job.trace, job.part_of, job.submitted_by
-        row = [job.job, version, version, *columns, record]
+        row = [job.job, version, version, *columns, job.team, record]
+        # The build of a job that only replays is as its client says, so it proves nothing.
+        build = job.build.digest if job.build and job.kind != "replay" else None
+        named = filter(None, (job.trace, job.result, job.uncertified, build))
+        holdings = [(digest, job.team) for digest in named]
+        self._database.executemany("INSERT OR IGNORE INTO holdings VALUES (?, ?)", holdings)
         if not self._database.execute(_UPSERT, row).rowcount:
             return
         before = self.held.pop(job.job, None)

@@ -11,11 +11,11 @@ class GoodBuilds:
     def take_job(self, job: Job) -> None:
         has_judged_a_run = job.state == "done" and (job.outcomes is None or job.outcomes.judged)
         if job.campaign and job.build and has_judged_a_run:
-            plans = self._plans.get(job.target, {})
+            plans = self._plans.get(job.project, {})
             others = [each for each in plans.items() if each[0] != job.build.digest]
-            self._plans[job.target] = dict([*others[-1:], (job.build.digest, job.campaign.plan)])
+            self._plans[job.project] = dict([*others[-1:], (job.build.digest, job.campaign.plan)])
 
     def control_for(self, job: Job) -> str | None:
         """The plan of the latest other build of this job's controller that had a run judged."""
-        plans, own = self._plans.get(job.target, {}), job.build and job.build.digest
+        plans, own = self._plans.get(job.project, {}), job.build and job.build.digest
         return next((plan for digest, plan in reversed(plans.items()) if digest != own), None)

@@ -24,6 +24,7 @@ from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.readable import encode_readable
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import EMPTY, ConflictError, Ledger, StoreError
+from winnow.farm.teams import DEFAULT_TEAM, DEFAULT_WEIGHT
 from winnow.trace.errors import BadInputError
 
 LOG = "tokens"
@@ -48,6 +49,19 @@ class TokenHolder(Struct, frozen=True, tag="made"):
     made_by: str = ""  # empty for a token from coordinator.json
     made_unix_s: float = 0.0
     rotation: str = ""  # of the farm's secrets when it was made. It is void after the next
+    team: str = DEFAULT_TEAM
+
+    @property
+    def is_operator(self) -> bool:
+        """An operator manages the machines and all teams. Other admins have their team's tokens."""
+        return self.right == "admin" and self.team == DEFAULT_TEAM
+
+
+class _Weighed(Struct, frozen=True, tag="weighed"):
+    team: str
+    weight: float
+    by: str
+    unix_s: float
 
 
 class _Revoked(Struct, frozen=True, tag="revoked"):
@@ -56,8 +70,9 @@ class _Revoked(Struct, frozen=True, tag="revoked"):
     unix_s: float
 
 
-_decoder: msgspec.json.Decoder[TokenHolder | _Revoked]
-_decoder = msgspec.json.Decoder(TokenHolder | _Revoked)
+_Entry = TokenHolder | _Revoked | _Weighed
+_decoder: msgspec.json.Decoder[_Entry]
+_decoder = msgspec.json.Decoder(_Entry)
 
 
 def digest_of(secret: str) -> str:
@@ -70,15 +85,31 @@ def derived(secret: str, purpose: str) -> str:
 
 
 def holder_of(token: Token, made_by: str = "", made_unix_s: float = 0.0) -> TokenHolder:
-    return TokenHolder(token.name, token.right, digest_of(token.secret), made_by, made_unix_s)
+    return TokenHolder(
+        token.name, token.right, digest_of(token.secret), made_by, made_unix_s, team=token.team
+    )
+
+
+def _grant_of(holder: TokenHolder) -> tuple[str, str, str]:
+    return holder.name, holder.right, holder.team
 
 
 class TokenBook:
-    def __init__(self, ledger: Ledger, from_file: Iterable[Token], rotation: str = "") -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        from_file: Iterable[Token],
+        rotation: str = "",
+        weights: dict[str, float] | None = None,
+    ) -> None:
+        """`weights` is kept filled with the weight of each team that has ever had a token."""
         self._ledger = ledger
         self._rotation = rotation
         # By the hash of the secret, so that the time of a look-up tells an attacker nothing.
         self._holders = {holder.digest: holder for holder in map(holder_of, from_file)}
+        self.weights = {} if weights is None else weights
+        teams = (DEFAULT_TEAM, *(holder.team for holder in self.holders()))
+        self.weights |= dict.fromkeys(teams, DEFAULT_WEIGHT)
         self._revoked: set[str] = set()
         # The digests of the tokens that a rotation has voided, though the ledger does not say so.
         self._voided: set[str] = set()
@@ -124,7 +155,7 @@ class TokenBook:
         while True:
             await self.refresh()
             known = self._holders.get(made.digest)
-            if known is not None and (known.name, known.right) == (made.name, made.right):
+            if known is not None and _grant_of(known) == _grant_of(made):
                 return known
             if known is not None or made.digest in self._revoked:
                 raise BadInputError("that secret has been used (choose a new one)")
@@ -132,12 +163,21 @@ class TokenBook:
                 raise BadInputError(f"there is a token {made.name!r} already (revoke it first)")
             await self._try_to_write(made)
 
-    async def revoke(self, name: str, by: str) -> None:
+    async def weigh(self, team: str, weight: float, by: str) -> None:
         await self.refresh()
-        if not any(each.name == name for each in self.holders()):
+        if team not in self.weights:
+            raise NotFoundError(f"there is no team {team!r} (`winnow token make --team` makes one)")
+        while self.weights[team] != weight:
+            await self._try_to_write(_Weighed(team, weight, by, self._ledger.unix_s()))
+            await self.refresh()
+
+    async def revoke(self, name: str, by: str, team: str | None = None) -> None:
+        """If a `team` is given, the token must be of that team."""
+        await self.refresh()
+        if not any(each.name == name and team in (None, each.team) for each in self.holders()):
             raise NotFoundError(f"there is no token {name!r} (`winnow token list` shows them)")
         while named := [each for each in self.holders() if each.name == name]:
-            if not any(each.right == "admin" and each.name != name for each in self.holders()):
+            if not any(each.is_operator and each.name != name for each in self.holders()):
                 raise BadInputError(f"{name!r} is the last admin's token (make another first)")
             await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s()))
             await self.refresh()
@@ -153,7 +193,7 @@ class TokenBook:
                 await self._ledger.append(LOG, [*map(encode_readable, revoked)], self._version)
             await self.refresh()
 
-    async def _try_to_write(self, entry: TokenHolder | _Revoked) -> None:
+    async def _try_to_write(self, entry: _Entry) -> None:
         with contextlib.suppress(ConflictError):
             await append_settled(self._ledger, LOG, encode_readable(entry), self._version)
 
@@ -161,6 +201,11 @@ class TokenBook:
         began_s = time.monotonic()
         page = await self._ledger.read(LOG, self._version)
         for entry in map(_decoder.decode, page.entries):
+            if isinstance(entry, _Weighed):
+                self.weights[entry.team] = entry.weight
+                continue
+            if isinstance(entry, TokenHolder):
+                self.weights.setdefault(entry.team, DEFAULT_WEIGHT)
             if isinstance(entry, TokenHolder) and self._rotation in ("", entry.rotation):
                 self._holders[entry.digest] = entry
                 continue

@@ -32,6 +32,7 @@ from winnow.farm.storage.access.interface import (
     UnavailableError,
 )
 from winnow.farm.storage.access.restores import GENERATIONS_OF_A_BASE
+from winnow.farm.teams import DEFAULT_TEAM
 
 SWEEP_AT_ONCE = 50_000
 # This log's last entry says how far the sweeps have got, for a coordinator that has just started.
@@ -45,6 +46,7 @@ class Saved(Struct, frozen=True, tag=True):
     # Set for a result or a replay's log that a user submits. A job's result may be the same blob.
     is_kept_for_good: bool
     generation: int = 0
+    team: str = DEFAULT_TEAM
 
 
 class Deleting(Struct, frozen=True, tag=True):

@@ -41,7 +41,7 @@ def look_alikes_of(job: Job) -> LookAlikes:
     version of Winnow has none, so its kind of violation is used.
     """
     signature = job.first_guess.signature if job.first_guess else job.group
-    return LookAlikes(job.target, job.build.digest if job.build else "", signature)
+    return LookAlikes(job.project, job.build.digest if job.build else "", signature)
 
 
 class Explanations:

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from winnow.farm.ids import starting_with
 from winnow.farm.jobs import Freeze, State
 from winnow.farm.run_tally import RunTally
+from winnow.farm.teams import DEFAULT_TEAM
 from winnow.trace.targets.build import MAX_LABEL_LENGTH, Build, Digest
 
 LOG = "triage"
@@ -277,3 +278,4 @@ class Entry(Struct, frozen=True):
     by: str
     unix_s: float
     decision: Decision
+    team: str = DEFAULT_TEAM

@@ -6,8 +6,11 @@ that clash, such as merging A into B and B into A, are judged one after the othe
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from copy import copy
+from typing import Literal
 
 import msgspec
 
@@ -18,6 +21,7 @@ from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.readable import UNREADABLE, encode_readable
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import EMPTY, ConflictError, Ledger
+from winnow.farm.teams import DEFAULT_TEAM
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugEdit, BugFilter, Decision, Entry
 from winnow.farm.triage.sorting import Sorter
@@ -33,24 +37,68 @@ _PAGE = 2000
 _decoder = msgspec.json.Decoder(Entry)
 
 
+class _Log:
+    """The one log of all teams' decisions, as far as it has been read, and each team's bugs."""
+
+    def __init__(self, ledger: Ledger, catalog: Catalog) -> None:
+        self.sorters: dict[str, Sorter] = defaultdict(Sorter)
+        catalog.on_read.append(lambda job: self.sorters[job.team].take_job(job))
+        self.version = EMPTY
+        self.by_key: dict[tuple[str, str], Decision] = {}  # by the team and the request's key
+        self.reads = SharedRead(self._read)
+        self._ledger = ledger
+        self._catalog = catalog
+
+    async def _read(self) -> None:
+        while True:
+            page = await self._ledger.read(records.LOG, self.version, _PAGE)
+            if page.appends:
+                await self._catalog.refresh()  # an entry may name any job that its writer had seen
+            for append in page.appends:
+                try:
+                    self.take(_decoder.decode(append.entries[0]), append.version)
+                except UNREADABLE as error:
+                    logger.error("the decision at %d cannot be read: %s", append.version, error)
+                    self.version = max(self.version, append.version)
+            if len(page.appends) < _PAGE:
+                return
+
+    def take(self, entry: Entry, version: int) -> None:
+        if version > self.version:
+            self.version = version
+            self.by_key[entry.team, entry.key] = entry.decision
+            self.sorters[entry.team].take_entry(entry)
+
+
 class Triage:
+    """One team's bugs. A new object has the default team's, and `of` gives another's."""
+
     def __init__(self, ledger: Ledger, catalog: Catalog) -> None:
         """`catalog` must not have read any job yet, or those jobs would never be sorted
         into bugs.
         """
-        self.sorter = Sorter()
-        catalog.on_read.append(self.sorter.take_job)
+        self.team = DEFAULT_TEAM
         self._ledger = ledger
         self._catalog = catalog
-        self._version = EMPTY
-        self._by_key: dict[str, Decision] = {}
-        self._reads = SharedRead(self._read)
+        self._log = _Log(ledger, catalog)
+
+    @property
+    def sorter(self) -> Sorter:
+        return self._log.sorters[self.team]
+
+    def of(self, team: str) -> "Triage":
+        other = copy(self)
+        other.team = team
+        return other
+
+    def of_all(self) -> list["Triage"]:
+        return [*map(self.of, self._log.sorters)]
 
     async def refresh(self) -> None:
         """Reads the latest jobs and decisions, so that the bugs reflect all that any client has
         been told.
         """
-        await asyncio.gather(self._reads.join(), self._catalog.refresh())
+        await asyncio.gather(self._log.reads.join(), self._catalog.refresh())
 
     async def merge(self, bug: str, into: str, key: str, by: str) -> Bug:
         def decide() -> Decision | None:
@@ -139,7 +187,7 @@ class Triage:
         with suppress(NotFoundError):
             return self.sorter.bug(asked, since_unix_s)
         found = self.bugs_starting_with(asked)
-        jobs = [asked] if self._catalog.get(asked) else self._catalog.starting_with(asked, "job")
+        jobs = [asked] if self._catalog.get(asked) else self._ids_starting_with(asked, "job")
         found += filter(None, map(self.sorter.bug_of, jobs))
         return self.sorter.bug(ids.the_only(asked, found) or asked, since_unix_s)
 
@@ -165,10 +213,10 @@ class Triage:
 
         A job's id means its result, a bug's id its smallest result, and a trace's id that trace.
         """
-        if job := self._catalog.get(asked):
+        if (job := self._catalog.get(asked)) and job.team == self.team:
             return job.file()
-        jobs = self._catalog.starting_with(asked, "job")
-        traces = self._catalog.starting_with(asked, "trace")
+        jobs = self._ids_starting_with(asked, "job")
+        traces = self._ids_starting_with(asked, "trace")
         found = ids.the_only(asked, [*jobs, *traces, *self.bugs_starting_with(asked)])
         if found is None:
             raise NotFoundError(f"there is no job, bug or trace {asked}")
@@ -177,6 +225,9 @@ class Triage:
         job = self._catalog.get(found) or self._catalog.get(self.bug(found).job)
         assert job is not None
         return job.file()
+
+    def _ids_starting_with(self, short: str, column: Literal["job", "trace"]) -> list[str]:
+        return self._catalog.starting_with(short, column, self.team)
 
     def _sorted(self, bug: str) -> Bug:
         found = self.bug(bug)
@@ -196,11 +247,11 @@ class Triage:
         saved first, `decide` is called again on the new state.
         """
         await self.refresh()
-        while key not in self._by_key:
-            decision, after = decide(), self._version
+        while (self.team, key) not in self._log.by_key:
+            decision, after = decide(), self._log.version
             if decision is None:
                 return None
-            entry = Entry(key, by, self._ledger.unix_s(), decision)
+            entry = Entry(key, by, self._ledger.unix_s(), decision, self.team)
             try:
                 version = await append_settled(
                     self._ledger, records.LOG, encode_readable(entry), after
@@ -208,25 +259,5 @@ class Triage:
             except ConflictError:
                 await self.refresh()
             else:
-                self._take(entry, version)
-        return self._by_key[key]
-
-    async def _read(self) -> None:
-        while True:
-            page = await self._ledger.read(records.LOG, self._version, _PAGE)
-            if page.appends:
-                await self._catalog.refresh()  # an entry may name any job that its writer had seen
-            for append in page.appends:
-                try:
-                    self._take(_decoder.decode(append.entries[0]), append.version)
-                except UNREADABLE as error:
-                    logger.error("the decision at %d cannot be read: %s", append.version, error)
-                    self._version = max(self._version, append.version)
-            if len(page.appends) < _PAGE:
-                return
-
-    def _take(self, entry: Entry, version: int) -> None:
-        if version > self._version:
-            self._version = version
-            self._by_key[entry.key] = entry.decision
-            self.sorter.take_entry(entry)
+                self._log.take(entry, version)
+        return self._log.by_key[self.team, key]

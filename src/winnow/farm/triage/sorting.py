@@ -428,7 +428,7 @@ def _member_of(job: Job) -> _Member:
         road, mistake = intern(job.shape), job.mistake or ""
         # A result that an earlier release made has no pattern, and must keep its bug's id.
         pattern = job.pattern or job.form
-        pile = digest(job.target, pattern) if pattern else digest(job.group, road)
+        pile = digest(job.project, pattern) if pattern else digest(job.group, road)
     failure = Failure(
         job.job,
         job.state,

@@ -61,12 +61,12 @@ async def _announce(
     coordinator: Coordinator, post: Callable[[News, Bug], Awaitable[bool]], accepted: set[str]
 ) -> bool:
     """Posts the announcements of bugs that are due. Returns False if the webhook refused any."""
-    triage = coordinator.triage
-    await triage.refresh()  # another coordinator may have recorded a check
+    await coordinator.triage.refresh()  # another coordinator may have recorded a check
     held_up: set[str] = set()  # a bug's later news must not overtake its earlier news
-    for news in _due(coordinator):
+    for team, news in _due(coordinator):
+        triage = coordinator.triage.of(team)
         await triage.refresh()
-        if news.bug in held_up or news not in _due(coordinator):
+        if news.bug in held_up or (team, news) not in _due(coordinator):
             continue
         if news.key in accepted or await post(news, triage.bug(news.bug)):
             accepted.add(news.key)
@@ -76,12 +76,17 @@ async def _announce(
     return not held_up
 
 
-def _due(coordinator: Coordinator) -> list[News]:
+def _due(coordinator: Coordinator) -> list[tuple[str, News]]:
     """The announcements yet to be sent, for the bugs that this coordinator is responsible for."""
     if not coordinator.peers.has_settled(asyncio.get_running_loop().time()):
         return []
-    present, news = coordinator.present(), coordinator.triage.sorter.news()
-    return [each for each in news if home_of(each.bug, present) == coordinator.session]
+    present = coordinator.present()
+    return [
+        (triage.team, news)
+        for triage in coordinator.triage.of_all()
+        for news in triage.sorter.news()
+        if home_of(news.bug, present) == coordinator.session
+    ]
 
 
 async def _post(

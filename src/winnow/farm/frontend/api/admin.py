@@ -1,16 +1,19 @@
 """The routes of operators: tokens, and the list of workers."""
 
 from winnow.farm.config import Token
-from winnow.farm.frontend.api.common import Admin, Farm
+from winnow.farm.frontend.api.common import Admin, Farm, Operator, Own
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.api.shapes import (
     ApiError,
     Named,
     NewToken,
+    TeamListing,
+    TeamWeight,
     TokenInfo,
     TokenListing,
     WorkerListing,
 )
+from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.records.tokens import TokenHolder
 from winnow.farm.storage.access.interface import ConflictError
 
@@ -18,24 +21,40 @@ router = JsonRouter(prefix="/v1")
 
 
 @router.get("/tokens")
-async def list_tokens(farm: Farm, admin: Admin) -> TokenListing:
+async def list_tokens(farm: Farm, admin: Admin, own: Own) -> TokenListing:
     """Every token that is in force, without its secret."""
     await farm.prove(farm.tokens.refresh())
-    return TokenListing([_info(holder) for holder in farm.tokens.holders()])
+    return _listing(own)
 
 
 @router.post("/tokens")
-async def make_token(farm: Farm, admin: Admin, new: NewToken) -> TokenInfo:
+async def make_token(farm: Farm, admin: Admin, own: Own, new: NewToken) -> TokenInfo:
     """Add a token, with a random secret of your making. It works at once, on every coordinator."""
-    token = Token(new.name.strip(), new.right, new.secret.strip())
+    token = Token(new.name.strip(), new.right, new.secret.strip(), new.team or admin.team)
+    if not own.sees(token.team):
+        raise ApiError("not-allowed", f"{admin.name!r} may only make tokens of {admin.team}")
     return _info(await farm.tokens.make(token, admin.name))
 
 
 @router.post("/tokens/revoke")
-async def revoke_token(farm: Farm, admin: Admin, token: Named) -> TokenListing:
+async def revoke_token(farm: Farm, admin: Admin, own: Own, token: Named) -> TokenListing:
     """End a token, and its sessions on the pages, within three seconds."""
-    await farm.tokens.revoke(token.name, admin.name)
-    return TokenListing([_info(holder) for holder in farm.tokens.holders()])
+    await farm.tokens.revoke(token.name, admin.name, None if admin.is_operator else admin.team)
+    return _listing(own)
+
+
+@router.get("/teams")
+async def list_teams(farm: Farm) -> TeamListing:
+    """Every team that has ever had a token, with its weight."""
+    await farm.prove(farm.tokens.refresh())
+    return TeamListing([TeamWeight(*each) for each in sorted(farm.tokens.weights.items())])
+
+
+@router.post("/teams")
+async def weigh_team(farm: Farm, admin: Operator, wanted: TeamWeight) -> TeamListing:
+    """Set a team's weight. It applies within seconds, to running jobs too."""
+    await farm.tokens.weigh(wanted.team, wanted.weight, admin.name)
+    return await list_teams(farm)
 
 
 @router.get("/workers")
@@ -49,7 +68,7 @@ async def list_workers(farm: Farm) -> WorkerListing:
 
 
 @router.post("/workers/forget-missing")
-async def forget_missing(farm: Farm, admin: Admin) -> WorkerListing:
+async def forget_missing(farm: Farm, admin: Operator) -> WorkerListing:
     """Take missing and revoked workers off the list, once their machines are gone for good."""
     await farm.prove(farm.storage.require_writable())
     try:
@@ -60,11 +79,15 @@ async def forget_missing(farm: Farm, admin: Admin) -> WorkerListing:
 
 
 @router.post("/workers/revoke")
-async def revoke_machine(farm: Farm, admin: Admin, machine: Named) -> WorkerListing:
+async def revoke_machine(farm: Farm, admin: Operator, machine: Named) -> WorkerListing:
     """Shut a machine's key out for good, within seconds. Name its identity, or its host."""
     await farm.coordinator.roster.revoke(machine.name)
     return await list_workers(farm)
 
 
 def _info(holder: TokenHolder) -> TokenInfo:
-    return TokenInfo(holder.name, holder.right, holder.made_by, holder.made_unix_s)
+    return TokenInfo(holder.name, holder.right, holder.made_by, holder.made_unix_s, holder.team)
+
+
+def _listing(own: TeamView) -> TokenListing:
+    return TokenListing([_info(each) for each in own.tokens.holders() if own.sees(each.team)])

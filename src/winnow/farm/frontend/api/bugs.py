@@ -4,9 +4,8 @@ from typing import Annotated
 
 from fastapi import Depends, Query
 
-from winnow.farm.frontend.api.common import Bugs, Farm, Id, Key, Submitter
+from winnow.farm.frontend.api.common import Bugs, Farm, Id, Key, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
-from winnow.farm.run_tally import tally_since
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugEdit, BugFilter, FixCheck, MergeRequest, SplitRequest
 from winnow.farm.triage.service import RECENT_S
@@ -17,6 +16,7 @@ router = JsonRouter(prefix="/v1/bugs")
 @router.get("")
 async def list_bugs(
     farm: Farm,
+    own: Own,
     bugs: Bugs,
     wanted: Annotated[BugFilter, Depends()],
     since_unix_s: Annotated[float | None, Query(ge=0, le=1e11)] = None,
@@ -28,7 +28,7 @@ async def list_bugs(
     """
     if since_unix_s is None:
         since_unix_s = farm.storage.ledger.unix_s() - RECENT_S
-    runs = tally_since(farm.coordinator.catalog, since_unix_s)
+    runs = own.tally_since(since_unix_s)
     return records.BugListing(since_unix_s, bugs.bugs(since_unix_s, wanted), runs)
 
 

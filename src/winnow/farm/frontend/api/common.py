@@ -15,9 +15,11 @@ from winnow.farm.config import Right, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
 from winnow.farm.frontend.api.shapes import ApiError
+from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.jobs import Job
 from winnow.farm.records.tokens import FRESH_S, RECENT_S, TokenBook, TokenHolder
 from winnow.farm.storage.access.interface import StoreError
+from winnow.farm.teams import Commission, Priority, within
 from winnow.farm.triage.service import Triage
 from winnow.trace.blocks import MAX_FILE_BYTES
 
@@ -49,7 +51,7 @@ class Context:
         self.coordinator = coordinator
         self.storage = coordinator.storage
         self.frontend = coordinator.frontend
-        self.tokens = TokenBook(self.storage.ledger, tokens, rotation)
+        self.tokens = TokenBook(self.storage.ledger, tokens, rotation, coordinator.team_weights)
         self.cookie_secret = cookie_secret  # every coordinator has it, and the ledger does not
         self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
         self.intake = Intake()
@@ -128,6 +130,7 @@ def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
             raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
         if rights.index(token.right) < rights.index(right):
             raise ApiError("not-allowed", f"the token {token.name!r} may not {right}")
+        request.state.holder = token
         return token
 
     return check
@@ -137,30 +140,50 @@ MAY_READ, MAY_SUBMIT = Depends(_holder_of("read")), Depends(_holder_of("submit")
 Submitter = Annotated[TokenHolder, MAY_SUBMIT]
 Admin = Annotated[TokenHolder, Depends(_holder_of("admin"))]
 
+
+async def _operator(admin: Admin) -> TokenHolder:
+    if not admin.is_operator:
+        raise ApiError("not-allowed", f"the token {admin.name!r} is an admin of one team only")
+    return admin
+
+
+async def _team_view(request: Request, farm: Farm) -> TeamView:
+    """A route must have checked the token before this, or the request fails."""
+    return TeamView(farm.coordinator, farm.tokens, request.state.holder)
+
+
+Operator = Annotated[TokenHolder, Depends(_operator)]
+Own = Annotated[TeamView, Depends(_team_view)]
+
 _ID = r"^[A-Za-z0-9_-]{1,128}$"
 Id = Annotated[str, Path(pattern=_ID)]
 IdFilter = Annotated[str | None, Query(pattern=_ID)]
 _KeyText = Annotated[str | None, Query(max_length=200, pattern=r"^[^\x00-\x1f]+$")]
 
 
-async def _key(key: _KeyText = None) -> str:
+async def _key(own: Own, key: _KeyText = None) -> str:
     """The request's idempotency key, or a random one.
 
     Repeats with one key take effect only once.
     """
-    return key or uuid.uuid4().hex
+    return within(own.holder.team, key or uuid.uuid4().hex)
 
 
-async def _named_job(farm: Farm, job: Id) -> Job:
-    return await farm.prove(farm.frontend.status(job))
+async def _commission(own: Own, priority: Priority = "normal") -> Commission:
+    return Commission(own.holder.team, priority)
 
 
-async def _current_triage(farm: Farm) -> Triage:
+async def _named_job(farm: Farm, own: Own, job: Id) -> Job:
+    return await farm.prove(own.job(job))
+
+
+async def _current_triage(request: Request, farm: Farm, own: Own) -> Triage:
     await farm.prove(farm.coordinator.triage.refresh())
-    return farm.coordinator.triage
+    return own.triage_with(next(iter(request.path_params.values()), ""))
 
 
 Key = Annotated[str, Depends(_key)]
+Commissioned = Annotated[Commission, Depends(_commission)]
 # These two are read from the ledger for each request: the job that the path names, and the bugs.
 NamedJob = Annotated[Job, Depends(_named_job)]
 Bugs = Annotated[Triage, Depends(_current_triage)]

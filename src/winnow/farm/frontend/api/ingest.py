@@ -10,11 +10,12 @@ from fastapi import Query, Request
 
 from winnow.builds.records import MAX_BUNDLE_BYTES
 from winnow.farm.frontend.api import shapes
-from winnow.farm.frontend.api.common import Bugs, Farm, Key, Submitter
+from winnow.farm.frontend.api.common import Bugs, Commissioned, Farm, Key, Own, Submitter
 from winnow.farm.frontend.api.intake import receive
 from winnow.farm.frontend.api.routing import JsonRouter, takes
 from winnow.farm.frontend.api.shapes import ApiError, BundleState, CampaignRequest, NightRequest
 from winnow.farm.jobs import CampaignPlan, Job, Receipt
+from winnow.farm.teams import Commission
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
@@ -31,6 +32,7 @@ async def submit(
     farm: Farm,
     token: Submitter,
     key: Key,
+    commission: Commissioned,
     data: bytes,
     minimize: bool = True,
     build: Annotated[str, Query(max_length=MAX_LABEL_LENGTH)] = "",
@@ -41,28 +43,34 @@ async def submit(
     `build` is a label for the trace's build. With `may_be_duplicate`, a trace that shows a known
     bug is not minimized: its job ends as a `duplicate`, with no result.
     """
-    return await farm.frontend.submit(data, key, minimize, token.name, build, may_be_duplicate)
+    return await farm.frontend.submit(
+        data, key, minimize, token.name, build, may_be_duplicate, commission
+    )
 
 
 @router.post("/campaigns")
 async def start_campaign(
-    farm: Farm, token: Submitter, key: Key, wanted: CampaignRequest
+    farm: Farm, token: Submitter, key: Key, commission: Commissioned, wanted: CampaignRequest
 ) -> shapes.CampaignReceipt:
     """Fuzz a target on workers. Each run is a job, and each failure gets a job of its own."""
     plan = CampaignPlan(wanted.target, wanted.topology)
     seeds = range(wanted.seed, wanted.seed + wanted.count)
-    jobs = await farm.frontend.start_campaign(plan, seeds, wanted.events, key, token.name)
+    jobs = await farm.frontend.start_campaign(
+        plan, seeds, wanted.events, key, token.name, commission
+    )
     return shapes.CampaignReceipt(jobs)
 
 
 @router.post("/nights")
 async def start_night(farm: Farm, token: Submitter, key: Key, wanted: NightRequest, _: Bugs) -> Job:
     """Keep the workers fuzzing a target for so many seconds. Cancel its job to end it sooner."""
-    await farm.frontend.require_bundle(wanted.target)
+    await farm.frontend.require_bundle(wanted.target, token.team)
     await farm.frontend.require_key_for("night", key)
     now_unix_s = farm.storage.ledger.unix_s()
     claiming = farm.frontend.claiming(key, "night")
-    return await farm.coordinator.nights.start(wanted, key, token.name, now_unix_s, claiming)
+    return await farm.coordinator.nights.start(
+        wanted, key, token.name, now_unix_s, claiming, Commission(token.team)
+    )
 
 
 @router.post("/builds")
@@ -74,22 +82,34 @@ async def store_build(
     With `use=campaign` it is also listed, so that a bisection can try it. With `use=night` it also
     becomes the current build: a failure in it reopens a fixed bug, even if the build is an old one.
     """
-    stored = await farm.frontend.store_build(target)
+    stored = await farm.frontend.store_build(target, token.team)
     if use != "replays":
-        await farm.coordinator.triage.note_build(stored, use == "night", key, token.name)
+        await farm.coordinator.triage.of(token.team).note_build(
+            stored, use == "night", key, token.name
+        )
     return stored
 
 
 @router.post("/replays")
-async def start_replays(farm: Farm, token: Submitter, key: Key, wanted: ReplayRequest) -> Job:
+async def start_replays(
+    farm: Farm,
+    token: Submitter,
+    own: Own,
+    key: Key,
+    commission: Commissioned,
+    wanted: ReplayRequest,
+) -> Job:
     """Start a job that replays a saved trace on workers. Its outcome changes no bug's state."""
-    return await farm.frontend.start_replays(wanted, key, token.name)
+    await own.require_file(wanted.trace)
+    if wanted.build:
+        await own.require_file(wanted.build.blob)
+    return await farm.frontend.start_replays(wanted, key, token.name, commission)
 
 
 @router.get("/bundles/{bundle}")
-async def bundle_state(farm: Farm, bundle: BundleId) -> BundleState:
+async def bundle_state(farm: Farm, own: Own, bundle: BundleId) -> BundleState:
     """Whether the farm has saved the archive of a large build. Its bytes are at /v1/traces/ID."""
-    return BundleState(await farm.prove(farm.frontend.has_bundle(bundle)))
+    return BundleState(await farm.prove(farm.frontend.has_bundle(bundle, own.holder.team)))
 
 
 @router.put("/bundles/{bundle}", openapi_extra=takes(bytes))
@@ -109,7 +129,7 @@ async def save_bundle(
                 spool.flush()
                 if await asyncio.to_thread(blob_id, Path(spool.name)) != bundle:
                     raise BadInputError(f"what arrived is not the bundle {bundle}")
-                await farm.frontend.save_bundle(bundle, Path(spool.name), token.name)
+                await farm.frontend.save_bundle(bundle, Path(spool.name), token.name, token.team)
         except OSError as error:
             raise ApiError("refused", f"the coordinator has no room for it: {error}") from error
     return BundleState(is_saved=True)

@@ -11,11 +11,11 @@ import prometheus_client as prometheus
 from fastapi.responses import PlainTextResponse
 
 from winnow.farm.coordinator.job_runs.base import REPLAY_COUNTS
-from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend.api.common import Farm
+from winnow.farm.frontend.api.common import Farm, Own
 from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.api.shapes import ApiError
+from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.jobs import State
 from winnow.farm.triage.records import BugState
 from winnow.farm.triage.service import RECENT_S
@@ -25,7 +25,7 @@ prometheus.disable_created_metrics()  # type: ignore[no-untyped-call]
 
 
 @router.get("/metrics")
-async def metrics(farm: Farm) -> PlainTextResponse:
+async def metrics(farm: Farm, own: Own) -> PlainTextResponse:
     """The farm's metrics, in Prometheus's format.
 
     Scrape every coordinator: each counts its own replays.
@@ -34,19 +34,20 @@ async def metrics(farm: Farm) -> PlainTextResponse:
         await farm.prove(farm.coordinator.triage.refresh())
     registry = prometheus.CollectorRegistry()
     prometheus.ProcessCollector(registry=registry)
-    _measure(farm.coordinator, partial(_add, registry))
+    _measure(own, partial(_add, registry))
     text = prometheus.generate_latest(registry)
     return PlainTextResponse(text, media_type=prometheus.CONTENT_TYPE_LATEST)
 
 
-def _measure(coordinator: Coordinator, add: partial[None]) -> None:
+def _measure(own: TeamView, add: partial[None]) -> None:
+    coordinator = own.coordinator
     view = view_of(coordinator)
     add("coordinators", "Coordinators that this one hears.", len(view.coordinators))
     add("accepting", "0 while new work is refused.", view.refusal is None)
     add("waiting_tasks", "Tasks that want a worker.", sum(each.waiting for each in view.shares))
-    add("jobs", "Jobs.", dict.fromkeys(get_args(State), 0) | view.jobs, "state")
+    add("jobs", "Jobs.", dict.fromkeys(get_args(State), 0) | own.count_by_state(), "state")
 
-    bugs = coordinator.triage.sorter.bugs(coordinator.storage.ledger.unix_s() - RECENT_S)
+    bugs = own.triage.sorter.bugs(coordinator.storage.ledger.unix_s() - RECENT_S)
     states = dict.fromkeys(get_args(BugState), 0) | Counter(bug.state for bug in bugs)
     add("bugs", "Bugs. The new ones were first seen in the last day.", states, "state")
 

@@ -9,8 +9,9 @@ from fastapi.responses import StreamingResponse
 
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api import shapes
-from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Submitter
+from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
+from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
 from winnow.farm.messages import new_session
 from winnow.farm.records.history import JobHistory
@@ -33,6 +34,7 @@ async def ready(farm: Farm, to_write: bool = False) -> shapes.Ready:
 @router.get("/jobs")
 async def list_jobs(
     farm: Farm,
+    own: Own,
     state: State | None = None,
     kind: Kind | None = None,
     group: IdFilter = None,
@@ -41,10 +43,9 @@ async def list_jobs(
     limit: Annotated[int, Query(ge=1, le=10_000)] = 1000,
 ) -> shapes.JobPage:
     """One page of jobs, newest first."""
-    catalog = farm.coordinator.catalog
-    await farm.prove(catalog.refresh())
+    await farm.prove(farm.coordinator.catalog.refresh())
     filters = {"state": state, "kind": kind, "job_group": group, "trace": trace}
-    found = catalog.records({name: each for name, each in filters.items() if each}, before, limit)
+    found = own.records({name: each for name, each in filters.items() if each}, before, limit)
     jobs = [msgspec.json.decode(record, type=Job) for _, record in found]
     return shapes.JobPage(jobs, next=found[-1][0] if len(found) == limit else None)
 
@@ -74,11 +75,11 @@ async def attempts(farm: Farm, found: NamedJob) -> shapes.AttemptList:
 
 
 @router.get("/jobs/{job}/result")
-async def result(farm: Farm, found: NamedJob) -> StreamingResponse:
+async def result(farm: Farm, own: Own, found: NamedJob) -> StreamingResponse:
     """Download a job's best minimized trace so far, or the failing trace that a fuzzing
     job found.
     """
-    return await download(farm, found.file())
+    return await download(farm, own, found.file())
 
 
 @router.get("/nights/{job}")
@@ -103,10 +104,11 @@ async def name_file(bugs: Bugs, short: Id) -> shapes.FileName:
 
 
 @router.get("/traces/{trace}")
-async def download(farm: Farm, trace: Id) -> StreamingResponse:
+async def download(farm: Farm, own: Own, trace: Id) -> StreamingResponse:
     """A trace, a result or the log of a replay, byte for byte as it was saved."""
     if not is_blob_id(trace):
         raise NotFoundError(f"there is no trace {trace} (a trace's id has 64 hexadecimal digits)")
+    await own.require_file(trace)
     blobs = farm.storage.blobs
     try:
         size_bytes = await blobs.size_bytes(trace)
@@ -127,12 +129,22 @@ async def download(farm: Farm, trace: Id) -> StreamingResponse:
 
 
 @router.get("/farm")
-async def overview(farm: Farm) -> shapes.FarmView:
+async def overview(own: Own) -> shapes.FarmView:
     """Show the stores, the workers, the queue, and how many workers each job has and is due.
 
     This works even while the stores have no quorum.
     """
-    return view_of(farm.coordinator)
+    return seen_by(own)
+
+
+def seen_by(own: TeamView) -> shapes.FarmView:
+    """The farm's state, without other teams' jobs."""
+    view = view_of(own.coordinator)
+    jobs = map(own.coordinator.catalog.get, (share.job for share in view.shares))
+    shares = [
+        it for it, job in zip(view.shares, jobs, strict=True) if not job or own.sees(job.team)
+    ]
+    return msgspec.structs.replace(view, shares=shares, jobs=own.count_by_state())
 
 
 def _unheard(names: Sequence[str], sessions: Sequence[str]) -> list[str]:

@@ -8,6 +8,7 @@ from winnow.farm.config import Right
 from winnow.farm.jobs import Job, JobVerdict, NightTerms
 from winnow.farm.records.roster import WorkerState
 from winnow.farm.storage.access.interface import StoreHealth
+from winnow.farm.teams import TeamName, Weight
 from winnow.farm.triage.records import Bug, StoredBuild
 from winnow.night.coverage import Coverage
 from winnow.replay.attempt import Attempt
@@ -157,6 +158,18 @@ class NewToken(Struct, frozen=True, forbid_unknown_fields=True):
     name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9@._-]{0,63}$")]
     right: Right
     secret: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{32,200}$")]
+    team: TeamName | None = None  # by default, that of the admin who makes it
+
+
+class TeamWeight(Struct, frozen=True, forbid_unknown_fields=True):
+    """While several teams want workers, each gets them in proportion to its weight."""
+
+    team: TeamName
+    weight: Weight
+
+
+class TeamListing(Struct, frozen=True):
+    teams: list[TeamWeight]
 
 
 class Named(Struct, frozen=True, forbid_unknown_fields=True):
@@ -168,6 +181,7 @@ class TokenInfo(Struct, frozen=True):
     right: Right
     made_by: str  # empty for a token from coordinator.json
     made_unix_s: float
+    team: str
 
 
 class TokenListing(Struct, frozen=True):

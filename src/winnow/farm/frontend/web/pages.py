@@ -9,13 +9,12 @@ import msgspec
 from fastapi import APIRouter, Query, Request, Response
 from msgspec.structs import replace
 
-from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob
-from winnow.farm.frontend.api.reading import download, view_of
+from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own
+from winnow.farm.frontend.api.reading import download, seen_by
 from winnow.farm.frontend.web.drawings import explanation_of, search_of
 from winnow.farm.frontend.web.html import form_of, page, see
 from winnow.farm.frontend.web.session import Guest
 from winnow.farm.jobs import CAMPAIGNS, Job, State
-from winnow.farm.run_tally import tally_since
 from winnow.farm.triage.records import BugEdit, BugFilter, BugState
 from winnow.trace.errors import BadInputError
 
@@ -32,6 +31,7 @@ async def night(
     request: Request,
     farm: Farm,
     visitor: Guest,
+    own: Own,
     triage: Bugs,
     hours: Annotated[int, Query(ge=1, le=10**5)] = 24,
     skip: Skip = 0,
@@ -41,7 +41,7 @@ async def night(
     invariant: str = "",
     build: str = "",
 ) -> Response:
-    catalog, since_unix_s = farm.coordinator.catalog, farm.storage.ledger.unix_s() - 3600 * hours
+    since_unix_s = farm.storage.ledger.unix_s() - 3600 * hours
     bugs = triage.sorter.bugs(since_unix_s)
     wanted = BugFilter(search, state or None, target, invariant, build)
     passing = bugs if wanted == BugFilter() else triage.bugs(since_unix_s, wanted)
@@ -49,10 +49,10 @@ async def night(
         "night.html",
         visitor=visitor,
         bugs=bugs,
-        runs=tally_since(catalog, since_unix_s),
+        runs=own.tally_since(since_unix_s),
         nights=[
             await _with_verdict(farm, job)
-            for job in islice(catalog.nights(), LISTED)
+            for job in islice(own.nights(), LISTED)
             if job.is_open or (job.ended_unix_s or 0) >= since_unix_s
         ],
         wanted=wanted,
@@ -110,11 +110,11 @@ async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip
 
 
 @router.post("/bugs/{bug}")
-async def change_bug(request: Request, farm: Farm, visitor: Guest, bug: Id) -> Response:
+async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug: Id) -> Response:
     form = await form_of(request, farm)
     visitor.check(form)
     await farm.prove(farm.storage.require_writable())
-    triage, key = farm.coordinator.triage, form.get("key", [uuid.uuid4().hex])[0]
+    triage, key = own.triage_with(bug), form.get("key", [uuid.uuid4().hex])[0]
     match form:
         case {"action": ["merge"], "into": [into]}:
             changed = await triage.merge(bug, into, key, visitor.name)
@@ -154,16 +154,15 @@ def _edit_of(form: dict[str, list[str]]) -> BugEdit:
 
 @router.get("/jobs")
 async def jobs_page(
-    farm: Farm, visitor: Guest, state: State | None = None, before: IdFilter = None
+    farm: Farm, visitor: Guest, own: Own, state: State | None = None, before: IdFilter = None
 ) -> Response:
-    catalog = farm.coordinator.catalog
-    await farm.prove(catalog.refresh())
-    found = catalog.records({"state": state} if state else {}, before, LISTED)
+    await farm.prove(farm.coordinator.catalog.refresh())
+    found = own.records({"state": state} if state else {}, before, LISTED)
     return page(
         "jobs.html",
         visitor=visitor,
         jobs=[msgspec.json.decode(record, type=Job) for _, record in found],
-        counts=catalog.count_by_state(),
+        counts=own.count_by_state(),
         standing_of=partial(_standing, farm),
         shortage=_shortage(farm),
         state=state,
@@ -201,18 +200,18 @@ async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) ->
 @router.get("/jobs/{job}/story")
 async def story_page(farm: Farm, visitor: Guest, found: NamedJob) -> Response:
     """Explains one job's result as a bug's page does, so that two failures can be compared."""
-    bug = farm.coordinator.triage.sorter.bug_of(found.job) or found.job
+    bug = farm.coordinator.triage.of(found.team).sorter.bug_of(found.job) or found.job
     explanation = await explanation_of(farm, found, bug)
     return page("story.html", visitor=visitor, job=found, explanation=explanation)
 
 
 @router.get("/farm")
-async def farm_page(farm: Farm, visitor: Guest) -> Response:
+async def farm_page(farm: Farm, visitor: Guest, own: Own) -> Response:
     """The page that shows the stores, the workers, and how the workers are divided among jobs.
 
     It is shown even while the stores are down.
     """
-    view, held = view_of(farm.coordinator), farm.coordinator.catalog.held
+    view, held = seen_by(own), farm.coordinator.catalog.held
     shares = sorted(view.shares, key=lambda each: (each.group != CAMPAIGNS, -each.share, each.job))
     return page(
         "farm.html",
@@ -228,8 +227,8 @@ async def farm_page(farm: Farm, visitor: Guest) -> Response:
 
 
 @router.get("/files/{blob}/{name}.trace")
-async def download_as(farm: Farm, visitor: Guest, blob: Id, name: Id) -> Response:
-    response = await download(farm, blob)
+async def download_as(farm: Farm, visitor: Guest, own: Own, blob: Id, name: Id) -> Response:
+    response = await download(farm, own, blob)
     response.headers["Content-Disposition"] = f'attachment; filename="{name}.trace"'
     response.headers["X-Content-Type-Options"] = "nosniff"
     return response

@@ -56,6 +56,7 @@ async def _visitor(request: Request, farm: Farm) -> Visitor:
     holder = await farm.identify(look_up, request, to_change) if secret or cookie else None
     if holder is None:
         raise ApiError("no-token", "sign in first")
+    request.state.holder = holder
     return Visitor(holder.name, holder.right != "read", derived(secret or cookie, "form"))
 
 

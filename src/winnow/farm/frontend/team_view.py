@@ -1,0 +1,77 @@
+"""What one token may see of the farm. Routes and pages find jobs, bugs and files only through this.
+
+Another team's work is reported as not being there, in the same words as what does not exist.
+The farm's operators can find every team's jobs and files, and its bugs by their whole ids.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.jobs import Job, NotFoundError
+from winnow.farm.records.tokens import TokenBook, TokenHolder
+from winnow.farm.run_tally import RunTally, tally_since
+from winnow.farm.teams import DEFAULT_TEAM
+from winnow.farm.triage.service import Triage
+
+
+@dataclass(frozen=True)
+class TeamView:
+    coordinator: Coordinator
+    tokens: TokenBook
+    holder: TokenHolder
+
+    @property
+    def triage(self) -> Triage:
+        return self.coordinator.triage.of(self.holder.team)
+
+    @property
+    def _only(self) -> str | None:
+        return None if self.holder.is_operator else self.holder.team
+
+    def sees(self, team: str) -> bool:
+        return self._only in (None, team)
+
+    def triage_with(self, job_or_bug: str) -> Triage:
+        """The bugs of the team that has this id, if the token sees that team, and else its own."""
+        job = self.coordinator.catalog.get(job_or_bug)
+        for each in self.coordinator.triage.of_all() if self.holder.is_operator else ():
+            if job.team == each.team if job else job_or_bug in each.sorter.ids():
+                return each
+        return self.triage
+
+    async def job(self, short: str) -> Job:
+        return await self.coordinator.frontend.status(short, self._only)
+
+    def records(
+        self, filters: dict[str, str], before: str | None, limit: int
+    ) -> list[tuple[str, bytes]]:
+        own = {"team": self._only} if self._only else {}
+        return self.coordinator.catalog.records(filters | own, before, limit)
+
+    def count_by_state(self) -> dict[str, int]:
+        return self.coordinator.catalog.count_by_state(self._only)
+
+    def nights(self) -> Iterator[Job]:
+        """Like the bugs and the tally that they are shown with, these are of one team only."""
+        return (job for job in self.coordinator.catalog.nights() if job.team == self.holder.team)
+
+    def tally_since(self, since_unix_s: float) -> RunTally:
+        return tally_since(self.coordinator.catalog, since_unix_s, self.holder.team)
+
+    async def require_file(self, blob: str) -> None:
+        """Raises NotFoundError unless the team may read this trace or build, and run it."""
+        is_alone = self.tokens.weights.keys() == {DEFAULT_TEAM}
+        if not (is_alone or self.holder.is_operator or await self._has_file(blob)):
+            raise NotFoundError(f"there is no trace {blob}")
+
+    async def _has_file(self, blob: str) -> bool:
+        desk, team = self.coordinator.frontend, self.holder.team
+        await self.triage.refresh()
+        if any(each.blob == blob for each in self.triage.sorter.states.stored):
+            return True
+        if owners := await desk.teams_with(blob):
+            return team in owners
+        # No record names a replay's log. It holds a build, so it goes with that build.
+        build = await desk.build_in(blob)
+        return build is not None and team in self.coordinator.catalog.teams_with(build.digest)
