@@ -1,0 +1,36 @@
+"""Machines that enrol themselves. All that join with one token are one *pool*.
+
+Whoever has the token can make any number of identities. So wherever the farm wants the word of
+several machines, a whole pool has one *voice*, and a certificate takes three voices.
+
+An identity says which pool it is of, as `node7_spot_9f86d081884c-6b409a80k3x2c` does. Its key's
+proof covers that, so no node needs a list of the members, and enrolling writes nothing.
+"""
+
+import re
+from functools import lru_cache
+
+_LONGEST_HOST = 32  # which leaves room in an identity for the pool
+_POOLED = re.compile(r"(?P<host>.*)_(?P<kind>pool|spot)_(?P<pool>[0-9a-f]{12})-[0-9a-z]{13}")
+
+
+def pool_of_token(digest: str) -> str:
+    return f"pool_{digest[:12]}"
+
+
+def name_in_pool(host: str, token_digest: str, is_ephemeral: bool) -> str:
+    """The name from which the identity of a machine that joins is made."""
+    return f"{host[:_LONGEST_HOST]}_{'spot' if is_ephemeral else 'pool'}_{token_digest[:12]}"
+
+
+@lru_cache(maxsize=2**14)
+def voice_of(machine: str) -> str:
+    """The machine's pool. A machine with a key from `winnow configure` speaks for itself."""
+    pooled = _POOLED.fullmatch(machine)
+    return pool_of_token(pooled["pool"]) if pooled else machine
+
+
+def is_ephemeral(machine: str) -> bool:
+    """Whether this machine is expected to vanish, so that nobody should miss it."""
+    pooled = _POOLED.fullmatch(machine)
+    return pooled is not None and pooled["kind"] == "spot"
