@@ -8,8 +8,10 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 5 / 4 )))
 # The command, and only what it needs to run.
 install: timekeeper .venv/installed
 
-# The one native part, which skips idle time.
+# The native parts: a library that flushes a controller's lines, and the program that skips time.
 timekeeper:
+	@$(MAKE) --silent -C src/winnow/testbed/processes/native || echo "Winnow will see only the \
+	lines that a controller flushes: it needs a C compiler to see the others." >&2
 	@$(MAKE) --silent -C src/winnow/testbed/clock/native || echo "Winnow will run in real time, \
 	which is slower: its timekeeper needs Linux on x86-64 and a C compiler." >&2
 

@@ -1,4 +1,4 @@
-"""Puts the timekeeper into the wheel ready-built. All else is in pyproject.toml."""
+"""Puts the native parts into the wheel ready-built. All else is in pyproject.toml."""
 
 import subprocess
 from contextlib import suppress
@@ -14,7 +14,8 @@ CLOCK = Path("src/winnow/testbed/clock")
 class BuildWithTimekeeper(build_py):
     def run(self) -> None:
         with suppress(OSError):  # without it, Winnow runs in real time and says why
-            subprocess.run(["make", "--silent", "-C", CLOCK / "native"], check=False)
+            for native in Path("src").glob("**/native"):
+                subprocess.run(["make", "--silent", "-C", native], check=False)
         super().run()
 
 

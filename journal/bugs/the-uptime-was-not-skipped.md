@@ -12,3 +12,7 @@ What was skipped until then still shows, and so it does if the file is opened by
 **Test.** `test_a_controller_that_goes_by_a_time_in_proc_is_not_blamed` and `test_nor_is_one_that_keeps_the_uptime_open_and_reads_it_again` in `tests/testbed/clock/test_false_alarms.py`.
 
 **Cost.** While idle time may be skipped, each `open` stops its process once, as each `stat` does. A process that works its own age out from the uptime and its start in `/proc` used to seem too young. If it was restarted, it now seems too old.
+
+**By what was opened.** That fix compared the path's text, so `/proc/self/../uptime`, a link or an `openat` got the machine's uptime unnoticed. Now each `open` is also stopped at its end, and the kernel says what the descriptor leads to (`kernel_files.c`).
+The thread is then made to swap it for the stand-in. The idle times of `/proc/stat` are moved on in the same way. Files that have no stand-in, such as `/proc/net/tcp` and `/dev/rtc`, and the socket that `ss` asks through, send the run to real time.
+To resolve the path in the timekeeper would have saved the second stop, but `/proc/self` and absolute links mean something else there. To mount a file over `/proc/uptime` needs a mount namespace, which not every machine allows. The tests are in `tests/testbed/clock/test_kernel_files.py`.

@@ -39,11 +39,12 @@ def test_a_bug_that_comes_one_time_in_three_is_not_certified_as_five_of_five(
 def test_the_stated_rate_is_no_higher_than_the_rate_in_real_time(tmp_path: Path) -> None:
     """It always crashes when time is skipped, and three times in five in real time."""
     code = f"""
-        import functools
+        import ctypes, functools
 
-        def kernels_uptime_s():  # Winnow knows this file only by its plain path
-            with open("/proc/self/../uptime") as uptime:
-                return float(uptime.read().split()[0])
+        def kernels_uptime_s():  # unnoticed, since it has the mark of Winnow's own vDSO
+            now = (ctypes.c_long * 2)()
+            ctypes.CDLL(None).syscall(228, time.CLOCK_BOOTTIME, now, ctypes.c_long(0x57494E4E4F57))
+            return now[0] + now[1] / 1e9
 
         def react(switch):
             if switch == 1:

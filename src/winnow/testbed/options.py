@@ -17,6 +17,7 @@ class Options(Struct, frozen=True):
     env: dict[str, str] = {}
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
     follows_real_frames: bool = False  # which `open_run` copies from the header too
+    flushes_lines: bool = False  # and this
     # The inputs whose commands may fail. If another does, the run gets no verdict.
     may_fail: RecordedFailures | None = None  # None for all
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a

@@ -51,6 +51,7 @@ def record(
         options = replace(options, orders_timers=True)
     header = new_header(made_by, target, topology, seed, seeds)
     header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)
+    header = replace(header, flushes_lines=True)
     with suppress(SkippedTooSoonError):
         return _record(header, lines, out, options, on_verdict)
     return _record(header, lines, out, replace(options, real_time=True), on_verdict)

@@ -561,6 +561,7 @@ def open_run(
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
         options = replace(options, follows_real_frames=header.follows_real_frames)
+        options = replace(options, flushes_lines=header.flushes_lines)
         options = replace(options, notes_opened_files=_notes_opened_files(header, options))
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.

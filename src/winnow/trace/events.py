@@ -137,6 +137,9 @@ class Header(Struct, frozen=True):
     # Whether hosts' real frames are judged, and sent again until they arrive. A replay does so only
     # if its recording did.
     follows_real_frames: bool = False
+    # Whether programs are made to send each line of their stdout at once. That can change the last
+    # lines by which a crash is known, so a replay does it only if its recording did.
+    flushes_lines: bool = False
 
 
 class Summary(Struct, frozen=True):

@@ -141,10 +141,7 @@ def printing(target: Target, text: str) -> Target:
     return replace(target, command=(python, "-c", code, *words))
 
 
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
-
-@pytest.mark.parametrize("never", [("^ERROR",), pytest.param((), marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("never", [("^ERROR",), ()])
 def test_an_exception_that_is_never_flushed_is_a_violation(
     tmp_path: Path, never: tuple[str, ...]
 ) -> None:
@@ -153,17 +150,18 @@ def test_an_exception_that_is_never_flushed_is_a_violation(
     assert violation and violation.invariant == "exception"
 
 
-@KNOWN_ISSUE
 def test_a_line_is_forbidden_though_a_terminal_would_get_other_words(tmp_path: Path) -> None:
     text = "'ERRO[0001] lost' if sys.stdout.isatty() else 'level=error msg=lost'"
     assert run(tmp_path, printing(bridge(never=("level=error",)), text), CHANGE).violation
 
 
+@pytest.mark.parametrize(("never", "unbuffered"), [((), "1"), (("^ERROR",), "")])
 def test_a_log_keeps_the_order_of_stdout_and_stderr_and_the_words_for_a_pipe(
-    tmp_path: Path,
+    tmp_path: Path, never: tuple[str, ...], unbuffered: str
 ) -> None:
     turns = "[print(at, file=(sys.stderr, sys.stdout)[at % 2]) for at in range(20)]"
-    summary = run(tmp_path, printing(bridge(), f"{turns} and sys.stdout.isatty()"), CHANGE)
+    target = bridge(never=never, PYTHONUNBUFFERED=unbuffered)
+    summary = run(tmp_path, printing(target, f"{turns} and sys.stdout.isatty()"), CHANGE)
     assert summary.log_tails[0].split() == [*map(str, range(20)), "False"]
 
 
@@ -172,7 +170,7 @@ def test_a_log_keeps_the_order_of_stdout_and_stderr_and_the_words_for_a_pipe(
     [
         ((), "'INFO leader 1' if sys.stdout.isatty() else 'leader=1'"),
         (("^ERROR",), "'INFO leader 1' if sys.stderr.isatty() else 'leader=1', file=sys.stderr"),
-        (("^ERROR",), r"'\33[1mleader\33[0m=\33[33m1\33[0m' if sys.stdout.isatty() else ''"),
+        (("^ERROR",), r"'\33[1mleader\33[0m=\33[33m1\33[0m'"),
     ],
     ids=["format", "stderr", "colours"],
 )
@@ -193,6 +191,17 @@ def test_a_last_line_needs_no_newline_to_be_forbidden(tmp_path: Path, redirect: 
     assert fault_of(summary) == ("never", "forbidden-line", "ERROR: lease # is inconsistent")
     attempt = Replayer(read_trace(tmp_path / "run.trace")).attempt()
     assert attempt.violation or attempt.doubted_violation
+
+
+@pytest.mark.parametrize("was_flushed", [True, False])
+def test_a_replay_flushes_lines_only_if_its_recording_did(
+    tmp_path: Path, was_flushed: bool
+) -> None:
+    run(tmp_path, printing(bridge(PYTHONUNBUFFERED=""), "'started'"), CHANGE)
+    trace = read_trace(tmp_path / "run.trace")
+    trace = replace(trace, header=replace(trace.header, flushes_lines=was_flushed))
+    Replayer(trace).attempt(log=tmp_path / "log.trace")
+    assert ("started" in read_trace(tmp_path / "log.trace").summary.log_tails[0]) == was_flushed
 
 
 def test_a_line_that_a_full_buffer_has_cut_is_not_taken_for_a_last_one() -> None:

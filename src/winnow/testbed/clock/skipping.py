@@ -61,7 +61,7 @@ class SkippingClock:
         self._listed = b""
         self._awaited_s = 0.0  # how long Winnow has waited for the timekeeper's answers
         self._is_real_time = self._is_spoilt = self._has_adopted = False
-        # The timekeeper makes this file if a process reads /proc/uptime. See native/uptime.c.
+        # The timekeeper makes this file if a process reads the uptime. See native/kernel_files.c.
         self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
         self._paces: dict[Hashable, int] = {None: 0}  # the timekeeper's number for each owner
         self.speeds: dict[Hashable, float] = {}  # of the owners whose clocks are fast or slow

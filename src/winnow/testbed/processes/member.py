@@ -15,7 +15,7 @@ from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
 from winnow.testbed.processes.log_files import LinePattern, LogFile
-from winnow.testbed.processes.output import PLAIN_TERMINAL, without_colours
+from winnow.testbed.processes.output import with_line_buffers, without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.trace.targets.placeholders import expand
@@ -75,7 +75,6 @@ class Member:
             for state in target.states
             if state.process in ("", spec.name)
         ]
-        self._has_terminal = bool(target.check.never)
         self.logs = [
             LogFile(self.where_written(here / expand(path, placeholders)), self._read_logged_line)
             for path in spec.logs
@@ -141,10 +140,10 @@ class Member:
         context, added = context or self._context, self.around.options.env
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **os.environ}
-        has_terminal = is_own and self._has_terminal
-        env |= PLAIN_TERMINAL if has_terminal else {}
         env |= {**self._seeds, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
+        if is_own and self.around.options.flushes_lines:
+            env = with_line_buffers(env)
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
         values = {**context.placeholders, "pid": str(pid or "none")}
         written = (*self.around.options.wrapper, *command)
@@ -154,9 +153,7 @@ class Member:
         entrance = self.around.wiring.entrance(
             self.id if is_own else self.id._replace(name=COMMANDS)
         )
-        return Process(
-            words, env, context.folder, poller, clock, on_line, self.id, entrance, has_terminal
-        )
+        return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance)
 
     def start(self) -> None:
         self.started_s = self.around.poller.tick()
@@ -199,8 +196,8 @@ class Member:
     def last_words(self) -> list[str]:
         """Reads the logs to their ends, and returns the last lines that have no newline."""
         self.read_logs(is_last=True)
-        printed = self.process.last_words if self.process else []
-        return [each for each in (*printed, *(log.last_words for log in self.logs)) if each]
+        printed = self.process.last_words if self.process else ""
+        return [each for each in (printed, *(log.last_words for log in self.logs)) if each]
 
     def close(self) -> None:
         for log in self.logs:
@@ -213,7 +210,7 @@ class Member:
 
     def _read_line(self, line: str) -> None:
         self.around.on_output(self.id, line)
-        plain = without_colours(line) if self._has_terminal else line
+        plain = without_colours(line)
         # A program may colour its lines for a pipe too, and a pattern may have the colours in it.
         forms = (line,) if plain is line else (plain, line)
         for form in forms:

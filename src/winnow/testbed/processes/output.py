@@ -1,23 +1,23 @@
-"""Carries what a command prints to Winnow, through a pipe or through a terminal.
+"""Carries what a command prints to Winnow.
 
-C, Perl, Ruby and Python keep what they print to a pipe in a buffer, which a kill throws away. To a
-terminal they send each line at once. But a terminal makes other programs add colours, or log in
-another format. So only stdout is ever a terminal, since stderr has no buffer. The two streams then
-lose their order among each other, so only a target with `never` gets a terminal.
+Its stdout and stderr are one pipe, so its lines keep their order, and no logger takes on the words
+that it has for a terminal. But C, Python, Perl and Ruby keep what they print to a pipe in a buffer,
+which a kill throws away. A preloaded library (native/line_buffers.c) has them send each line.
 """
 
 import os
 import re
-import tty
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from pathlib import Path
 
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.isolation.namespaces import testbed_failure
 from winnow.testbed.processes.log_files import LineReader, is_cut
 
-# These ask a program to print to a terminal just what it would print to a pipe.
-PLAIN_TERMINAL = {"TERM": "dumb", "NO_COLOR": "1", "PAGER": "cat"}
+LINE_BUFFERS = Path(__file__).with_name("line_buffers.so")
 
+# The loader says this, and goes on, if a program is of 32 bits or has another root folder.
+_NOT_PRELOADED = f"{LINE_BUFFERS.name}' from LD_PRELOAD cannot be preloaded"
 _COLOUR = re.compile(r"\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)")  # or another order to a terminal
 _READ_BYTES = 1 << 16
 
@@ -26,36 +26,36 @@ def without_colours(line: str) -> str:
     return _COLOUR.sub("", line) if "\x1b" in line and not is_cut(line) else line
 
 
-class Output:
-    """One stream of a command's output. Close `writing_end` once the command has been given it."""
+def with_line_buffers(env: Mapping[str, str]) -> dict[str, str]:
+    """Adds the library to a command's environment, and keeps what that already preloads."""
+    added = {"LD_PRELOAD": str(LINE_BUFFERS), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    if " " in str(LINE_BUFFERS):  # which LD_PRELOAD would take for the end of the path
+        added |= {"LD_PRELOAD": LINE_BUFFERS.name, "LD_LIBRARY_PATH": str(LINE_BUFFERS.parent)}
+    joined = {name: f"{env[name]}:{it}" if env.get(name) else it for name, it in added.items()}
+    return {**env, **joined} if LINE_BUFFERS.exists() else {**env}
 
-    def __init__(self, on_line: Callable[[str], None], is_terminal: bool = False) -> None:
+
+class Output:
+    """The pipe for a command's output. Close `writing_end` once the command has been given it."""
+
+    def __init__(self, on_line: Callable[[str], None]) -> None:
         try:
-            self.descriptor, self.writing_end = os.openpty() if is_terminal else os.pipe()
+            self.descriptor, self.writing_end = os.pipe()
         except OSError as error:
-            what = "terminal" if is_terminal else "pipe"
-            raise testbed_failure(f"cannot open a {what} for output: {error.strerror}") from error
-        if is_terminal:
-            tty.setraw(self.writing_end)
+            raise testbed_failure(f"cannot open a pipe for output: {error.strerror}") from error
         os.set_blocking(self.descriptor, False)
-        self._is_terminal = is_terminal
-        self.lines = LineReader(on_line)
+        self.lines = LineReader(lambda line: None if _NOT_PRELOADED in line else on_line(line))
 
     def serve(self, poller: Poller) -> None:
-        """Hands on the lines that have come. A terminal gives only 4 KiB for each read."""
-        left_bytes = _READ_BYTES
-        while left_bytes > 0:
-            try:
-                data = os.read(self.descriptor, left_bytes)
-            except BlockingIOError:
-                return
-            except OSError:  # which is how a terminal says that all its writers are gone
-                data = b""
-            if not data:
-                poller.forget(self.descriptor)
-                return
+        """Hands on the lines that have come."""
+        try:
+            data = os.read(self.descriptor, _READ_BYTES)
+        except BlockingIOError:
+            return
+        if data:
             self.lines.feed(data)
-            left_bytes -= len(data) if self._is_terminal else left_bytes
+        else:
+            poller.forget(self.descriptor)
 
     def close(self, poller: Poller) -> None:
         self.serve(poller)

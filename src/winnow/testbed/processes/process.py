@@ -10,7 +10,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from winnow.testbed.channels.poller import Poller
@@ -18,7 +18,7 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.isolation.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe, are_stopped, count_awake
-from winnow.testbed.processes.output import Output, without_colours
+from winnow.testbed.processes.output import Output
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
 
 _LONGEST_STOPPING_S = 0.1
@@ -44,12 +44,11 @@ class Process:
         on_line: Callable[[str], None] = lambda line: None,
         owner: Hashable = None,
         entrance: Entrance = WINNOWS_OWN,
-        has_terminal: bool = False,
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
         All processes that are started with the same `owner` share a monotonic clock, whose speed
-        Winnow can change. With `has_terminal`, the command's stdout is a terminal.
+        Winnow can change.
         """
         # The reaper is traced too, since no time may be skipped while it starts or ends a command.
         env = {**env, reaper.TRACING_VARIABLE: (tracing := clock.tracing)}
@@ -59,19 +58,15 @@ class Process:
         self._clock = clock
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()
-        # The terminal is read first, so that what a crash prints to stderr stays last in the log.
-        self._outputs = [Output(self._take_terminals_line, True)] if has_terminal else []
-        self._outputs.append(Output(self._take_line))
-        with reapers_end, ExitStack() as lent:
-            for output in self._outputs:
-                lent.callback(os.close, output.writing_end)
-            ends = reapers_end.fileno(), self._outputs[0].writing_end, self._outputs[-1].writing_end
+        self._output = Output(self._take_line)
+        with reapers_end, os.fdopen(self._output.writing_end, "wb", 0) as printing:
+            ends = reapers_end.fileno(), printing.fileno(), printing.fileno()
             forked = entrance.forker and entrance.forker.fork_reaper(command, env, *ends)
             self._reaper = forked or subprocess.Popen(
                 [sys.executable, "-I", "-S", reaper.__file__, *command],
                 stdin=ends[0],
-                stdout=ends[1],
-                stderr=ends[2],
+                stdout=printing,
+                stderr=printing,
                 env=env,
                 cwd=folder,
                 start_new_session=True,
@@ -86,8 +81,7 @@ class Process:
         self.log: deque[str] = deque(maxlen=_LOG_LINES)
         self.fresh_lines = 0  # how many have come since the latest group of inputs began
         self.exit_status: int | None = None  # negative for a signal
-        for output in self._outputs:
-            poller.watch(output.descriptor, self._serve_output)
+        poller.watch(self._output.descriptor, lambda: self._output.serve(poller))
         poller.watch(self._lifeline.fileno(), self._serve_lifeline)
 
     @property
@@ -103,8 +97,8 @@ class Process:
         return f"{self.ending}: {self.tail[-1] if self.tail else 'no output'}"
 
     @property
-    def last_words(self) -> list[str]:
-        return [output.lines.last_words for output in self._outputs]
+    def last_words(self) -> str:
+        return self._output.lines.last_words
 
     @property
     def seen_cpu_ns(self) -> int:
@@ -173,12 +167,7 @@ class Process:
         self._poller.forget(self._lifeline.fileno())
         self._lifeline.close()
         self.probe.close()
-        for output in self._outputs:
-            output.close(self._poller)
-
-    def _serve_output(self) -> None:
-        for output in self._outputs:
-            output.serve(self._poller)
+        self._output.close(self._poller)
 
     def keep_line(self, line: str) -> None:
         self.tail.append(line[:SHORTENED_LINE])
@@ -189,8 +178,4 @@ class Process:
 
     def _take_line(self, line: str) -> None:
         self.keep_line(line)
-        self._on_line(line)
-
-    def _take_terminals_line(self, line: str) -> None:
-        self.keep_line(without_colours(line))
         self._on_line(line)

@@ -125,6 +125,12 @@ void spoil_run(pid_t culprit, const char *why)
     stop_skipping(culprit, why);
 }
 
+/* A process reads a clock that cannot be moved on. That is harmless if nothing was skipped yet. */
+void go_by_the_machine(pid_t culprit, const char *why)
+{
+    (*lead_ns ? spoil_run : stop_skipping)(culprit, why);
+}
+
 static bool is_for_the_stand_in(struct thread *thread, long address)
 {
     struct timespec buffer;

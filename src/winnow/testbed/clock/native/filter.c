@@ -73,6 +73,7 @@ static void stop_for_other_times(void)
         stop_if(file_calls[at].number, (struct test){LOW_HALF(5), ALL_BITS, IS_NOT, ON_A_DETOUR}, any);
     stop_if(SYS_open, any, any);
     stop_if(SYS_openat, any, any);
+    stop_if(SYS_OPENAT2, any, any);
     stop_if(SYS_rt_sigaction, equals(0, SIGSEGV), any);
 
     for (size_t at = 0; at < timed_option_count; at++)

@@ -156,6 +156,7 @@ static bool pass_time(struct request request, int64_t known_listeners)
         if (is_over || request.kind == WAIT_FOR_SLEEP)
             return true;
         int64_t closed_before = closed_listeners;
+        require_closed_readers();
         if (request.kind != SKIP || does_a_socket_need_real_time() || *why_not_skipping) {
             look_at_ns = end_ns;
             continue;
@@ -244,7 +245,7 @@ int main(int count, char **words)
     notes_files = count >= 3 && strstr(words[2], "+files");
     if (count >= 6 && !strcmp(words[1], "serve")) {
         winnows = atoi(words[3]);
-        uptime_path = words[4];
+        stand_in_path = words[4];
         has_private_networks = !strcmp(words[5], "private");
         for (int at = 6; at < count; at++)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;

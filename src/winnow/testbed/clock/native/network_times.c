@@ -7,12 +7,14 @@
  *                                                       unsent data, for only then does the timer run
  *     the times of packets, TCP_INFO, TCP_DEFER_ACCEPT  nothing more is skipped, and a run in which
  *     or SO_LINGER with a time; a port in TIME_WAIT     some time has been is made again in real time
+ *     or the list of sockets, as `ss` does
  *
  * connections.c deals with the timers that run unasked: delayed acknowledgements and repeated SYNs.
  * Keepalives need nothing. The other end is always a socket of this kernel, which answers them.
  */
 #include "timekeeper.h"
 
+#include <linux/netlink.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -30,11 +32,6 @@ const size_t timed_option_count = COUNT_OF(timed_options);
 static const char of_packets[] = "asks for the times of packets, which cannot be skipped";
 static const char of_tcp[] = "goes by one of the kernel's TCP timers, which cannot be skipped";
 
-static void go_by_the_machine(struct thread *thread, const char *why)
-{
-    (*lead_ns ? spoil_run : stop_skipping)(thread->process, why);
-}
-
 static void note_option(struct thread *thread, registers *call)
 {
     int level = *argument(call, 1), name = *argument(call, 2);
@@ -48,9 +45,9 @@ static void note_option(struct thread *thread, registers *call)
     else if (level == IPPROTO_TCP && name != TCP_DEFER_ACCEPT)
         note_timed_socket(thread->process, *argument(call, 0));
     else if (level == SOL_SOCKET && name != SO_LINGER)
-        go_by_the_machine(thread, of_packets);
+        go_by_the_machine(thread->process, of_packets);
     else if (level == IPPROTO_TCP || value.l_linger)
-        go_by_the_machine(thread, of_tcp);
+        go_by_the_machine(thread->process, of_tcp);
 }
 
 /* The thread has stopped at the start of a call. False if that is not about such times. */
@@ -63,10 +60,15 @@ bool begin_network_call(struct thread *thread, registers *call)
     case SYS_ioctl:
         if ((*argument(call, 1) & PACKET_TIME_MASK) != PACKET_TIME_REQUEST)
             return false;
-        go_by_the_machine(thread, of_packets);
+        go_by_the_machine(thread->process, of_packets);
         return true;
+    case SYS_socket:
+        if (may_skip && (int)*argument(call, 0) == AF_NETLINK &&
+            (int)*argument(call, 2) == NETLINK_SOCK_DIAG)
+            go_by_the_machine(thread->process, of_tcp);
+        return false;
     case SYS_getsockopt:
-        go_by_the_machine(thread, of_tcp);
+        go_by_the_machine(thread->process, of_tcp);
         return true;
     case SYS_sendto:
     case SYS_sendmsg:
@@ -102,5 +104,5 @@ void note_refused_bind(struct thread *thread, registers *call)
         return;
     unsigned port = ntohs(address.sin_port);
     if (is_held_by_a_timer(thread, "net/tcp", port) || is_held_by_a_timer(thread, "net/tcp6", port))
-        go_by_the_machine(thread, of_tcp);
+        go_by_the_machine(thread->process, of_tcp);
 }

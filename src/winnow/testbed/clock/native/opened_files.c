@@ -10,8 +10,6 @@
 #include <search.h>
 #include <string.h>
 
-#define SYS_OPENAT2 437 /* newer than the headers of some systems */
-
 const struct opening_call opening_calls[] = {
     {SYS_open, 0},  {SYS_openat, 1}, {SYS_OPENAT2, 1},
     {SYS_creat, 0}, {SYS_execve, 0}, {SYS_execveat, 1},

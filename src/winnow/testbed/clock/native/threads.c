@@ -180,11 +180,11 @@ static void see_result(struct thread *thread)
 {
     registers call;
     thread->has_result_to_see = false;
-    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || finish_open(thread, &call))
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call))
         return;
     if (call.orig_rax == SYS_bind && (long)call.rax == -EADDRINUSE)
         note_refused_bind(thread, &call);
-    if (call.orig_rax == SYS_bind || (long)call.rax < 0)
+    if (call.orig_rax == SYS_bind || (long)call.rax < 0 || finish_open(thread, &call))
         return;
     if (call.orig_rax == SYS_rt_sigaction)
         thread->group->catches_faults = is_catching_faults(thread->id);
@@ -249,7 +249,9 @@ static void serve_stop(pid_t id, int signal, int event)
         ptrace(PTRACE_LISTEN, id, 0, 0); /* it stays so until SIGCONT */
         return;
     }
-    if (event == PTRACE_EVENT_SECCOMP)
+    if (thread->swap.call && (is_at_a_call || event == PTRACE_EVENT_SECCOMP))
+        continue_swap(thread);
+    else if (event == PTRACE_EVENT_SECCOMP)
         begin_call(thread);
     else if (is_at_a_call)
         finish_call(thread);
@@ -257,8 +259,8 @@ static void serve_stop(pid_t id, int signal, int event)
         signal = 0;
     else if (!event)
         hide_ignored_signal(thread, signal);
-    bool is_in_a_call =
-        thread->wait == WAITING || thread->hand_over_step || thread->has_result_to_see;
+    bool is_in_a_call = thread->wait == WAITING || thread->hand_over_step ||
+                        thread->has_result_to_see || thread->swap.call;
     int passed_on = event || is_at_a_call ? 0 : signal;
     ptrace(is_in_a_call ? PTRACE_SYSCALL : PTRACE_CONT, id, 0, passed_on);
 }

@@ -47,6 +47,7 @@
 #define COUNT_OF(array) (sizeof(array) / sizeof *(array))
 
 /* Newer than the headers of some systems. */
+#define SYS_OPENAT2 437
 #define SYS_FUTEX_WAITV 449
 #define SYS_FUTEX_WAIT 455
 
@@ -119,10 +120,14 @@ struct thread {
 
     bool has_result_to_see; /* it is in a call that is no wait, and whose result matters */
 
-    /* While it opens the timekeeper's file in place of one in /proc. See uptime.c. */
-    long own_path;
-    char borrowed_stack[BORROWED_STACK_BYTES];
-    bool has_kernels_uptime; /* that has failed, and is not tried again */
+    /* While it swaps one of the kernel's files for the timekeeper's. See kernel_files.c. */
+    struct swap {
+        long call; /* the one that it has been made to make, or 0 */
+        registers after_open;
+        uint64_t blocked; /* its own mask of signals */
+        int flags;
+        char stack[BORROWED_STACK_BYTES];
+    } swap;
 
     /* Just after an exec, while the new program is given its clock. See hand_over.c. */
     int hand_over_step;
@@ -151,6 +156,7 @@ void set_speed(int pace, int percent);
 struct timespec as_timespec(int64_t ns);
 void stop_skipping(pid_t culprit, const char *why);
 void spoil_run(pid_t culprit, const char *why);
+void go_by_the_machine(pid_t culprit, const char *why);
 bool answer_clock_call(struct thread *thread, registers *call, long *result);
 void add_lead_to_timex(struct thread *thread, registers *call);
 void add_lead_to_ticks(struct thread *thread, registers *call);
@@ -233,9 +239,11 @@ extern const struct opening_call opening_calls[];
 extern const size_t opening_call_count;
 void note_opened_file(struct thread *thread, registers *call);
 
-/* uptime.c */
-extern const char *uptime_path;
+/* kernel_files.c */
+extern const char *stand_in_path;
 void refresh_uptime(void);
+void require_closed_readers(void);
+void continue_swap(struct thread *thread);
 bool begin_open(struct thread *thread, registers *call);
 bool finish_open(struct thread *thread, registers *call);
 
