@@ -25,6 +25,7 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
 from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, Receipt
+from winnow.farm.machines.pools import voice_of
 from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
@@ -158,8 +159,13 @@ class Place(Struct, frozen=True, array_like=True, gc=False):
     machine: Annotated[str, Meta(max_length=200)]
     worker: Annotated[str, Meta(max_length=400)]
 
+    @property
+    def voice(self) -> str:
+        """Machines that have enrolled with one token count as one, where others must agree."""
+        return voice_of(self.machine)
+
     def is_among(self, names: Collection[str]) -> bool:
-        return self.machine in names or self.worker in names
+        return self.machine in names or self.worker in names or self.voice in names
 
 
 class _Tagged(Struct, frozen=True, tag=True, omit_defaults=True):

@@ -110,7 +110,8 @@ class Audits:
         """Who is discredited for this worker's fault. The worker is named too, so that a farm which
         cannot do without its machine still does without the worker.
         """
-        return frozenset([self._voice_of(culprit), culprit.worker])
+        machine = culprit.worker if self._census.trusts_one_machine else culprit.machine
+        return frozenset([machine, culprit.worker])
 
     def disbelieves(self, place: Place) -> bool:
         return place.is_among(self.shunned) or place.machine in self._census.revoked
@@ -230,7 +231,7 @@ class Audits:
         All workers of a machine count as one, or a faulty machine could outvote an honest worker
         under two workers' names.
         """
-        return place.worker if self._census.trusts_one_machine else place.machine
+        return place.worker if self._census.trusts_one_machine else place.voice
 
     @property
     def _disputed(self) -> set[Place]:

@@ -32,6 +32,7 @@ from winnow.farm.coordinator.health.job import STRIKES_TO_FAIL
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.coordinator.job_runs.run_account import RunAccount
 from winnow.farm.jobs import HELD_UP, OPEN_STATES, Job, JobVerdict
+from winnow.farm.machines.pools import voice_of
 from winnow.farm.messages import (
     Audit,
     Audited,
@@ -118,10 +119,10 @@ class CampaignRun(JobRun):
         return accusers if has_others else frozenset()
 
     def _note_blame(self, machines: Collection[str]) -> None:
-        needed = MACHINES_TO_CERTIFY
+        needed, voices = MACHINES_TO_CERTIFY, {*map(voice_of, machines)}
         if self._census.trusts_one_machine:
-            needed = min(needed, len(self._census.machines.union(machines)))
-        self._blame = joined([self._blame, Accusers(tuple(machines), needed)])
+            needed = min(needed, len(voices.union(map(voice_of, self._census.machines))))
+        self._blame = joined([self._blame, Accusers(tuple(voices), needed)])
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
         shunned = self._audits.shunned | self.health.benched | self._accusers
