@@ -19,9 +19,10 @@ import msgspec
 
 from winnow.builds import bundles
 from winnow.builds.store import draft_file
-from winnow.farm.config import Right
+from winnow.farm.config import Access, TokenRight
 from winnow.farm.frontend.api import shapes
 from winnow.farm.jobs import Job, Receipt
+from winnow.farm.machines.pools import JoinRequest
 from winnow.farm.records.history import JobHistory
 from winnow.farm.teams import Priority
 from winnow.farm.triage import records
@@ -109,11 +110,11 @@ class Client:
         )
 
     @classmethod
-    def from_environment(cls) -> "Client":
+    def from_environment(cls, token: str = "") -> "Client":
         urls = [url for url in os.environ.get("WINNOW_URL", "").split(",") if url.strip()]
         if not urls:
             raise BadInputError("WINNOW_URL is not set (`winnow up` prints it, and WINNOW_TOKEN)")
-        token = os.environ.get("WINNOW_TOKEN", "").strip()
+        token = token or os.environ.get("WINNOW_TOKEN", "").strip()
         return cls(urls, token, os.environ.get("WINNOW_CA_FILE") or None)
 
     def submit(
@@ -250,7 +251,7 @@ class Client:
         return self._get("tokens", shapes.TokenListing).tokens
 
     def make_token(
-        self, name: str, right: Right, secret: str, team: str | None = None
+        self, name: str, right: TokenRight, secret: str, team: str | None = None
     ) -> shapes.TokenInfo:
         return self._post("tokens", shapes.NewToken(name, right, secret, team), shapes.TokenInfo)
 
@@ -265,6 +266,9 @@ class Client:
 
     def workers(self) -> shapes.WorkerListing:
         return self._get("workers", shapes.WorkerListing)
+
+    def join(self, request: JoinRequest) -> Access:
+        return self._post("workers/join", request, Access)
 
     def forget_missing_workers(self) -> shapes.WorkerListing:
         return self._post("workers/forget-missing", b"", shapes.WorkerListing)

@@ -13,6 +13,7 @@ FEWEST_STORES = 5  # of a farm that survives the loss of any two
 COPIES = 3  # of each blob
 
 Right = Literal["read", "submit", "admin"]  # of a token. Each includes those before it
+TokenRight = Literal[Right, "join"]  # a pool's token lets machines enrol, and opens nothing else
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True):
@@ -96,7 +97,7 @@ class BucketConfig(Section, frozen=True):
 
 class Token(Section, frozen=True):
     name: str
-    right: Right
+    right: TokenRight
     secret: str
     team: TeamName = DEFAULT_TEAM
 
@@ -186,8 +187,9 @@ class JobLimits(Section, frozen=True):
     threads: int = 4096
 
 
-class WorkerConfig(Struct, forbid_unknown_fields=True):
-    access: Access
+class WorkerSettings(Struct, kw_only=True, forbid_unknown_fields=True):
+    """What a machine's owner chooses. A machine that joins a pool gets the rest from the farm."""
+
     sandbox: str = "auto"
     # What controllers see besides the system's programs, and what they must not see even in those.
     readable: tuple[str, ...] = ()
@@ -203,6 +205,10 @@ class WorkerConfig(Struct, forbid_unknown_fields=True):
     # you trust all who may submit. See journal/software-that-travels.md.
     may_install: bool = False
     limits: JobLimits = JobLimits()
+
+
+class WorkerConfig(WorkerSettings, kw_only=False):
+    access: Access
 
 
 class AnyConfig(Struct, frozen=True):

@@ -9,6 +9,7 @@ import typer
 
 from winnow.cli.connection import connect
 from winnow.cli.output import Status, example, finish, note
+from winnow.farm.machines.pools import voice_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
 
@@ -27,8 +28,11 @@ NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="Who will use 
 def make(
     name: NameArgument,
     right: Annotated[
-        Literal["read", "submit", "admin"],
-        typer.Option(help="Whoever may submit can run programs on the workers."),
+        Literal["read", "submit", "admin", "join"],
+        typer.Option(
+            help="Whoever may submit can run programs on the workers. Machines enrol with a token "
+            "that may join."
+        ),
     ] = "read",
     team: Annotated[
         str | None, typer.Option(help="Whose work it sees, and adds to. Default: your own team.")
@@ -107,6 +111,10 @@ def workers(
     states = Counter(each.state for each in found)
     lines.append(f"{counted(states['present'], 'worker')} present, {states['missing']} missing.")
     lines += [f"Revoked: {', '.join(listing.revoked)}."] if listing.revoked else []
+    if revoke and any(
+        each.state == "revoked" and voice_of(each.machine) != each.machine for each in found
+    ):
+        lines.append("A machine that still has its pool's token can join again: revoke that too.")
     lines += [listing.shortage] if listing.shortage else []
     status = Status.REFUSED if states["missing"] and not revoke else Status.DONE
     finish("\n".join(lines), listing, status)

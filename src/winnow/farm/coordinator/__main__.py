@@ -78,6 +78,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             config.max_trace_bytes,
             config.access.password,
             config.rotation,
+            config.access,
         )
         settings = uvicorn.Config(
             app,
@@ -164,11 +165,14 @@ async def _keep_archiving(coordinator: Coordinator) -> None:
 async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> None:
     """Deletes the traces that are older than the retention."""
     retention_s = max(retention_days * DAY_S, LEAST_RETENTION_S)
+
+    def is_kept(trace: str) -> bool:
+        return any(team.is_original_of_a_bug(trace) for team in coordinator.triage.of_all())
+
     while True:
         try:
             await coordinator.triage.refresh()  # the farm's time is known only after a read
             older_than_unix_s = coordinator.storage.ledger.unix_s() - retention_s
-            is_kept = coordinator.triage.is_original_of_a_bug
             if deleted := await coordinator.frontend.registry.sweep(older_than_unix_s, is_kept):
                 logger.info("deleted %d traces that were past the retention", deleted)
         except StoreError as error:

@@ -17,6 +17,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from winnow.farm.config import Access, WorkerConfig, load_config
+from winnow.farm.machines.pools import voice_of
 from winnow.trace.errors import BadInputError
 
 KEY_FILE = "machine.key"
@@ -47,7 +48,7 @@ class Revoked(set[str]):
 
     def __contains__(self, machine: object) -> bool:
         host = str(machine).rpartition("-")[0]
-        if super().__contains__(machine) or super().__contains__(host):
+        if not self.isdisjoint((machine, host, voice_of(str(machine)))):
             return True
         if host not in self._until_unix_s or not (identity := IDENTITY.fullmatch(str(machine))):
             return False

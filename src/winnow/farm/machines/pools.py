@@ -9,9 +9,18 @@ proof covers that, so no node needs a list of the members, and enrolling writes 
 
 import re
 from functools import lru_cache
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 _LONGEST_HOST = 32  # which leaves room in an identity for the pool
 _POOLED = re.compile(r"(?P<host>.*)_(?P<kind>pool|spot)_(?P<pool>[0-9a-f]{12})-[0-9a-z]{13}")
+
+
+class JoinRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    host: Annotated[str, Meta(min_length=1, max_length=255)]
+    is_ephemeral: bool = False
+    earlier_key: Annotated[str, Meta(max_length=200)] = ""  # which is kept, if it is still good
 
 
 def pool_of_token(digest: str) -> str:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from winnow.farm.machines.pools import voice_of
 from winnow.farm.service import write_private
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.trace.blocks import MAX_FILE_BYTES
@@ -72,6 +73,8 @@ class Slots:
                 yield
         finally:
             self._calls[machine] -= 1
+            if not self._calls[machine]:
+                del self._calls[machine], self._of_machine[machine]
 
 
 class DiskQuotas:
@@ -98,6 +101,7 @@ class DiskQuotas:
         for one, its smaller uploads would use up the quota as it came back, and the trace would
         never get in.
         """
+        machine = voice_of(machine)  # or a pool's token could buy more room with each new identity
         owed_s = min(DAY_S * size_bytes / max(room_bytes * SHARE_OF_ROOM, 1), 2 * DAY_S)
         since_s = max(self._paid_off_at_s.get(machine, 0.0), time.monotonic())
         needed_s = owed_s if size_bytes > MAX_FILE_BYTES else 0.0

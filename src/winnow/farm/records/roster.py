@@ -3,6 +3,7 @@
 Each machine's agent tells every coordinator, every few seconds, that it is there with its workers.
 The agents are saved in the ledger, so that one which is gone is still missed after a
 coordinator's restart. Scheduling uses only the set of revoked machines, which is kept here too.
+An ephemeral machine is never saved, and is forgotten once it falls silent.
 """
 
 import asyncio
@@ -25,6 +26,7 @@ from winnow.farm.machines.keys import (
     host_entry,
     stem_of,
 )
+from winnow.farm.machines.pools import is_ephemeral, voice_of
 from winnow.farm.messages import WORKER_PROTOCOL, worker_name
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
@@ -36,7 +38,7 @@ SUBJECT = "winnow.coordinator.roster"
 SAY_EVERY_S = 5.0
 MISSING_S = 20.0
 # Ten times the largest farm. A faulty worker could otherwise fill the ledger with names.
-MOST_WORKERS = 10_000
+MOST_WORKERS = 100_000
 _MOST_IN_ONE_CHANGE = 1000  # so many of the longest names still fit in one append
 
 State = Literal["present", "missing", "unknown", "revoked"]
@@ -110,8 +112,15 @@ class Roster:
     def _agents(self) -> list[Presence]:
         """Those that were heard most lately come last."""
         unheard = (agent for key, agent in self._saved.items() if key not in self._heard)
+        self._forget_the_vanished()
         heard = sorted(self._heard.values(), key=lambda each: each[1])
         return [*unheard, *(agent for agent, _ in heard)]
+
+    def _forget_the_vanished(self) -> None:
+        since_s = time.monotonic() - MISSING_S
+        for key, (agent, heard_s) in [*self._heard.items()]:
+            if heard_s < since_s and is_ephemeral(agent.machine):
+                del self._heard[key]
 
     def _state_of(self, agent: Presence) -> WorkerState:
         now_s, version = time.monotonic(), agent.version
@@ -121,7 +130,7 @@ class Roster:
             state = "revoked"
         elif heard_s is not None and agent.protocol != WORKER_PROTOCOL:
             state, version = "missing", f"{version} (another release)"
-        elif now_s - (heard_s or self._began_s) > MISSING_S:
+        elif now_s - (heard_s or self._began_s) > MISSING_S and not is_ephemeral(agent.machine):
             state = "missing"
         else:
             state = "unknown" if heard_s is None else "present"
@@ -150,7 +159,8 @@ class Roster:
     async def save(self) -> None:
         await self._reads.join()
         # An agent is saved once. So the ledger has the version that it ran when it was first heard.
-        new = [presence for name, (presence, _) in self._heard.items() if name not in self._saved]
+        unsaved = (agent for agent in self._agents() if _key_of(agent) not in self._saved)
+        new = [agent for agent in unsaved if not is_ephemeral(agent.machine)]
         room = MOST_WORKERS - _count_workers(self._saved.values())
         fitting = sum(total <= room for total in accumulate(_count_workers([it]) for it in new))
         if new := new[: min(fitting, _MOST_IN_ONE_CHANGE)]:
@@ -170,14 +180,18 @@ class Roster:
         `name` is the machine's identity, or a host, which stands for all its keys so far.
         """
         await self._reads.join()
-        known = {each.machine for each in self.workers()}
+        agents = self._agents()
+        known = {each.machine for each in agents}
+        on_host = {each.machine for each in agents if name in (each.host, each.name)}
+        pooled = {machine for machine in on_host if voice_of(machine) != machine}
+        await self.revoke_identities(pooled)
         machines = {each for each in known if each.rpartition("-")[0] == stem_of(name)}
         if machines and len(name) >= LONGEST_STEM:
             # Identities have only the start of so long a name, and other hosts may share that.
             if name not in known:
                 advice = f"give its identity, its key up to the dot (such as {min(machines)})"
                 if IDENTITY.fullmatch(name) and name.rpartition("-")[0] == stem_of(name):
-                    await self._revoke_identities({name})
+                    await self.revoke_identities({name})
                     raise BadInputError(
                         f"the identity {name} is now revoked, but no worker on the list has it."
                         f" If that is a host's name, its key still works, so {advice}"
@@ -187,17 +201,17 @@ class Roster:
         # A key may be stolen before it has ever been used, so an identity need not be known.
         if IDENTITY.fullmatch(name) and (name in known or not machines):
             machines.add(name)
-        if not machines:
+        if not (machines or pooled):
             raise NotFoundError(f"there is no machine {name} (`winnow workers` lists them)")
         # The known keys are also revoked one by one, in case a clock that was ahead has dated them.
-        await self._revoke_identities(machines)
+        await self.revoke_identities(machines)
         if machines != {name}:
             unix_s = self._ledger.unix_s()
             while not await self._append_revocation(host_entry(name, unix_s)):
                 pass
             await asyncio.sleep(1 - unix_s % 1)  # a key that is made after the answer must work
 
-    async def _revoke_identities(self, machines: set[str]) -> None:
+    async def revoke_identities(self, machines: set[str]) -> None:
         while new := sorted(machines - self.revoked):
             await self._append_revocation(new[0].encode())
 

@@ -12,13 +12,13 @@ import hashlib
 import hmac
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.farm.config import Right, Token
+from winnow.farm.config import Token, TokenRight
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.readable import encode_readable
@@ -44,7 +44,7 @@ class TokenHolder(Struct, frozen=True, tag="made"):
     """
 
     name: str
-    right: Right
+    right: TokenRight
     digest: str  # of the secret
     made_by: str = ""  # empty for a token from coordinator.json
     made_unix_s: float = 0.0
@@ -55,6 +55,10 @@ class TokenHolder(Struct, frozen=True, tag="made"):
     def is_operator(self) -> bool:
         """An operator manages the machines and all teams. Other admins have their team's tokens."""
         return self.right == "admin" and self.team == DEFAULT_TEAM
+
+    @property
+    def may_enrol(self) -> bool:
+        return self.right == "join" or self.is_operator
 
 
 class _Weighed(Struct, frozen=True, tag="weighed"):
@@ -171,14 +175,24 @@ class TokenBook:
             await self._try_to_write(_Weighed(team, weight, by, self._ledger.unix_s()))
             await self.refresh()
 
-    async def revoke(self, name: str, by: str, team: str | None = None) -> None:
-        """If a `team` is given, the token must be of that team."""
+    async def revoke(
+        self,
+        name: str,
+        by: str,
+        team: str | None = None,
+        first: Callable[[TokenHolder], Awaitable[None]] | None = None,
+    ) -> None:
+        """If a `team` is given, the token must be of that team. `first` is awaited before the token
+        goes, so that a request which breaks off can be repeated.
+        """
         await self.refresh()
         if not any(each.name == name and team in (None, each.team) for each in self.holders()):
             raise NotFoundError(f"there is no token {name!r} (`winnow token list` shows them)")
         while named := [each for each in self.holders() if each.name == name]:
             if not any(each.is_operator and each.name != name for each in self.holders()):
                 raise BadInputError(f"{name!r} is the last admin's token (make another first)")
+            if first is not None:
+                await first(named[0])
             await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s()))
             await self.refresh()
 

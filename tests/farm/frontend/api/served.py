@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import uvicorn
 
 from tests.farm.storage.access.memory import Contents, MemoryStorage
-from winnow.farm.config import Token
+from winnow.farm.config import Access, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.app import make_app
 from winnow.farm.frontend.api.connections import GuardedProtocol
@@ -20,6 +20,8 @@ TOKENS = (
     Token(name="viewer", right="read", secret="r"),
     Token(name="ci", right="submit", secret="s"),
 )
+WITH_AN_OPERATOR = (*TOKENS, Token(name="operator", right="admin", secret="a"))
+ACCESS = Access("farm", (), "coordinator", "password", "ledger secret")
 MAX_TRACE_BYTES = 10 * 2**20
 
 
@@ -31,7 +33,9 @@ class Served:
 
 
 @contextmanager
-def served(contents: Contents | None = None) -> Iterator[Served]:
+def served(
+    contents: Contents | None = None, tokens: tuple[Token, ...] = TOKENS
+) -> Iterator[Served]:
     storage = MemoryStorage(contents)
     listener = socket.create_server(("127.0.0.1", 0))
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -39,7 +43,11 @@ def served(contents: Contents | None = None) -> Iterator[Served]:
 
     async def serve() -> None:
         app = make_app(
-            Coordinator("test", storage, 0.1, Limits()), TOKENS, MAX_TRACE_BYTES, "secret"
+            Coordinator("test", storage, 0.1, Limits()),
+            tokens,
+            MAX_TRACE_BYTES,
+            "secret",
+            access=ACCESS,
         )
         settings = uvicorn.Config(app, http=GuardedProtocol, lifespan="off", log_config=None)
         server = uvicorn.Server(settings)

@@ -1,6 +1,8 @@
 """The routes of operators: tokens, and the list of workers."""
 
-from winnow.farm.config import Token
+from msgspec.structs import replace
+
+from winnow.farm.config import Access, Token
 from winnow.farm.frontend.api.common import Admin, Farm, Operator, Own
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.api.shapes import (
@@ -14,6 +16,8 @@ from winnow.farm.frontend.api.shapes import (
     WorkerListing,
 )
 from winnow.farm.frontend.team_view import TeamView
+from winnow.farm.machines import keys, pools
+from winnow.farm.machines.pools import JoinRequest
 from winnow.farm.records.tokens import TokenHolder
 from winnow.farm.storage.access.interface import ConflictError
 
@@ -31,6 +35,8 @@ async def list_tokens(farm: Farm, admin: Admin, own: Own) -> TokenListing:
 async def make_token(farm: Farm, admin: Admin, own: Own, new: NewToken) -> TokenInfo:
     """Add a token, with a random secret of your making. It works at once, on every coordinator."""
     token = Token(new.name.strip(), new.right, new.secret.strip(), new.team or admin.team)
+    if token.right == "join" and not admin.is_operator:
+        raise ApiError("not-allowed", "workers see all teams' work, so only an operator adds any")
     if not own.sees(token.team):
         raise ApiError("not-allowed", f"{admin.name!r} may only make tokens of {admin.team}")
     return _info(await farm.tokens.make(token, admin.name))
@@ -38,8 +44,18 @@ async def make_token(farm: Farm, admin: Admin, own: Own, new: NewToken) -> Token
 
 @router.post("/tokens/revoke")
 async def revoke_token(farm: Farm, admin: Admin, own: Own, token: Named) -> TokenListing:
-    """End a token, and its sessions on the pages, within three seconds."""
-    await farm.tokens.revoke(token.name, admin.name, None if admin.is_operator else admin.team)
+    """End a token, and its sessions on the pages, within three seconds.
+
+    The machines that have joined with it are shut out too.
+    """
+
+    async def shut_out(holder: TokenHolder) -> None:
+        if holder.may_enrol:
+            await farm.coordinator.roster.revoke_identities({pools.pool_of_token(holder.digest)})
+
+    await farm.tokens.revoke(
+        token.name, admin.name, None if admin.is_operator else admin.team, shut_out
+    )
     return _listing(own)
 
 
@@ -65,6 +81,23 @@ async def list_workers(farm: Farm) -> WorkerListing:
     """
     roster, census = farm.coordinator.roster, farm.coordinator.census
     return WorkerListing(roster.workers(), sorted(roster.revoked), census.shortage())
+
+
+@router.post("/workers/join")
+async def join(farm: Farm, own: Own, wanted: JoinRequest) -> Access:
+    """Give a machine a key in the pool of this token, and tell it where the stores are."""
+    if not own.holder.may_enrol or farm.access is None:
+        advice = "`winnow token make NAME --right join` makes one that does"
+        raise ApiError("not-allowed", f"the token {own.holder.name!r} adds no machines ({advice})")
+    revoked = farm.coordinator.roster.revoked
+    if pools.pool_of_token(own.holder.digest) in revoked:
+        raise ApiError("not-allowed", f"the pool of {own.holder.name!r} has been revoked")
+    name = pools.name_in_pool(wanted.host, own.holder.digest, wanted.is_ephemeral)
+    key = keys.new_key(farm.access, name)
+    earlier = keys.machine_proved_by(farm.access, wanted.earlier_key)
+    if earlier and earlier not in revoked and earlier.rpartition("-")[0] == keys.stem_of(name):
+        key = wanted.earlier_key
+    return replace(farm.access, role="worker", password=key, ledger_secret="")
 
 
 @router.post("/workers/forget-missing")

@@ -10,7 +10,7 @@ from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
 
 from winnow import __version__
-from winnow.farm.config import Token
+from winnow.farm.config import Access, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api import admin, bugs, ingest, metrics, reading
 from winnow.farm.frontend.api.common import Context, Farm
@@ -30,12 +30,15 @@ def make_app(
     max_trace_bytes: int,
     cookie_secret: str,
     rotation: str = "",
+    access: Access | None = None,
 ) -> FastAPI:
     # FastAPI's own pages of documentation are switched off, since they load scripts from elsewhere.
     app = FastAPI(
         docs_url=None, redoc_url=None, default_response_class=Response, redirect_slashes=False
     )
-    app.state.context = Context(coordinator, tokens, max_trace_bytes, cookie_secret, rotation)
+    app.state.context = Context(
+        coordinator, tokens, max_trace_bytes, cookie_secret, rotation, access
+    )
     app.get("/health", responses=gives(Ready))(health)
     for module in (ingest, reading, bugs, admin, metrics, pages, session):
         app.include_router(module.router)

@@ -11,7 +11,7 @@ from fastapi import Depends, Path, Query, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from markupsafe import Markup
 
-from winnow.farm.config import Right, Token
+from winnow.farm.config import Access, Right, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
 from winnow.farm.frontend.api.shapes import ApiError
@@ -33,6 +33,7 @@ DRAWINGS_AT_ONCE = 4
 
 # These tell how the nodes are, and show nothing of any controller's files or traces.
 _PATHS_OF_THE_STATE = ("/v1/farm", "/v1/workers", "/v1/ready", "/metrics", "/farm", "/login")
+_PATHS_OF_JOINING = ("/v1/ready", "/v1/workers/join")
 
 Result = TypeVar("Result")
 
@@ -47,7 +48,9 @@ class Context:
         max_trace_bytes: int,
         cookie_secret: str,
         rotation: str,
+        access: Access | None,
     ):
+        self.access = access  # this coordinator's, from which a joining machine's is made
         self.coordinator = coordinator
         self.storage = coordinator.storage
         self.frontend = coordinator.frontend
@@ -72,6 +75,14 @@ class Context:
         that a list of any age will do. But a coordinator that has never read the list cannot tell
         which tokens in its configuration have been revoked, so it lets nobody in.
         """
+        holder = await self._look_up_freshly(look_up, request, to_change)
+        if holder and holder.right == "join" and request.scope["path"] not in _PATHS_OF_JOINING:
+            raise ApiError("not-allowed", f"the token {holder.name!r} only lets machines join")
+        return holder
+
+    async def _look_up_freshly(
+        self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
+    ) -> TokenHolder | None:
         tokens, holder = self.tokens, look_up()
         is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
         oldest_s = FRESH_S if to_change else math.inf if is_of_state else RECENT_S
@@ -128,7 +139,7 @@ def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
             token = await farm.identify(look_up, request, to_change=right != "read")
         if token is None:
             raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
-        if rights.index(token.right) < rights.index(right):
+        if token.right != "join" and rights.index(token.right) < rights.index(right):
             raise ApiError("not-allowed", f"the token {token.name!r} may not {right}")
         request.state.holder = token
         return token

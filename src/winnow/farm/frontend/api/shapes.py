@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
-from winnow.farm.config import Right
+from winnow.farm.config import TokenRight
 from winnow.farm.jobs import Job, JobVerdict, NightTerms
 from winnow.farm.records.roster import WorkerState
 from winnow.farm.storage.access.interface import StoreHealth
@@ -156,7 +156,7 @@ class FarmView(Struct, frozen=True):
 
 class NewToken(Struct, frozen=True, forbid_unknown_fields=True):
     name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9@._-]{0,63}$")]
-    right: Right
+    right: TokenRight
     secret: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{32,200}$")]
     team: TeamName | None = None  # by default, that of the admin who makes it
 
@@ -178,7 +178,7 @@ class Named(Struct, frozen=True, forbid_unknown_fields=True):
 
 class TokenInfo(Struct, frozen=True):
     name: str
-    right: Right
+    right: TokenRight
     made_by: str  # empty for a token from coordinator.json
     made_unix_s: float
     team: str

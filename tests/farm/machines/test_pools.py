@@ -1,0 +1,113 @@
+"""Machines that enrol themselves with a pool's token."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Iterator
+
+import httpx
+import msgspec
+import pytest
+
+from tests.farm.frontend.api.served import ACCESS, WITH_AN_OPERATOR, Served, served
+from tests.farm.storage.access.memory import MemoryStorage
+from winnow.farm.client import Client, TokenError
+from winnow.farm.machines import keys
+from winnow.farm.machines.pools import JoinRequest, name_in_pool, voice_of
+from winnow.farm.machines.shares import DiskQuotas
+from winnow.farm.messages import WORKER_PROTOCOL
+from winnow.farm.records.roster import MISSING_S, Presence, Roster
+
+
+@pytest.fixture
+def farm() -> Iterator[Served]:
+    with served(tokens=WITH_AN_OPERATOR) as farm:
+        yield farm
+
+
+def _pool(farm: Served, name: str) -> str:
+    secret = secrets.token_hex(24)
+    Client([farm.url], "a").make_token(name, "join", secret)
+    return secret
+
+
+def _joined(farm: Served, token: str, host: str = "node") -> str:
+    access = Client([farm.url], token).join(JoinRequest(host))
+    machine = keys.machine_proved_by(ACCESS, access.password)
+    assert machine and (access.role, access.ledger_secret) == ("worker", "")
+    return machine
+
+
+def _in_a_pool(host: str, is_ephemeral: bool = True) -> str:
+    return keys.machine_named_in(keys.new_key(ACCESS, name_in_pool(host, "a" * 64, is_ephemeral)))
+
+
+def _hear(roster: Roster, host: str, machine: str, cores: int = 0) -> None:
+    presence = Presence(host, host, "1", machine, WORKER_PROTOCOL, tuple(range(cores)))
+    roster.hear(machine, msgspec.json.encode(presence))
+
+
+def test_one_token_has_one_voice_whatever_its_machines_call_themselves(farm: Served) -> None:
+    first, second = _pool(farm, "first"), _pool(farm, "second")
+    other = _joined(farm, second)
+    hosts = ("a", "b.example.org", "x" * 255, "é\n", other, other[-32:], voice_of(other))
+    machines = {_joined(farm, first, host) for host in hosts}
+    assert len(machines) == len(hosts)
+    assert len({*map(voice_of, machines)}) == 1 and voice_of(other) != voice_of(min(machines))
+
+
+def test_a_pools_token_opens_nothing_else_and_a_users_adds_no_machine(farm: Served) -> None:
+    headers = {"Authorization": f"Bearer {_pool(farm, 'spot')}"}
+    for path in ("/", "/farm", "/metrics", "/v1/jobs", "/v1/workers", "/v1/tokens"):
+        assert httpx.get(farm.url + path, headers=headers).status_code == 403
+    assert httpx.post(farm.url + "/v1/traces", headers=headers).status_code == 403
+    with pytest.raises(TokenError, match="--right join"):
+        _joined(farm, "s")
+
+
+def test_revoking_a_token_shuts_out_the_machines_of_its_pool_alone(farm: Served) -> None:
+    stolen, other = _pool(farm, "stolen"), _pool(farm, "other")
+    machines = [_joined(farm, token) for token in (stolen, other)]
+    Client([farm.url], "a").revoke_token("stolen")
+    revoked, ledger = keys.Revoked(), MemoryStorage(farm.storage.contents).ledger
+    revoked.read(asyncio.run(ledger.read(keys.REVOKED_LOG)).entries)
+    assert [machine in revoked for machine in machines] == [True, False]
+    with pytest.raises(TokenError):
+        _joined(farm, stolen)
+
+
+def test_a_machine_keeps_its_identity_only_within_its_pool(farm: Served) -> None:
+    first, second = (Client([farm.url], _pool(farm, name)) for name in ("first", "second"))
+    key = first.join(JoinRequest("node")).password
+    assert first.join(JoinRequest("node", earlier_key=key)).password == key
+    assert second.join(JoinRequest("node", earlier_key=key)).password != key
+
+
+def test_a_pool_has_one_quota() -> None:
+    quotas = DiskQuotas()
+    with quotas.charging(_in_a_pool("a"), 200, 1000):
+        pass
+    with pytest.raises(OSError, match="has filled"), quotas.charging(_in_a_pool("b"), 1, 1000):
+        pass
+
+
+@pytest.mark.anyio
+async def test_ephemeral_machines_leave_nothing_on_the_list_or_in_the_ledger(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    ledger = MemoryStorage().ledger
+    roster = Roster(ledger)
+    for number in range(400):
+        _hear(roster, f"spot{number}", _in_a_pool(f"spot{number}"), cores=32)
+    _hear(roster, "lasting", _in_a_pool("lasting", is_ephemeral=False))
+    await roster.save()
+    await roster.revoke("spot399")
+    assert len(roster.workers()) == 12_801
+    assert {each.host for each in roster.workers() if each.state == "revoked"} == {"spot399"}
+    restarted = Roster(ledger)
+    await restarted.save()
+    later_s = time.monotonic() + MISSING_S + 1
+    with monkeypatch.context() as later:
+        later.setattr(time, "monotonic", lambda: later_s)
+        for each in (roster, restarted):
+            assert [(it.name, it.state) for it in each.workers()] == [("lasting", "missing")]
