@@ -1,21 +1,29 @@
 """A replay is the recorded bug if it shows the same mistake, wherever the harm shows."""
 
+import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.diagnosis.runs import DOWN, ELSEWHERE, ROUND_IT, Run
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis, difference, may_be_a_new_bug
 from winnow.diagnosis.wording import sentence_of
+from winnow.minimize.certificate import CertificateError, audit_log, build_result, verify
+from winnow.minimize.entries import Certificate, NumberedAttempt, Original
+from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.elsewhere import RecordedMistake
-from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute
-from winnow.trace.sameness import liberty_in_words, same_violation
+from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute, Trace
+from winnow.trace.file import encode_trace
+from winnow.trace.sameness import harm_of, liberty_in_words, same_violation
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Target
 from winnow.trace.violation import Hop, Violation, Witness
 
 RESET = Line("channel-reset", replica=1)
 ON_THE_LINK = Witness("dead-link", "link 1-3", "", ("h1", "h3"), (Hop(3, 3),), made_by=0)
 TURNED_BACK = Witness("ingress-port", "switch 2", "", ("h1", "h3"), (Hop(3, 3), Hop(2, 1)))
 BACK_TO_3 = 1  # a port of switch 2
+TARGET = Target("c", ("true",), replicas=3)
 
 
 def out_of_touch(*lines: Line) -> Run:
@@ -78,3 +86,39 @@ def test_a_forced_deadlock_is_another_bug_if_its_replicas_retry_other_requests()
     assert not may_be_a_new_bug(recorded, stuck(b"vote for cafe"))
     assert "leave" in may_be_a_new_bug(recorded, stuck(b"let me leave"))
     assert may_be_a_new_bug(stuck(), recorded)
+
+
+def result_with(replay: Run, note: str) -> tuple[Trace, Certificate, dict[int, bytes]]:
+    """A recording, and five logs of this replay that claim to show its bug in another place."""
+    recording = out_of_touch(DOWN, RESET).trace(ON_THE_LINK)
+    shown = replace(TURNED_BACK, stands_for=note)
+    run, kept = replay.write(BACK_TO_3, switch=2).write(ROUND_IT).trace(shown), Subsequence((0, 1))
+    claims, logs = [], {}
+    for number in range(5):
+        hit = Attempt("reproduced", kept.identity(), f"{number}", violation=run.summary.violation)
+        header, attached = (
+            replace(run.header, run_id=hit.run_id, target=TARGET),
+            {ATTEMPT: msgpack.encode(hit)},
+        )
+        logs[number] = encode_trace(replace(run, header=header, attachments=attached))
+        claims.append(NumberedAttempt(number, hit))
+    original = Original(
+        "0" * 32, 2, 0, 4, Violation("blackhole", (ON_THE_LINK,)), mistake=diagnose(recording)
+    )
+    recording = replace(recording, header=replace(recording.header, target=TARGET))
+    return recording, Certificate(kept, 0, tuple(claims), (), original), logs
+
+
+def test_a_certificate_of_the_same_mistake_in_another_place_verifies() -> None:
+    recording, certificate, logs = result_with(out_of_touch(DOWN, RESET), harm_of(ON_THE_LINK))
+    assert verify(build_result(certificate, logs)) == certificate
+    audit_log(recording, certificate.subsequence, certificate.attempts[0].attempt, logs[0])
+
+
+def test_a_log_that_only_notes_the_recorded_harm_fails_verifying_and_auditing() -> None:
+    another_mistake = out_of_touch(DOWN, RESET).log("session", "left")
+    recording, certificate, logs = result_with(another_mistake, harm_of(ON_THE_LINK))
+    with pytest.raises(CertificateError, match="does not end in the recorded violation"):
+        build_result(certificate, logs)
+    with pytest.raises(CertificateError, match="does not end in the recorded violation"):
+        audit_log(recording, certificate.subsequence, certificate.attempts[0].attempt, logs[0])

@@ -12,20 +12,22 @@ version of Winnow may lay out differently, such as the search's own notes on eac
 from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
 
 from msgspec import DecodeError, Raw, Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.record import first_guess_in
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
+from winnow.replay.elsewhere import Diagnosing, ends_as_recorded
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.trace.crashes import without_last_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
-from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.rounds import rounds_in, undoing_of
 from winnow.trace.scenarios.selecting import renamed_line
@@ -142,12 +144,12 @@ def decode_any_version(data: bytes, kind: type[Decoded]) -> Decoded:
     """Decodes a record that any version of Winnow may have written.
 
     If the record does not fit today's types, it is decoded again without the optional notes on each
-    replay (`history` and `diagnosis`), whose layout may differ between versions.
+    replay and on the recording, whose layout may differ between versions.
     """
 
     def without_notes(value: Any) -> Any:
         if isinstance(value, dict):
-            kept = value.keys() - {"history", "diagnosis"}
+            kept = value.keys() - {"history", "diagnosis", "mistake"}
             return {key: without_notes(value[key]) for key in kept}
         return [*map(without_notes, value)] if isinstance(value, list) else value
 
@@ -202,7 +204,7 @@ def verified(result: Trace) -> Verified:
 
 
 def audit_log(
-    original: Cover,
+    original: Trace | Cover,
     subsequence: Subsequence,
     attempt: Attempt,
     data: bytes,
@@ -219,7 +221,12 @@ def audit_log(
         log = parse_trace(data)
     except BadInputError as error:
         raise CertificateError(f"its log is not a replay's log: {error}") from error
-    _check_log(log, "its log", subsequence, attempt, violation)
+    mistake = (
+        partial(diagnose, original)
+        if isinstance(original, Trace)
+        else partial(first_guess_in, original.attachments)
+    )
+    _check_log(log, "its log", subsequence, attempt, violation, mistake)
     target = build or original.header.target
     _require(log.header.target == target, "its log is of another controller")
     _require(log.header.run_id != original.header.run_id, "its log is not of a fresh run")
@@ -228,8 +235,8 @@ def audit_log(
 
 def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:
     """Checks another worker's log of a replay of a whole trace, on its own build or another."""
-    whole = whole_of(parse_trace(original))
-    audit_log(parse_cover(original), whole, attempt, data, build)
+    trace = parse_trace(original)
+    audit_log(trace, whole_of(trace), attempt, data, build)
 
 
 def audit_result(original: Cover, certificate: Certificate | None, data: bytes) -> None:
@@ -263,8 +270,8 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
     name, attempt = f"the log of attempt {claim.number}", claim.attempt
     log = _attached(result, claim.number)
     stored = _as_stored(certificate.subsequence, result.attachments[CERTIFICATE])
-    violation = certificate.original.violation
-    _check_log(log, name, certificate.subsequence, attempt, violation, stored)
+    violation, mistake = certificate.original.violation, certificate.original.mistake
+    _check_log(log, name, certificate.subsequence, attempt, violation, lambda: mistake, stored)
     _require(
         (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
         f"{name} is of another controller or topology",
@@ -326,7 +333,7 @@ def _essence_of(plan: ReplayPlan) -> object:
     """All in a plan that steers a replay, and is the same in every replay that follows it."""
     lines = [(replace(cue.line, orderings=()), set(cue.line.orderings)) for cue in plan.cues]
     rest = [replace(cue, line=SETTLE) for cue in plan.cues]
-    return lines, rest, plan.habits, plan.seeds, plan.is_neighbour
+    return lines, rest, plan.habits, plan.seeds, plan.is_neighbour, plan.part
 
 
 def _inputs_of(log: Trace) -> list[tuple[int, Line]]:
@@ -405,6 +412,7 @@ def _check_log(
     subsequence: Subsequence,
     attempt: Attempt,
     recorded: Violation,
+    mistake: Diagnosing,
     stored: Mapping[str, object] | None = None,
 ) -> None:
     """Checks that a replay's log shows the claimed outcome for the claimed inputs.
@@ -430,9 +438,8 @@ def _check_log(
     )
     _check_plan(log, name, subsequence)
     if attempt.outcome == "reproduced":
-        seen = log.summary.violation
         _require(
-            seen is not None and same_violation(recorded, seen),
+            ends_as_recorded(recorded, mistake, log),
             f"{name} does not end in the recorded violation",
         )
 

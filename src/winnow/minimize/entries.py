@@ -36,6 +36,8 @@ class Original(Struct, frozen=True):
     switches: int
     violation: Violation
     speed: float = 1.0  # an old certificate may have been earned on a faster clock
+    # What the controller did wrong. A replay whose harm showed elsewhere is checked against this.
+    mistake: Diagnosis | None = None
 
 
 class Rate(Struct, frozen=True):

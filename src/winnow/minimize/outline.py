@@ -50,7 +50,9 @@ def outline_of(trace: Trace) -> Outline:
     switches = len(header.topology.switches)
     diagnosis = diagnose(replace(trace, summary=with_crash_read_anew(summary, rewords=True)))
     return Outline(
-        original=Original(header.run_id, len(inputs), summary.events, switches, violation),
+        original=Original(
+            header.run_id, len(inputs), summary.events, switches, violation, mistake=diagnosis
+        ),
         inputs=inputs,
         startup_s=summary.startup_s,
         end_s=max(summary.seconds - summary.startup_s, steps[-1].at_s if steps else 0.0),

@@ -5,10 +5,12 @@
 
 Which switches a replica controls is chance, so one mistake can do either harm. trace/sameness.py
 compares only the harms. Where those differ, the diagnoses decide, and the replay's violation then
-notes which recorded harm it stands for. So whoever reads its log needs nothing more.
+notes which recorded harm it stands for. Whoever checks a log ignores that note, and works it out
+again with `ends_as_recorded`.
 """
 
-from functools import cached_property
+from collections.abc import Callable
+from functools import cache, partial
 
 from msgspec.structs import replace
 
@@ -18,30 +20,45 @@ from winnow.trace.events import Trace
 from winnow.trace.sameness import harm_of, same_violation
 from winnow.trace.violation import Violation
 
+# Gives the recording's diagnosis. That can take seconds, so it is called only if it can matter.
+Diagnosing = Callable[[], Diagnosis | None]
+
 
 class RecordedMistake:
     def __init__(self, recording: Trace) -> None:
-        self._recording = recording
-
-    @cached_property
-    def _diagnosis(self) -> Diagnosis | None:
-        return diagnose(self._recording)
+        self._violation = recording.summary.violation
+        self._diagnose = cache(partial(diagnose, recording))
 
     def shown_elsewhere(self, run: Trace) -> Violation | None:
         """Returns the run's violation with that note, if it is the recorded mistake with another
         harm. Otherwise it returns None.
         """
-        recorded, seen = self._recording.summary.violation, run.summary.violation
-        if not (recorded and seen and recorded.invariant == seen.invariant):
+        recorded, seen = self._violation, run.summary.violation
+        if not (recorded and seen) or same_violation(recorded, seen):
+            return None
+        if not _shows_the_mistake(recorded, self._diagnose, run):
             return None
         first, *others = seen.witnesses
-        # A correct controller gets a host's place wrong too, if it was kept from hearing of it.
-        if first.is_unheard or same_violation(recorded, seen):
-            return None
-        now = diagnose(run)
-        # Diagnosing a long recording takes seconds, so that is done only if it can matter.
-        then = self._diagnosis if now and (now.upsets or now.disputed) else None
-        if not (then and now and is_one_mistake(then, now)):
-            return None
         noted = replace(first, stands_for=harm_of(recorded.witnesses[0]))
         return replace(seen, witnesses=(noted, *others))
+
+
+def ends_as_recorded(recorded: Violation, diagnose_recording: Diagnosing, log: Trace) -> bool:
+    """Whether a replay's log shows the recorded harm or the recorded mistake, whatever it notes."""
+    seen = log.summary.violation
+    if seen is None:
+        return False
+    unnoted = replace(seen, witnesses=tuple(replace(it, stands_for="") for it in seen.witnesses))
+    return same_violation(recorded, unnoted) or _shows_the_mistake(
+        recorded, diagnose_recording, log
+    )
+
+
+def _shows_the_mistake(recorded: Violation, diagnose_recording: Diagnosing, run: Trace) -> bool:
+    seen = run.summary.violation
+    # A correct controller gets a host's place wrong too, if it was kept from hearing of it.
+    if seen is None or seen.invariant != recorded.invariant or seen.witnesses[0].is_unheard:
+        return False
+    now = diagnose(run)
+    then = diagnose_recording() if now and (now.upsets or now.disputed) else None
+    return bool(then and now and is_one_mistake(then, now))

@@ -27,7 +27,7 @@ from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
-from winnow.trace.file import Cover, parse_cover, parse_trace
+from winnow.trace.file import parse_cover, parse_trace
 from winnow.trace.output import OUTPUT
 from winnow.trace.targets.target import Target
 
@@ -45,8 +45,7 @@ def check_log(
         subsequence, plan = whole_of(original), replayer.whole_plan()
     else:
         plan = replayer.planner.plan(subsequence)
-    cover = Cover(original.header, original.summary, original.attachments)
-    audit_log(cover, subsequence, attempt, data, build)
+    audit_log(original, subsequence, attempt, data, build)
     log = parse_trace(data)
     inputs = sum(isinstance(record, Input) for record in log.records)
     has_skipped = log.summary.clock != "real" and not plan.is_neighbour
