@@ -60,6 +60,7 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", metavar="NAME", help="only these failures")
     parser.add_argument("--rules", nargs="+", metavar="NAME", help="only these stronger faults")
     parser.add_argument("--times", type=int, default=3, help="each with the replicas moved on")
+    parser.add_argument("--first", type=int, help="only so many of each failure's faults")
     parser.add_argument("--label", default="rewrites", help="the subfolder for the records")
     arguments = parser.parse_args()
     records, work = arguments.folder / arguments.label, []
@@ -71,7 +72,7 @@ def main() -> None:
             trace = read_trace(path)
             outline = outline_of(trace)
             candidates = Candidates(outline)
-            for place, rewrite in enumerate(outline.rewrites):
+            for place, rewrite in enumerate(outline.rewrites[: arguments.first]):
                 is_wanted = not arguments.rules or rewrite.name in arguments.rules
                 for turn in range(arguments.times if is_wanted else 0):
                     body = candidates.tidied(replace(rewrite.alone, variant=turn % 3))

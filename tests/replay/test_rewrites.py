@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.fabric.messages import flow_mod, message
+from tests.replay.test_leadership import GRANTED
 from winnow.diagnosis.diagnose import diagnose
 from winnow.minimize.passes.stronger import each_less_one_extra
 from winnow.protocols.openflow import TYPE_NUMBERS
@@ -18,7 +19,7 @@ from winnow.replay.study import study_of
 from winnow.trace import events
 from winnow.trace.events import NO_CAUSE, Fate, MessageRoute, Trace
 from winnow.trace.scenarios.kinds import undo_of
-from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Part, Selector
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Check, StatePattern, Target
 from winnow.trace.topologies.topology_file import load_topology
@@ -68,6 +69,25 @@ class Story:
         route = MessageRoute("sql", "agent", "db", len(self._records), is_reply=False)
         return self.send(~replica, ~0, b"hello", route)
 
+    def call(self, replica: int, request: str, answer: str = "", connection: int = 0) -> "Story":
+        route = MessageRoute("sql", "agent", "db", 1000 + 10 * connection + replica, is_reply=False)
+        if request:
+            self.send(~replica, ~0, request.encode(), route)
+        if answer:
+            back = replace(route, sender="db", receiver="agent", is_reply=True)
+            self.send(~0, ~replica, answer.encode(), back)
+        return self
+
+    def wait(self, seconds: float) -> "Story":
+        self._tick(seconds)
+        return self
+
+    def grant(self, **masters: int) -> "Story":
+        """`grant(s3=1)` makes replica 1 the master of switch 3."""
+        for switch, replica in masters.items():
+            self.send(int(switch[1:]), ~replica, GRANTED)
+        return self
+
     def tell_replica_0(self, sender: int, kind: str) -> "Story":
         route = MessageRoute("peers", "db", "db", sender, is_reply=False)
         return self.send(~sender, ~0, json.dumps({"type": kind}).encode(), route)
@@ -89,16 +109,25 @@ class Story:
         planner = Planner(trace, study_of(trace, self._target.fingerprints))
         diagnosis = diagnose(trace)
         assert diagnosis
+        rewrites = reversed(rewrites_of(trace, replace(diagnosis, disputed=disputed)))
+        plans = {each.name: planner.plan(each.alone) for each in rewrites}
+        self.parts = {name: plan.part for name, plan in plans.items()}
         return {
-            each.name: [cue.line for cue in planner.plan(each.alone).cues if cue.line != SETTLE]
-            for each in reversed(rewrites_of(trace, replace(diagnosis, disputed=disputed)))
+            name: [cue.line for cue in plan.cues if cue.line != SETTLE]
+            for name, plan in plans.items()
         }
 
 
-def test_news_whose_call_broke_has_its_requests_or_answers_lost_at_every_replica() -> None:
+def with_shares() -> Story:
+    """Each replica is master of a switch and has called the store, and replica 2 leads."""
+    story = Story().grant(s1=0, s2=2, s3=1, s4=0).log(2, "boss", process="agent")
+    return story.call(0, "hello").call(1, "hello").call(2, "hello").do(SETTLE)
+
+
+def test_news_of_a_lost_frame_whose_call_broke_has_its_requests_or_answers_lost() -> None:
     noise = Line("link-down", a=2, b=4)
     forms = Story().do(SETTLE, noise, SETTLE, DOWN, RESET).call_anew(1).ending_in(*DEAD_LINK)
-    for name, sender in (("lost-requests", "agent"), ("lost-answers", "db")):
+    for name, sender in (("lost-requests", "agent"), ("deaf-replicas", "db")):
         news, *resets = forms[name]
         assert news == DOWN and [each.replica for each in resets] == [0, 1, 2]
         held = Selector(channel="sql", sender_process=sender)
@@ -110,9 +139,9 @@ def test_news_whose_call_broke_has_its_requests_or_answers_lost_at_every_replica
     assert "reset-first" not in forms
 
 
-def test_news_that_came_while_a_caller_was_away_follows_a_reset_of_all() -> None:
+def test_news_that_came_while_a_caller_was_away_follows_a_reset_of_that_caller() -> None:
     forms = Story().do(SETTLE, RESET, DOWN).call_anew(1).ending_in(*DEAD_LINK)
-    assert [line.do for line in forms["reset-first"]] == [*["channel-reset"] * 3, "link-down"]
+    assert forms["reset-first"] == [replace(RESET, process="agent", channel="sql"), DOWN]
 
 
 def test_answers_are_held_for_as_long_as_it_took_the_recorded_caller_to_give_up() -> None:
@@ -133,12 +162,75 @@ def test_a_fault_that_the_target_does_not_claim_to_survive_is_never_added() -> N
         assert not Story(target).do(SETTLE, DOWN, RESET).call_anew(1).ending_in(*DEAD_LINK)
 
 
-def test_one_replicas_lost_channel_becomes_a_reboot_whose_failure_meets_the_fault() -> None:
-    down, up = (Line(do, switch=3, replica=1, id=do) for do in ("channel-down", "channel-up"))
-    forms = Story().do(SETTLE, down, up, RESET).call_anew(1).ending_in(*NO_MASTER)
-    first, *_, last = forms["lost-requests"]
-    assert first == Line("switch-down", switch=3, id="channel-down")
-    assert last == Line("switch-up", switch=3, id="channel-up", wait_s=MOMENT_S)
+LOST, BACK = (Line(do, switch=3, replica=1, id=do) for do in ("channel-down", "channel-up"))
+
+
+def test_a_lost_channel_whose_call_broke_becomes_a_reset_at_the_switchs_master() -> None:
+    story = with_shares().do(LOST, BACK, RESET).call_anew(1)
+    news, reset = story.ending_in(*NO_MASTER)["lost-requests"]
+    assert news == Line("channel-reset", switch=3, replica=0, id="channel-down")
+    assert (reset.replica, reset.channel, reset.wait_s) == (0, "sql", MOMENT_S)
+    assert reset.orderings[0].then == Selector(sender=0, channel="sql", sender_process="agent")
+    assert story.parts["lost-requests"] == Part(0, master_of=3)
+
+
+def test_a_switch_with_no_master_gets_no_fault_that_breaks_several_replicas_calls() -> None:
+    for lines in ((LOST, BACK, RESET), (LOST, SETTLE, BACK, RESET)):
+        forms = with_shares().do(*lines).call_anew(1).ending_in(*NO_MASTER)
+        assert {sum(line.channel == "sql" for line in form) for form in forms.values()} == {1}
+
+
+def test_an_accident_is_not_forced_if_its_replica_has_since_been_master_or_been_killed() -> None:
+    def after_an_accident() -> Story:
+        return with_shares().do(LOST, BACK, RESET).call_anew(1).do(SETTLE)
+
+    assert after_an_accident().grant(s3=2).ending_in(*NO_MASTER)
+    assert not after_an_accident().grant(s3=2).grant(s3=1).ending_in(*NO_MASTER)
+    assert not after_an_accident().do(KILL).ending_in(*NO_MASTER)
+
+
+def test_a_request_that_was_given_up_arrives_twice_and_no_connection_is_broken() -> None:
+    story = with_shares().do(LOST, SETTLE, BACK, Line("partition", replica=1)).call(1, "put key")
+    forms = story.wait(0.5).call(1, "put key", connection=1).ending_in(*NO_MASTER)
+    assert set(forms) == {"overtaken-by-a-retry"}
+    down, up, end = forms["overtaken-by-a-retry"]
+    assert (down.do, up.do, up.switch) == ("switch-down", "switch-up", 3)
+    assert end.wait_s > 0.5 and "put" in str(end.orderings[0].then)
+
+
+def test_rivals_lose_a_switch_while_the_last_kind_of_request_of_the_first_is_held() -> None:
+    story = with_shares().do(LOST, BACK).call(1, "list queue", "ok").do(replace(LOST, replica=2))
+    forms = story.call(1, "watch node", "ok").ending_in(*NO_MASTER)
+    own, first, second, end = forms["overtaken-by-rivals"]
+    assert [each.replica for each in (own, first, second)] == [1, 0, 2]
+    assert first.after == end.orderings[0].then
+    assert first.after and (first.after.sender, first.after.contains) == (1, "watch")
+
+
+def test_the_answers_for_one_change_are_held_while_the_next_one_comes() -> None:
+    elsewhere = Line("link-down", a=2, b=4)
+    story = with_shares().do(elsewhere).call(0, "put link").do(DOWN)
+    first, news, end = story.ending_in(*DEAD_LINK)["overtaken-by-a-change"]
+    assert (first, news.id) == (elsewhere, "news")
+    assert end.orderings == (Ordering(then=Selector(channel="sql", sender_process="db"), since=2),)
+    assert not with_shares().do(elsewhere, SETTLE, DOWN).call(0, "put link").ending_in(*DEAD_LINK)
+
+
+def test_the_request_that_a_starting_replica_died_of_is_held_by_its_text() -> None:
+    story = with_shares().do(KILL, START, DOWN).call(1, "get /links/1-3").call(1, "get /hosts/h1")
+    crash = Witness("status 1", "KeyError", "replica 1 exited: KeyError: /links/1-3")
+    _, hold, start, news, *_ = story.ending_in("crash", crash)["overtaken-at-a-start"]
+    assert hold.selector and hold.selector.contains == "/links/1-3"
+    assert (start.do, news.after) == ("controller-start", hold.selector)
+
+
+def test_a_leader_gives_up_the_reporting_switches_and_then_misses_the_announcement() -> None:
+    story = with_shares().call(0, "read", "found").do(DOWN).call(2, "", "changed key").do(RESET)
+    *aside, _, news, reset = story.call_anew(1).ending_in(*DEAD_LINK)["deaf-leader"]
+    assert [(each.switch, each.replica) for each in aside] == [(1, 1), (3, 1)]
+    lost = reset.orderings[0].then
+    assert news == DOWN and lost and (lost.contains, lost.receiver) == ("changed", 1)
+    assert story.parts["deaf-leader"] == Part(1, logged="boss")
 
 
 def test_a_restart_is_made_of_the_controller_alone_and_before_any_timer() -> None:
@@ -232,6 +324,15 @@ def test_equal_replicas_get_the_final_network_and_a_rest_before_the_failing_fram
     lost = Witness("no-entry", "switch 3", "", ("h1", "h3"), (Hop(3, 3),))
     frame = replace(send, to="h3", wait_s=MOMENT_S)
     assert story.ending_in("blackhole", lost) == {"common-view": [elsewhere, frame]}
+
+
+def test_an_equal_replica_that_restarted_meets_the_final_network_and_writes_last() -> None:
+    send = Line("host-send", host="h1", to="h3")
+    story = Story(ALONE, master=None).do(SETTLE, send, DOWN, KILL, START)
+    lost = Witness("no-entry", "switch 3", "", ("h1", "h3"), (Hop(3, 3),))
+    down, kill, start, reset, frame = story.ending_in("blackhole", lost)["late-view"]
+    assert (down, kill.do, start.do, frame.do) == (DOWN, KILL.do, START.do, send.do)
+    assert (reset.switch, reset.replica) == (3, start.replica)
 
 
 def test_a_replica_that_was_killed_in_its_warmup_is_killed_once_it_has_first_written() -> None:

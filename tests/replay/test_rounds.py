@@ -15,7 +15,7 @@ from winnow.minimize.certificate import CertificateError, assemble, audit_log, a
 from winnow.minimize.entries import Certificate, NumberedAttempt
 from winnow.minimize.outline import outline_of
 from winnow.replay.attempt import Attempt, Extra, Subsequence
-from winnow.replay.driver import Replayer
+from winnow.replay.driver import Replayer, enough_marker
 from winnow.replay.graph import START
 from winnow.replay.plan import PLAN, stored_plan
 from winnow.report.page.explanation import explain
@@ -85,6 +85,14 @@ def test_a_replay_says_in_which_round_it_hit(failure: Trace) -> None:
 def test_a_replay_that_misses_has_played_all_its_rounds_and_no_more(failure: Trace) -> None:
     attempt = judged(Replayer(failure), replace(LAST_INPUT, repeat=2))
     assert (attempt.outcome, attempt.rounds) == ("missed", 2)
+
+
+def test_a_replay_that_has_had_enough_begins_no_further_round(
+    failure: Trace, tmp_path: Path
+) -> None:
+    enough_marker(log := tmp_path / "log.trace").touch()
+    attempt = judged(Replayer(failure), LAST_INPUT, log)
+    assert (attempt.outcome, attempt.rounds) == ("missed", 1)
 
 
 def test_a_violation_while_a_round_is_undone_is_a_finding_and_no_hit(failure: Trace) -> None:

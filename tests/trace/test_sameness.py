@@ -25,6 +25,14 @@ def test_another_way_to_break_the_invariant_is_another_violation() -> None:
     )
 
 
+def test_one_entry_that_drops_a_frame_is_one_fault_though_the_controller_gets_a_copy() -> None:
+    def dropped(kind: str, entry: str) -> Violation:
+        return showing(replace(lost(kind, "switch 1", "h2"), entry=f"table=3 {entry}"))
+
+    assert same_violation(dropped("not-passed-on", "vlan=1"), dropped("drop-entry", "vlan=1"))
+    assert not same_violation(dropped("not-passed-on", "vlan=1"), dropped("drop-entry", "vlan=2"))
+
+
 def test_another_path_may_end_elsewhere_but_only_after_the_same_burst() -> None:
     recorded = blackhole("no-entry", "switch 1")
     assert same_violation(recorded, blackhole("no-entry", "switch 2", after=7))

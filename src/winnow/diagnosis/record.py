@@ -201,6 +201,8 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
     new = seen.races.difference(recorded.circumstances)
     if "replicas-apart" in recorded.circumstances and not recorded.races:
         new -= {"takeover"}  # the fault that brings one was there, and nothing else explains it
+    if not seen.news and all("reconnection" in each.circumstances for each in (recorded, seen)):
+        new -= {"takeover"}  # which replica gets a switch that has come back is chance
     if new and len(set(now)) < 2:
         race = "a takeover" if "takeover" in new else f"another change to {seen.subject}"
         return f"here the news races with {race}, and in the recording it did not"

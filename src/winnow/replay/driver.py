@@ -32,6 +32,11 @@ from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.targets.target import Target
 
 
+def enough_marker(log: Path) -> Path:
+    """Once this file exists, the search's replay that writes `log` begins no further round."""
+    return log.with_name(f"{log.name}.enough")
+
+
 def _by_its_clean_rounds(attempt: Attempt, strain: Strain) -> Attempt:
     """Makes a search's replay a miss of the rounds that passed, if a later one was not judged.
 
@@ -151,6 +156,8 @@ class Replayer:
                 run.probes_from = self._trace.summary.probed_before
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = True
+                if asked and log:
+                    player.has_had_enough = enough_marker(log).exists
                 try:
                     player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
                 except StartError:

@@ -19,7 +19,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover
 from winnow.trace.old_speed import stretched
-from winnow.trace.scenarios.lines import ReplicaName
+from winnow.trace.scenarios.lines import Part, ReplicaName
 from winnow.trace.scenarios.rounds import factor_for_waits, with_waits_of
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.seeds import Seed
@@ -53,6 +53,7 @@ class ReplayPlan(Struct, frozen=True):
     seeds: tuple[Seed, ...] = ()  # those that are not drawn afresh
     variant: int = 0  # of the first round. The cues are those of variant 0
     repeat: int = 1
+    part: Part | None = None  # only if no one replica is master of all switches
 
     @property
     def orderings(self) -> int:
@@ -121,6 +122,10 @@ def as_played(plan: ReplayPlan) -> ReplayPlan:
     variant = plan.variant if plan.repeat == 1 else 0
     renamings: list[Renaming] = []
     cast = next(iter(plan.casts.values()), ())
+    if plan.part and cast:
+        # A variant has moved the scenario's replica on from the one that really had the part.
+        holder = (cast[plan.part.replica] - variant) % len(cast)
+        plan = replace(plan, part=replace(plan.part, replica=holder))
     for cue in plan.cues:
         cast = plan.casts.get(END if cue.number is None else cue.number, cast)
         renamings.append(partial(_live_name, cast))

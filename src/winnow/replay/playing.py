@@ -1,6 +1,6 @@
 """Plays the plan of one replay on a running controller, and judges whether the bug came back."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from itertools import pairwise
 
@@ -41,8 +41,9 @@ class ReplayPlayer(Player):
     def __init__(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> None:
         super().__init__(run, gate, roles)
         self._roles = roles
-        self._plan = plan
+        self._plan, self._part = plan, plan.part
         self.keeps_records = False  # in memory, for a history
+        self.has_had_enough: Callable[[], bool] = lambda: False  # if so, no further round begins
         self.casts: Casts = {}
         self.started_real_s = self.last_input_real_s = 0.0
         self._began_to_wait_s = self._last_input_s = 0.0
@@ -94,7 +95,8 @@ class ReplayPlayer(Player):
             self._is_played_out = all(each.invariant not in AT_ONCE for each in self._passed)
 
     def _may_go_on(self) -> bool:
-        return super()._may_go_on() and not self._drift and can_repeat(self._went_in.values())
+        is_stopped = self._drift or self.has_had_enough()
+        return super()._may_go_on() and not is_stopped and can_repeat(self._went_in.values())
 
     def _undo_round(self) -> None:
         self._first_round = self.first_round

@@ -3,8 +3,8 @@
 The first election is left to chance. If replica 0 was master in the recording and replica 2 is now,
 a fault that was aimed at 0 hits 2. A replica that an input has touched keeps its part if it can, so
 that a recovery reaches the replica that failed. The others take theirs in the order of their
-numbers. If the controller has no single master, each replica stands for itself. A variant of the
-replay rotates those that no role decides.
+numbers. If the controller has no single master, all numbers are shifted so that the plan's `Part`
+falls to the right replica. A variant of the replay rotates those that no role decides.
 
 A store beside the controllers holds elections of its own. If a state pattern says who has won, the
 faults of that store follow its leader in the same way, whoever is master of the switches.
@@ -106,9 +106,9 @@ class Roles:
         self._replicas = replicas
         self.begin_round(0)
 
-    def begin_round(self, rotation: int) -> None:
+    def begin_round(self, rotation: int, shift: int = 0) -> None:
         self.rotation = rotation
-        self._controllers = _Cast(self._replicas, rotation)
+        self._controllers = _Cast(self._replicas, rotation + shift)
         self._stores = _Cast(self._replicas, rotation)
         self._failures: dict[Hashable, Line] = {}  # in force, by recorded subject, as they went in
 

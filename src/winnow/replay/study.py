@@ -16,7 +16,13 @@ from winnow.replay.derive.timers import Onset, find_onset
 from winnow.replay.graph import Edge
 from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import ControllerProfile
-from winnow.replay.learn.leadership import has_steady_master, is_shared
+from winnow.replay.learn.leadership import (
+    Reign,
+    has_steady_master,
+    hurt_switch,
+    is_shared,
+    reigns_over,
+)
 from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import Message, Trace
 from winnow.trace.scenarios.rounds import as_one_round
@@ -34,6 +40,7 @@ class Study(Struct, frozen=True):
     # Each controller calls only the store on its own machine. A fault of that store then matters
     # because of its controller, so it stays with that controller and does not follow the leader.
     has_local_stores: bool = False
+    reigns: tuple[Reign, ...] = ()  # over the switch that is hurt, if replicas share the switches
 
 
 def study_of(trace: Trace, overrides: Fingerprints) -> Study:
@@ -59,6 +66,7 @@ def study_of(trace: Trace, overrides: Fingerprints) -> Study:
         late=unanswered(trace, bursts[-1], habits) + last_writers(trace, bursts, habits),
         elections=tuple(elections(trace, habits)),
         has_local_stores=bool(calls) and all(each.source == each.dest for each in calls),
+        reigns=tuple(reigns_over(trace, hurt_switch(trace))) if has_shares else (),
     )
 
 

@@ -62,7 +62,9 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     elif written := trace.header.opening:
         opening = replace(opening, only=written.only, starts=written.starts, seeds=written.seeds)
     if plan and plan.repeat > 1:
-        opening = replace(opening, repeat=plan.repeat, variant=plan.variant)
+        opening = replace(opening, repeat=plan.repeat, variant=plan.variant, part=plan.part)
+    elif plan and not numbered:
+        opening = replace(opening, part=as_played(plan).part)
     return [opening, *lines] if opening.is_opening else lines
 
 

@@ -126,6 +126,10 @@ def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
     places = ", ".join(f"{each.host} at port {each.switch}:{each.port}" for each in starts)
     lines = [f"Hosts start elsewhere than in the original: {places}."] if starts else []
     named = plan.seeds if (plan := stored_plan(result)) else ()
+    if plan and plan.repeat == 1 and (part := as_played(plan).part):
+        what = f'last logged "{part.logged}"' if part.logged else None
+        what = what or f"is master of switch {part.master_of}"
+        lines.append(f"Replica {part.replica} is the one that {what} when the inputs begin.")
     return [*lines, *(f"The controller starts with {seed}." for seed in named)]
 
 

@@ -113,7 +113,11 @@ def _are_one_cause(one: Witness, other: Witness, violation: Violation) -> bool:
 
 
 def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation) -> _Likeness:
-    if manner_of(one) != manner_of(other) or _deafness(other) > _deafness(one):
+    # An entry that drops a frame may send the controller a copy first, until the sender is learned.
+    is_one_entry = bool(one.entry) and (one.place, one.entry) == (other.place, other.entry)
+    is_one_drop = is_one_entry and {one.kind, other.kind} == {"drop-entry", "not-passed-on"}
+    is_alike = is_one_drop or manner_of(one) == manner_of(other)
+    if not is_alike or _deafness(other) > _deafness(one):
         return _Likeness.NONE
     if recorded.invariant == "crash":
         return _Likeness.SAME_PLACE if is_one_crash(one, other) else _Likeness.NONE

@@ -20,12 +20,15 @@ from winnow.replay.derive.writing import cues_of, with_edges, with_extras, witho
 from winnow.replay.graph import END, START, Edge
 from winnow.replay.history import Burst, Habits
 from winnow.replay.learn.fingerprints import Fingerprinter
+from winnow.replay.learn.leadership import hurt_switch
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.roles import with_roles
 from winnow.replay.study import Study
+from winnow.testbed.gate.player import Cue
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.lines import ALL_PROCESSES, Line
+from winnow.trace.scenarios.lines import ALL_PROCESSES, Line, Part
 from winnow.trace.scenarios.rounds import as_one_round
+from winnow.trace.scenarios.selecting import replica_of
 from winnow.trace.topologies.topology import Topology
 
 BurstRule = Callable[[list[Window], Habits], Iterable[Edge]]
@@ -96,14 +99,16 @@ class Planner:
         if subsequence.style == "tight":
             waits = own_words.in_place_of_settles(bursts, set(kept), study.habits)
             cues = without_settles_before({edge.line for edge in waits}, cues)
-        if any(each.beside in (START, *kept[:1]) for each in subsequence.extras):
+        extras = [each for each in subsequence.extras if fits(each.line) and not each.line.part]
+        if any(each.beside in (START, *kept[:1]) for each in extras):
             # Only a scenario's first line can say who wins the first election.
             edges = [edge for edge in edges if edge.line != START]
         cues, placed = with_edges(cues, edges, self._burst_of)
-        if extras := [each for each in subsequence.extras if fits(each.line)]:
+        if extras:
             cues, placed = with_extras(cues, placed, extras, self._first_free_number)
         if not study.has_local_stores:
             cues = list(with_roles(cues, self._trace.header.target))
+        part = self._part_for(subsequence, kept) if any(map(_names_a_replica, cues)) else None
         return ReplayPlan(
             tuple(cues),
             tuple(placed),
@@ -114,7 +119,19 @@ class Planner:
             seeds=self._trace.header.seeds if subsequence.seeds is None else subsequence.seeds,
             variant=subsequence.variant,
             repeat=subsequence.repeat,
+            part=part if part and part.master_of in (None, *switches) else None,
         )
+
+    def _part_for(self, subsequence: Subsequence, kept: list[int]) -> Part | None:
+        """Unless the candidate says otherwise, the replica that was master of the hurt switch at
+        its first input stands for the one that is now.
+        """
+        if part := next((each.line.part for each in subsequence.extras if each.line.part), None):
+            return part
+        began = self._study.bursts[self._burst_of[kept[0]]][0].position if kept else 0
+        masters = [each.master for each in self._study.reigns if each.position < began]
+        master = next((each for each in reversed(masters) if each is not None), None)
+        return None if master is None else Part(master, master_of=hurt_switch(self._trace))
 
     def _orderings(
         self, subsequence: Subsequence, bursts: list[Burst], kept: list[int]
@@ -169,6 +186,10 @@ class Planner:
                 study.habits.quiet_s,
             ).read()
         return self._read[index]
+
+
+def _names_a_replica(cue: Cue) -> bool:
+    return replica_of(cue.line) is not None and cue.role is None
 
 
 def _can_happen(edge: Edge, switches: set[int]) -> bool:

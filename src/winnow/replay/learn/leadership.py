@@ -1,30 +1,69 @@
 """Tells from a recording whether one replica leads, and whether it stays the leader.
 
 Some controllers have no leader, and divide the switches among their replicas instead. A replay then
-aims each fault at the recorded replica number, since the same number nearly always gets the same
-switches.
+goes by who is master of the switch at which the harm showed.
 """
 
 from collections import Counter
+from collections.abc import Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
-from winnow.protocols.southbound import grants_mastership
-from winnow.trace.events import Input, Message, Node, Settle, Trace
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_of, grants_mastership
+from winnow.trace.events import Connection, Input, Message, Node, Settle, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
 from winnow.trace.scenarios.lines import Action
 
 _LEADERS_SHARE = 0.75  # a replica leads if it is master of at least this share of the switches
 
 
+class Reign(NamedTuple):
+    """From the record at `position` on, a switch had this master, or none."""
+
+    position: int
+    master: int | None
+
+
 def is_shared(trace: Trace) -> bool:
-    """Whether the replicas had divided the switches among them when the start-up ended."""
+    """Whether the replicas had divided the switches among them when the start-up ended, or at most
+    of the settles. One that starts early may get nearly all at first.
+    """
     masters: dict[int, Node] = {}
+    was_shared = []
     for record in trace.records:
-        if isinstance(record, Settle):
-            break
-        if isinstance(record, Message) and _grants_mastership(record):
+        if type(record) is Settle:
+            most = max(Counter(masters.values()).values(), default=0)
+            was_shared.append(most < _LEADERS_SHARE * len(masters))
+        elif type(record) is Message and _grants_mastership(record):
             masters[record.source] = record.dest
-    return max(Counter(masters.values()).values(), default=0) < _LEADERS_SHARE * len(masters)
+    return any(was_shared[:1]) or 2 * sum(was_shared) > len(was_shared)
+
+
+def hurt_switch(trace: Trace) -> int | None:
+    """The switch that has no master, or at which the failing frame went wrong."""
+    for witness in trace.summary.violation.witnesses[:1] if trace.summary.violation else ():
+        if witness.path:
+            return witness.path[-1].switch
+        if (number := witness.place.removeprefix("switch ")).isdecimal():
+            return int(number)
+    return None
+
+
+def reigns_over(trace: Trace, switch: int | None) -> Iterator[Reign]:
+    master: int | None = None
+    for position, record in enumerate(trace.records):
+        now = master
+        if type(record) is Connection and (record.switch, record.replica) == (switch, master):
+            now = None
+        elif type(record) is Message and record.source == switch:
+            if _grants_mastership(record):
+                now = ~record.dest
+            elif ~record.dest == master and class_of(record.data) is MessageClass.GRANT:
+                now = None
+        if now != master:
+            master = now
+            yield Reign(position, master)
 
 
 def _grants_mastership(message: Message) -> bool:

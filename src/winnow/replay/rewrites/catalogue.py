@@ -4,24 +4,38 @@ To add one, write a function that looks for the accident in a `FailedRun`, and l
 offer nothing if the recording lacks that accident, or its fault may set off another bug.
 """
 
+from collections.abc import Callable, Iterable
+
 from winnow.diagnosis.record import Diagnosis
-from winnow.replay.rewrites import calls, outages, unfinished, views
+from winnow.replay.rewrites import calls, outages, overtaken, unfinished, views
 from winnow.replay.rewrites.recording import FailedRun
 from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.events import Trace
 
+
+def _of_calls(recording: FailedRun) -> list[Rewrite]:
+    """Each of these accidents can leave a switch with no master, through a bug of its own, and no
+    diagnosis tells those apart. So only the most particular one that the recording has is forced.
+    """
+    rules = overtaken.by_its_own_retry, calls.broken_calls, overtaken.by_rivals
+    return next((forms for rule in rules if (forms := list(rule(recording)))), [])
+
+
 # Those that need the most particular accident come first.
-_RULES = (
+_RULES: tuple[Callable[[FailedRun], Iterable[Rewrite]], ...] = (
     views.split_view,
+    overtaken.last_request,
     unfinished.unanswered_question,
     unfinished.unfinished_operation,
     unfinished.unfinished_writing,
     unfinished.unfinished_warmup,
-    calls.broken_calls,
+    _of_calls,
     outages.quick_restart,
+    overtaken.by_the_next_change,
     outages.long_outage,
     outages.lone_leader,
     views.common_view,
+    views.late_view,
 )
 
 

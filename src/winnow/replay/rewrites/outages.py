@@ -23,6 +23,8 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
     for step in recording.recent if recording.has_masters and recording.controller else ():
         line = step.line
         is_start = line.do in ("controller-start", "controller-wipe")
+        is_start &= line.replica in range(recording.target.replicas)
+        is_start &= not recording.is_cleared(line.replica, step.at_s)
         if is_start and line.process in (None, recording.controller):
             greeting = Selector(direction="to-switch", replica=line.replica)
             timers = Selector(timers=ALL_PROCESSES)
@@ -35,7 +37,9 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
                 for each in (step.failure, step)
                 if each and each.line.process != recording.controller
             )
-            yield Rewrite("quick-restart", step.pair, (), (in_time,), lines, is_at_one_replica=True)
+            plain = Rewrite("quick-restart", step.pair, (), (in_time,), lines)
+            part = recording.as_master_of(recording.hurt_switch, line.replica)
+            yield replace(plain, is_at_one_replica=True, part=part)
             return
 
 

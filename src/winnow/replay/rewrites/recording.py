@@ -1,7 +1,9 @@
 """Reads from a failing trace what all rules for stronger faults need: its inputs, paired up."""
 
 import math
+import re
 from bisect import bisect
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -12,11 +14,16 @@ from winnow.diagnosis.chronicle import CHANGES
 from winnow.diagnosis.record import Diagnosis
 from winnow.replay.derive import limits
 from winnow.replay.history import Habits
+from winnow.replay.learn.fingerprints import Fingerprinter
+from winnow.replay.learn.leadership import hurt_switch, is_shared, reigns_over
+from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import Caught, Input, Message, Settle, StateChange, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, touched_by
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import Line, Part, ReplicaName
 from winnow.trace.scenarios.rounds import ends
 from winnow.trace.targets.layout import Layout
+
+_KILLS = ("controller-crash", "controller-wipe")
 
 
 @dataclass(eq=False)
@@ -32,6 +39,12 @@ class PastInput:
     caught: Message | None = None
     failure: "PastInput | None" = None  # the one that this input undoes
     recovery: "PastInput | None" = None
+    is_at_master: bool = False
+    took_s: float = 0.0  # to run its command
+
+    @property
+    def done_s(self) -> float:
+        return self.at_s + self.took_s
 
     @property
     def is_change(self) -> bool:
@@ -75,6 +88,7 @@ class FailedRun:
         assert trace.summary.violation
         self.trace, self.target, self.diagnosis = trace, trace.header.target, diagnosis
         self.witness = trace.summary.violation.witnesses[0]
+        self.hurt_switch = hurt_switch(trace)
         self.grace_s = self.target.check.grace_s
         habits = Habits(trace.summary.quiet_s, self.grace_s, has_leader=False, is_scripted=False)
         # In this time the controller does all that it can do, and none of its timeouts fires.
@@ -117,6 +131,10 @@ class FailedRun:
                 step = PastInput(
                     record.number, record.line, position, at_s, at_s, dict(record.leaders)
                 )
+                step.is_at_master = (
+                    record.master is not None and record.line.replica == record.master
+                )
+                step.took_s = record.took_us / 1e6
             if step:
                 self._take(step, in_force)
 
@@ -140,6 +158,70 @@ class FailedRun:
         since_s = self.steps[-1].at_s - self.grace_s
         return [step for step in reversed(self.steps) if step.at_s >= since_s]
 
+    @cached_property
+    def fingerprinter(self) -> Fingerprinter:
+        return Fingerprinter(learn_profile(self.trace, self.target.fingerprints))
+
+    @property
+    def crashed_replica(self) -> int | None:
+        is_crash = self.diagnosis.invariant in ("crash", "exception")
+        named = re.search(r"replica (\d+)", self.witness.text)
+        return int(named[1]) if is_crash and named else None
+
+    @cached_property
+    def has_shares(self) -> bool:
+        """Whether each switch has a master of its own."""
+        return is_shared(self.trace)
+
+    @property
+    def has_lost_its_master(self) -> bool:
+        return self.witness.kind == "no-master"
+
+    @cached_property
+    def reigns(self) -> list[tuple[float, int | None]]:
+        """When the hurt switch got each of its masters, or lost one."""
+        reigns = reigns_over(self.trace, self.hurt_switch)
+        return [(self.trace.records[it.position].time_us / 1e6, it.master) for it in reigns]
+
+    def is_cleared(self, replica: ReplicaName | None, at_s: float) -> bool:
+        """Whether an accident that this replica had then cannot be why a switch has no master,
+        because the replica has since become that switch's master, or has been killed.
+        """
+        if not self.has_lost_its_master:
+            return False
+        kills = (it.line for it in self.steps if it.at_s > at_s and it.line.replica == replica)
+        was_killed = any(it.do in _KILLS and it.process in (None, self.controller) for it in kills)
+        since = {master for began_s, master in self.reigns if began_s > at_s + self.moment_s}
+        return was_killed or replica in since
+
+    @cached_property
+    def requests(self) -> list[Message]:
+        """All that the controller has sent on its calls to other processes, such as a store."""
+        return [
+            each
+            for each in self.messages()
+            if each.route and not each.route.is_reply
+            if each.route.sender == self.controller != each.route.receiver
+        ]
+
+    @cached_property
+    def offices(self) -> list[str]:
+        """The controller's states that just one replica logged during the start-up, such as
+        "leader". The replica that has logged one last probably has a task that no other has.
+        """
+        started_us = next((it.time_us for it in self.trace.records if type(it) is Settle), 0)
+        loggers: dict[str, set[int]] = defaultdict(set)
+        for each in self.states:
+            if each.time_us <= started_us and each.process == self._layout.controller:
+                loggers[each.name].update(() if each.groups else (each.replica,))
+        return [name for name, replicas in loggers.items() if len(replicas) == 1]
+
+    def as_master_of(self, switch: int | None, replica: ReplicaName | None) -> Part | None:
+        """Makes a replica stand for a switch's master, unless a replay follows the one master."""
+        if self.has_shares and switch is not None and isinstance(replica, int):
+            return Part(replica, master_of=switch) if replica < self.target.replicas else None
+        return None
+
     def met_by(self, fault: PastInput) -> list[PastInput]:
         """The inputs whose messages this fault may have met.
 
@@ -149,10 +231,10 @@ class FailedRun:
         start, middle, end = (bisect(self.steps, at_s, key=lambda it: it.at_s) for at_s in times_s)
         return [*reversed(self.steps[start:middle]), *self.steps[middle:end]]
 
-    def down_at_the_end(self) -> tuple[int, ...]:
-        """The numbers of the inputs that took links and switches down for good."""
+    def down_at_the_end(self) -> list[PastInput]:
+        """The inputs that took links and switches down for good."""
         lasting = (each for each in self.steps if each.until_s == math.inf)
-        return numbers_of(it for it in lasting if it.line.do in ("link-down", "switch-down"))
+        return [it for it in lasting if it.line.do in ("link-down", "switch-down")]
 
     def is_about_the_harm(self, step: PastInput) -> bool:
         """Whether this input acted on the link, switch or host that is hurt."""

@@ -4,8 +4,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Extra, Subsequence
-from winnow.replay.graph import Edge, sorted_edges
-from winnow.trace.scenarios.lines import Line
+from winnow.replay.graph import START, Edge, sorted_edges
+from winnow.trace.scenarios.lines import Line, Part
 
 
 class Rewrite(Struct, frozen=True):
@@ -17,6 +17,7 @@ class Rewrite(Struct, frozen=True):
     replaces: tuple[int, ...] = ()  # the recorded inputs that brought the accident
     # It hits one replica, and nothing outside shows which one now has the part that matters.
     is_at_one_replica: bool = False
+    part: Part | None = None  # which replica it hits, if the replicas share the switches
 
     @property
     def alone(self) -> Subsequence:
@@ -29,13 +30,19 @@ class Rewrite(Struct, frozen=True):
 
     def applied_to(self, body: Subsequence) -> Subsequence:
         inputs = set(body.inputs).difference(self.replaces).union(self.inputs)
+        opening = [Extra(START, Line("settle", part=self.part))] if self.part else []
         return replace(
             body,
             inputs=tuple(sorted(inputs)),
             rewrites=tuple(sorted((dict(body.rewrites) | dict(self.lines)).items())),
             added=sorted_edges((*body.added, *self.edges)),
-            extras=(*body.extras, *self.extras),
+            extras=(*opening, *body.extras, *self.extras),
         )
+
+
+def before(number: int, *lines: Line) -> tuple[Extra, ...]:
+    """New lines that go just before this recorded input."""
+    return tuple(Extra(number, line) for line in lines)
 
 
 def after(number: int, *lines: Line) -> tuple[Extra, ...]:

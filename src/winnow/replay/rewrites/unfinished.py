@@ -6,7 +6,6 @@
 The window was a millisecond wide in the recording, and now stays open until the input is in.
 """
 
-import re
 from collections.abc import Iterator
 from itertools import dropwhile
 
@@ -16,8 +15,6 @@ from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import SOUTHBOUND, class_of, full_type_of
 from winnow.replay.attempt import Extra
 from winnow.replay.graph import Edge
-from winnow.replay.learn.fingerprints import Fingerprinter
-from winnow.replay.learn.profile import learn_profile
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import Message
@@ -33,7 +30,7 @@ def unanswered_question(recording: FailedRun) -> Iterator[Rewrite]:
 
     A reboot of that switch has the question asked again, whichever replica is then its master.
     """
-    crashed = _crashed_replica(recording)
+    crashed = recording.crashed_replica
     if crashed is None or not recording.controller:  # with no store, derive/late.py is enough
         return
     sent = (it for it in recording.messages(recording.recent[-1].position) if it.source == ~crashed)
@@ -61,13 +58,12 @@ def unfinished_operation(recording: FailedRun) -> Iterator[Rewrite]:
     What that replica sent to the one that crashed is held until the last input is done, and is then
     the first thing to arrive.
     """
-    crashed, (last, *earlier) = _crashed_replica(recording), recording.recent
+    crashed, (last, *earlier) = recording.crashed_replica, recording.recent
     begun = (it for it in earlier if it.line.name and it.line.replica not in (None, crashed))
     operation = next(begun, None)
     if crashed is None or operation is None:
         return
-    trace, sender = recording.trace, operation.line.replica
-    fingerprinter = Fingerprinter(learn_profile(trace, recording.target.fingerprints))
+    fingerprinter, sender = recording.fingerprinter, operation.line.replica
     heard = [it for it in recording.messages(operation.position) if it.dest == ~crashed]
     forms = [(~each.source, fingerprinter.form_of(each)) for each in heard]
     work = [
@@ -136,12 +132,6 @@ def _held_until(
         Edge("after", step.number, cause.number, first=kind, seconds=patience_s),
         Edge("before", step.number, cause.number, then=kind, seconds=patience_s),
     )
-
-
-def _crashed_replica(recording: FailedRun) -> int | None:
-    is_crash = recording.diagnosis.invariant in ("crash", "exception")
-    named = re.search(r"replica (\d+)", recording.witness.text)
-    return int(named[1]) if is_crash and named else None
 
 
 def _kind_of(message: Message) -> Selector:

@@ -13,7 +13,9 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 
-from winnow.replay.rewrites.recording import FailedRun, PastInput
+from msgspec.structs import replace
+
+from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import StateChange
 from winnow.trace.scenarios.lines import Line, Selector
@@ -32,9 +34,30 @@ def split_view(recording: FailedRun) -> Iterator[Rewrite]:
 
 def common_view(recording: FailedRun) -> Iterator[Rewrite]:
     """Lets equal replicas that did not disagree all see the final network, and then the frame."""
-    down, frame = recording.down_at_the_end(), recording.frame
+    down, frame = numbers_of(recording.down_at_the_end()), recording.frame
     if down and frame and not (recording.has_masters or recording.diagnosis.disputed):
         yield Rewrite("common-view", down, after(down[-1], frame))
+
+
+def late_view(recording: FailedRun) -> Iterator[Rewrite]:
+    """Has one of the equal replicas meet the final network afresh, if a recorded one restarted or
+    lost a switch while links were down. It never saw those fail, and has the last word on the path.
+    """
+    down, frame = recording.down_at_the_end(), recording.frame
+    if not (down and frame) or recording.has_masters or recording.diagnosis.disputed:
+        return
+    since = {each.line.do for each in recording.steps if each.number > down[0].number}
+    path = dict.fromkeys(hop.switch for hop in recording.witness.path)
+    resets = [Line("channel-reset", switch=each, replica=0) for each in path]
+    if resets and "controller-start" in since:
+        restart = Line("controller-crash", replica=0), Line("controller-start", replica=0)
+        last_word = replace(resets[-1], wait_s=3 * recording.rest_s)
+        extras = after(down[-1].number, *restart, last_word, frame)
+        yield Rewrite("late-view", numbers_of(down), extras)
+    if resets and since & {"channel-up", "channel-reset"}:
+        first = replace(resets[0], wait_s=2 * recording.rest_s)
+        extras = after(down[-1].number, first, *resets[1:], frame)
+        yield Rewrite("late-view", numbers_of(down), extras)
 
 
 def _outages_before(recording: FailedRun, changes: list[StateChange]) -> list[PastInput]:

@@ -120,6 +120,7 @@ class Gate:
         self._lapsed: list[OrderingKey] = []
         self._frozen: list[SentMessage] | None = None  # None unless a line is about to go in
         self.matched: list[OrderingKey] = []  # a line waited for an event, and it came
+        self.last_to_log: dict[str, int] = {}  # a replica, for the name of each state
 
         # These fields describe the line that is to go in next.
         self.next_line = 0
@@ -158,6 +159,7 @@ class Gate:
         return self._queues.admit(message, reasons)
 
     def state_changed(self, position: int, change: StateChange) -> None:
+        self.last_to_log[change.name] = change.replica
         event = LoggedState(position, change.time_us / 1e6, change)
         self._elections.saw(event)
         if self._loaded:

@@ -25,8 +25,8 @@ class ScenarioNames:
         self._last_master = 0
         self.begin_round(0)
 
-    def begin_round(self, rotation: int) -> None:
-        self._rotation = rotation
+    def begin_round(self, rotation: int, shift: int = 0) -> None:
+        self._rotation, self._shift = rotation, shift
         self._aliases: dict[str, int] = {}
         self._peers: dict[Hashable, list[ReplicaName]] = {}  # of the faults in force on one pair
 
@@ -62,7 +62,7 @@ class ScenarioNames:
 
     def number_of(self, name: ReplicaName) -> int:
         if isinstance(name, int):
-            return rotated(name, self._rotation, len(self.testbed.replicas))
+            return rotated(name, self._rotation + self._shift, len(self.testbed.replicas))
         if name in self._aliases:
             return self._aliases[name]
         role, place = self._role_of(name) or (None, _HOLDER)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from winnow.testbed.gate.gate import Gate
 from winnow.trace.scenarios.kinds import KINDS
-from winnow.trace.scenarios.lines import SETTLE, Line, ReplicaName
+from winnow.trace.scenarios.lines import SETTLE, Line, Part, ReplicaName
 from winnow.trace.scenarios.rounds import VARIANTS, undoing_of, with_waits_of
 from winnow.trace.scenarios.selecting import Renaming
 from winnow.trace.words import describe_selector
@@ -56,8 +56,10 @@ class Cast(Protocol):
 
     def number_of(self, name: ReplicaName) -> int: ...
 
-    def begin_round(self, rotation: int) -> None:
-        """Forgets what earlier lines have named, and moves each replica's number on by so many."""
+    def begin_round(self, rotation: int, shift: int = 0) -> None:
+        """Forgets what earlier lines have named. Moves each replica's number on by both amounts,
+        and the leaders of stores by `rotation` alone.
+        """
 
     def naming_for(self, cue: Cue) -> Renaming:
         """Returns a function that turns the replicas named in this step into the running replicas'
@@ -83,6 +85,9 @@ class Player:
         self._testbed = run.testbed
         self._gate = gate
         self._cast = cast
+        self._part = (run.header.opening or SETTLE).part
+        if self._part:
+            cast.begin_round(0, self._shift_for(self._part))
         self._burst_began_at = 0
         self._went_in: dict[int, Line] = {}  # the round's inputs, with replicas given by number
         self.rounds = 0  # how many have begun. A round begins by undoing the one before it
@@ -100,11 +105,18 @@ class Player:
                 self._gate.begin_round()
                 cues = self._for_next_round(cues)
             variant = 0 if first_variant is None else (first_variant + at) % VARIANTS
-            self._cast.begin_round(variant)
+            self._cast.begin_round(variant, self._shift_for(self._part) if self._part else 0)
             self._went_in = {}
             self.play(replace(cue, line=with_waits_of(variant, cue.line)) for cue in cues)
             if not self._may_go_on():
                 return
+
+    def _shift_for(self, part: Part) -> int:
+        """How far the live replica that has this part is from the one that the scenario names."""
+        holder = self._gate.last_to_log.get(part.logged or "")
+        if part.master_of is not None:
+            holder = self._testbed.network.master_of(part.master_of)
+        return 0 if holder is None else holder - part.replica
 
     def _may_go_on(self) -> bool:
         return not (self._run.is_over or self._run.obstacle)

@@ -13,6 +13,7 @@ from winnow.trace.scenarios.lines import (
     OPENING_FIELDS,
     Line,
     Ordering,
+    Part,
     ReplicaName,
     Selector,
     role_names,
@@ -95,6 +96,8 @@ class LineChecker:
         if not self.is_at_the_start or line != Line("settle", **fields):
             key = next(name for name, value in fields.items() if value not in ((), None))
             raise flaw(f'"{key}" is out of place', "give it a settle of its own, as the first line")
+        if line.part:
+            self._check_part(line.part)
         hosts = self._topology.with_hosts_at(line.starts).hosts
         for each in line.starts:
             is_left_out = line.only and each.switch not in line.only
@@ -106,6 +109,14 @@ class LineChecker:
             if sum((host.switch, host.port) == (each.switch, each.port) for host in hosts) > 1:
                 what = f"two hosts would start at port {each.port} of switch {each.switch}"
                 raise flaw(what, "give one of them another")
+
+    def _check_part(self, part: Part) -> None:
+        if (part.master_of is None) == (part.logged is None):
+            raise flaw("this does not say which part is meant", 'give "master_of" or "logged"')
+        if part.replica not in range(self._replicas):
+            remedy = f"the target has {listing(range(self._replicas))}"
+            raise flaw(f"there is no replica {part.replica}", remedy)
+        self._check_selectors(Selector(switch=part.master_of, state=part.logged))
 
     def _check_places(self, line: Line) -> None:
         topology = self._topology

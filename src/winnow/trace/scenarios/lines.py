@@ -126,8 +126,20 @@ class Ordering(Struct, frozen=True, omit_defaults=True):
         return bool(self.first and self.then) and not self.is_of_timers
 
 
+class Part(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Ties the replica numbers of a scenario to the part that one replica plays.
+
+    Part(1, master_of=3) says that "replica 1" is whichever is master of switch 3 as a round begins.
+    If that is replica 2, the scenario's 2 is the live 0, and its 0 is the live 1.
+    """
+
+    replica: int
+    master_of: int | None = None  # a switch
+    logged: str | None = None  # or else it is the replica that was the last to log this state
+
+
 # A settle that has any of these is the first line of its scenario, and has no others.
-OPENING_FIELDS = ("only", "starts", "seeds", "repeat", "variant")
+OPENING_FIELDS = ("only", "starts", "seeds", "repeat", "variant", "part")
 
 
 class Line(Struct, frozen=True, omit_defaults=True):
@@ -167,6 +179,7 @@ class Line(Struct, frozen=True, omit_defaults=True):
     # Of the opening settle: the lines after it are played up to so many times (see rounds.py).
     repeat: int | None = None
     variant: int | None = None  # if given, that of the first round, and each round takes the next
+    part: Part | None = None  # of the opening settle
 
     @property
     def is_opening(self) -> bool:
