@@ -21,7 +21,10 @@ class StandIn:
         self.issues: list[dict[str, Any]] = []
         self.comments: dict[int, list[str]] = {}
         self.writes = 0
+        self.calls = 0
         self.rate_limited_calls = 0
+        self.refusal: tuple[int, dict[str, str]] = 403, {"Retry-After": "0"}  # of each of those
+        self.headers: dict[str, str] = {}  # of every answer
         self.answers_to_lose = 0  # of writes, which take effect all the same
 
     def file(self, title: str, body: str | None, labels: list[str]) -> dict[str, Any]:
@@ -82,15 +85,16 @@ def serving() -> Iterator[StandIn]:
     class Handler(BaseHTTPRequestHandler):
         def respond(self) -> None:
             sent = json.loads(self.rfile.read(int(self.headers["Content-Length"] or 0)) or "{}")
-            address, headers = urlsplit(self.path), {}
+            address, headers = urlsplit(self.path), dict(github.headers)
+            github.calls += 1
             query = dict(parse_qsl(address.query))
             answer: Any
             if self.headers["Authorization"] != f"Bearer {TOKEN}":
                 status, answer = 401, {"message": "Bad credentials"}
             elif github.rate_limited_calls:
                 github.rate_limited_calls -= 1
-                status, answer = 403, {"message": "You have exceeded a secondary rate limit"}
-                headers["Retry-After"] = "0"
+                status, headers = github.refusal
+                answer = {"message": "You have exceeded a secondary rate limit"}
             else:
                 status, answer = github.answer(self.command, address.path, query, sent)
                 github.writes += self.command != "GET"

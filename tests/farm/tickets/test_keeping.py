@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, StandIn, serving
-from winnow.farm.tickets.github import GitHub, GitHubError
+from winnow.farm.tickets.github import GitHub, GitHubError, RateLimitError
 from winnow.farm.tickets.keeping import TicketKeeper
 from winnow.farm.triage.records import Bug, BugEdit, FixCheck
 from winnow.trace.targets.build import Build
@@ -21,6 +21,7 @@ class Team:
     def __init__(self, github: StandIn) -> None:
         self.github, self.story = github, "link 1-2 goes down"
         self.bugs: dict[str, Bug] = {}
+        self.pauses_s: list[float] = []
 
     def set(self, name: str, **fields: Any) -> None:
         needed = {each.name: each.type for each in msgspec.structs.fields(Bug) if each.required}
@@ -33,7 +34,7 @@ class Team:
         return self.bugs[name]
 
     def run(self) -> list[str]:
-        github = GitHub(self.github.url, REPOSITORY, TOKEN)
+        github = GitHub(self.github.url, REPOSITORY, TOKEN, self.pauses_s.append)
         keeper = TicketKeeper(github, "http://farm", lambda _: self.story, self.edit)
         return [word for bug in [*self.bugs.values()] for word in keeper.keep(bug, True)[1]]
 
@@ -345,3 +346,53 @@ def test_what_a_person_writes_during_a_pause_for_the_rate_limit_is_kept(
     assert team.run() in (["updated"], ["closed"])
     assert "It is the cache" in issue["body"]
     assert "7 times" in issue["body"] or issue["state"] == "closed"
+
+
+def _used_up_for(seconds: int) -> dict[str, str]:
+    return {"X-RateLimit-Remaining": "0", "X-RateLimit-Reset": str(int(time.time()) + seconds)}
+
+
+def test_a_bug_with_no_news_costs_no_call_but_its_share_of_the_listing(team: Team) -> None:
+    for name in "abcdef":
+        team.set(name, title=f"Bug {name}", owner="store-lead")
+    team.set("a", state="fixed")
+    team.run()
+    team.github.calls = 0
+    assert (team.run(), team.github.calls) == ([], 3)
+
+
+def test_writes_are_a_second_apart(team: Team) -> None:
+    for name in "abc":
+        team.set(name, state="fixed")
+    team.run()
+    assert team.pauses_s == [1] * team.github.writes
+
+
+@pytest.mark.parametrize("status", [403, 429])
+def test_a_rate_limit_that_is_soon_reset_is_waited_for(team: Team, status: int) -> None:
+    team.set("a")
+    team.github.rate_limited_calls, team.github.refusal = 1, (status, _used_up_for(100))
+    assert team.run() == ["filed"]
+    assert 61 < team.pauses_s[0] <= 101
+
+
+def test_a_refusal_that_names_no_time_gets_a_minute_and_then_two(team: Team) -> None:
+    team.github.rate_limited_calls, team.github.refusal = 2, (403, {})
+    assert (team.run(), team.pauses_s) == ([], [60, 120])
+
+
+@pytest.mark.parametrize("how", ["refused", "warned", "refused again and again"])
+def test_no_call_follows_once_the_rate_limit_is_used_up(team: Team, how: str) -> None:
+    stand_in = team.github
+    if how == "warned":
+        stand_in.headers = _used_up_for(1800)
+    github = GitHub(stand_in.url, REPOSITORY, TOKEN, team.pauses_s.append)
+    keeper = TicketKeeper(github, "", lambda _: "", team.edit)
+    stand_in.calls, stand_in.rate_limited_calls = 0, 100
+    if how == "refused":
+        stand_in.refusal = 403, _used_up_for(1800)
+    for name in "abc":
+        team.set(name)
+        with pytest.raises(RateLimitError, match="run the command again in"):
+            keeper.keep(team.bugs[name], True)
+    assert stand_in.calls == {"warned": 0, "refused": 1}.get(how, 3)

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterator
 from datetime import datetime
+from email.utils import mktime_tz, parsedate_tz
 from typing import Any
 
 import httpx
@@ -14,6 +15,9 @@ LABEL = "winnow"
 # If GitHub's rate limit asks for a longer pause than this, the command ends and says so.
 _LONGEST_PAUSE_S = 120
 _TRIES = 3
+# GitHub asks for these two pauses: between writes, and after a refusal that names no time.
+_PAUSE_AFTER_A_WRITE_S = 1
+_UNNAMED_PAUSE_S = 60
 
 
 class GitHubError(Exception):
@@ -22,6 +26,10 @@ class GitHubError(Exception):
 
 class MissingError(GitHubError):
     """What was asked for is not there: it never was, or has been deleted or moved."""
+
+
+class RateLimitError(GitHubError):
+    """The rate limit is used up. No further call is made, since GitHub may ban whoever goes on."""
 
 
 class EditedError(GitHubError):
@@ -48,8 +56,12 @@ class Issue(Struct, frozen=True):
 class GitHub:
     """The issues of one repository, which is named as "owner/name"."""
 
-    def __init__(self, api_url: str, repository: str, token: str) -> None:
+    def __init__(
+        self, api_url: str, repository: str, token: str, sleep: Callable[[float], None] = time.sleep
+    ) -> None:
         self.repository = repository
+        self._sleep = sleep
+        self._due_pause_s: float | None = None  # what the rate limit asks for before the next call
         self._issues_url = f"{api_url.rstrip('/')}/repos/{repository}/issues"
         headers = {
             "Authorization": f"Bearer {token}",
@@ -98,17 +110,55 @@ class GitHub:
         after_pause: Callable[[], None] = lambda: None,
     ) -> httpx.Response:
         """Repeats a call only if the rate limit refused it, since any other may have landed."""
-        for _ in range(_TRIES):
+        for refusals in range(_TRIES):
+            while self._wait_for_the_rate_limit():
+                after_pause()
             try:
                 reply = self._http.request(method, url, json=fields)
             except (httpx.HTTPError, httpx.InvalidURL) as error:
                 raise GitHubError(f"{method} {url} got no answer: {error}") from error
-            if reply.is_success:
-                return reply
-            pause = reply.headers.get("Retry-After", "") if reply.is_client_error else ""
-            if not pause.isdecimal() or int(pause) > _LONGEST_PAUSE_S:
+            self._due_pause_s = _pause_asked_for(reply)
+            if not _is_refused_by_the_rate_limit(reply):
                 break
-            time.sleep(int(pause))
-            after_pause()
+            if self._due_pause_s is None:
+                self._due_pause_s = _UNNAMED_PAUSE_S * 2**refusals
+        else:
+            self._due_pause_s = max(self._due_pause_s or 0, 2 * _LONGEST_PAUSE_S)
+            self._wait_for_the_rate_limit()
+        if method != "GET":
+            # To pause before a write would give people time to edit what has just been read.
+            self._sleep(_PAUSE_AFTER_A_WRITE_S)
+        if reply.is_success:
+            return reply
         kind = MissingError if reply.status_code in (301, 404, 410) else GitHubError
         raise kind(f"{method} {url} was answered {reply.status_code}: {reply.text[:300]}")
+
+    def _wait_for_the_rate_limit(self) -> bool:
+        """Returns whether it had to wait. Raises RateLimitError if that would take too long."""
+        if self._due_pause_s is None:
+            return False
+        if self._due_pause_s > _LONGEST_PAUSE_S:
+            raise RateLimitError(
+                "GitHub's rate limit is used up "
+                f"(run the command again in {self._due_pause_s / 60:.0f} minutes)"
+            )
+        self._sleep(self._due_pause_s)
+        self._due_pause_s = None
+        return True
+
+
+def _is_refused_by_the_rate_limit(reply: httpx.Response) -> bool:
+    says_so = "rate limit" in reply.text.lower() or _pause_asked_for(reply) is not None
+    return reply.status_code == 429 or (reply.status_code == 403 and says_so)
+
+
+def _pause_asked_for(reply: httpx.Response) -> float | None:
+    """For how many seconds the reply's headers ask that no call be made, if they do."""
+    headers = reply.headers
+    if reply.is_client_error and headers.get("Retry-After", "").isdecimal():
+        return int(headers["Retry-After"])
+    reset_unix_s = headers.get("X-RateLimit-Reset", "")
+    if headers.get("X-RateLimit-Remaining") != "0" or not reset_unix_s.isdecimal():
+        return None
+    sent = parsedate_tz(headers.get("Date", ""))  # this machine's clock may differ from GitHub's
+    return max(int(reset_unix_s) - (mktime_tz(sent) if sent else time.time()), 0) + 1

@@ -12,6 +12,7 @@ hidden marker, by the very call that makes the turn, since the comment may fail 
 
 import re
 from collections.abc import Callable, Iterable
+from functools import lru_cache
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
@@ -64,8 +65,8 @@ class TicketKeeper:
         `edit_bug` changes a bug on the farm.
         """
         self._github, self._farm_url = github, farm_url
-        self._story_of, self._edit_bug = story_of, edit_bug
-        self._filed = [(_filed_for(issue), issue.number) for issue in github.labelled_issues()]
+        self._story_of, self._edit_bug = lru_cache(maxsize=1)(story_of), edit_bug
+        self._filed = [(_filed_for(issue), issue) for issue in github.labelled_issues()]
 
     def keep(self, bug: Bug, may_file: bool) -> tuple[Bug, list[str]]:
         """Brings one bug's GitHub issue up to date, and files one if it has none and `may_file` is
@@ -73,8 +74,11 @@ class TicketKeeper:
 
         Returns the bug as it now is on the farm, and a few words for each thing that was done.
         """
+        listed = [issue for filed_for, issue in self._filed if filed_for in (bug.bug, *bug.merged)]
+        if len(listed) == 1 and self._is_up_to_date(bug, listed[0]):
+            return bug, []
         # People go on writing while the command runs, so each issue is read just before its change.
-        issues = [self._github.issue(at) for it, at in self._filed if it in (bug.bug, *bug.merged)]
+        issues = [self._github.issue(each.number) for each in listed]
         for ticket in bug.merged_tickets:  # an issue that a person wrote has no label
             linked = self._linked_issue(bug, ticket, issues)
             if linked and linked not in issues and _filed_for(linked) in bug.merged:
@@ -94,11 +98,20 @@ class TicketKeeper:
         others = (each for each in issues if each.number != issue.number)
         done += self._close_as_duplicates(others, f"#{issue.number}")
         turn = _turn_for(bug, issue)
-        if not (turn or bug.muted) and issue.state_reason == "not_planned":
-            turn = _UNMERGED if f"turn={quote(_SAME_BUG)}" in _last_turn_of(issue) else None
         if turn and self._turn(issue, turn):
             done.append("closed" if turn.state == "closed" else "reopened")
         return self._update(bug, issue, done), done
+
+    def _is_up_to_date(self, bug: Bug, issue: Issue) -> bool:
+        """Whether the bug's only issue needs no change. Most need none, and then cost no call."""
+        section = _SECTION.search(issue.body or "")
+        if not section or bug.ticket != issue.html_url or bug.merged_tickets:
+            return False
+        turn = _turn_for(bug, issue)
+        if (turn and turn.state != issue.state) or not _is_assigned_to(issue, bug.owner):
+            return False
+        ours = self._section_for(bug, self._story_of(bug), section[1], bug.owner)
+        return section[0].splitlines() == ours.splitlines()
 
     def _close_as_duplicates(self, issues: Iterable[Issue], of: str) -> list[str]:
         turn = _Turn("closed", "not_planned", f"{_SAME_BUG} {of}.")
@@ -163,7 +176,7 @@ class TicketKeeper:
         section = _SECTION.search(body)
         agreed = unquote(section[2]) if section else ""
         assignees = [each.login for each in issue.assignees]
-        if bug.owner.casefold() not in map(str.casefold, assignees or [""]):
+        if not _is_assigned_to(issue, bug.owner):
             if bug.owner != agreed:
                 fields["assignees"] = [bug.owner] if bug.owner else []
             else:
@@ -222,6 +235,11 @@ def _filed_for(issue: Issue) -> str | None:
     return section[1] if section else None
 
 
+def _is_assigned_to(issue: Issue, owner: str) -> bool:
+    """An empty owner stands for nobody."""
+    return owner.casefold() in ([each.login.casefold() for each in issue.assignees] or [""])
+
+
 def _last_turn_of(issue: Issue) -> str:
     """The marker of Winnow's latest closing or reopening of the issue, if it has made any."""
     found = _LAST_TURN.search(issue.body or "")
@@ -244,11 +262,14 @@ def _title_marker(bug: Bug) -> str:
 def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
     """Whether the bug's issue should be closed as fixed or reopened, with the comment to post.
 
-    Returns None to leave it alone. An issue that was closed as "not planned" is not reopened.
+    Returns None to leave it alone. An issue that a person closed as "not planned" stays closed.
     """
     if bug.state == "fixed":
         words = f"{_FIXED_IN} `{bug.fixed_build}`."
         return _Turn("closed", "completed", words, bug.fixed_unix_s)
+    was_merged = f"turn={quote(_SAME_BUG)}" in _last_turn_of(issue)
+    if was_merged and issue.state_reason == "not_planned" and not bug.muted:
+        return _UNMERGED
     if bug.muted or issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
         return None
     was_found = bug.check is not None and bug.check.verdict == "still-there"
