@@ -182,7 +182,8 @@ def _finish_search(
 
     finished = ledger.finished
     assert finished is not None
-    spent = f"after {counted(ledger.replays, 'replay')} in {seconds:.0f} s: {finished.reason}."
+    cost = f"after {counted(ledger.replays, 'replay')} in {seconds:.0f} s"
+    spent = f"{cost}: {finished.reason}."
     fields: dict[str, object] = {
         "certified": best is not None,
         "reason": finished.reason,
@@ -196,7 +197,11 @@ def _finish_search(
         lines = [f"Not certified, {spent}"]
     else:
         result = read_trace(out)
-        lines = [f"Certified, {spent}", "", *story_of(result, best, str(out))]
+        lines = [
+            f"Certified, {cost}. The search has ended: {finished.reason}.",
+            "",
+            *story_of(result, best, str(out)),
+        ]
         if best != ledger.best:
             lines[0] = f"Kept the earlier result in {out}. Nothing smaller was certified {spent}"
         fields["switches"] = len(result.header.topology.switches)

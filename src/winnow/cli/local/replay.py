@@ -178,8 +178,9 @@ def _default_jobs() -> int:
 def _describe(attempt: Attempt) -> str:
     tally = attempt.tally
     took = f"{attempt.seconds:.1f} s" + f" and {attempt.rounds} rounds" * (attempt.rounds > 1)
+    outcome = "not reproduced" if attempt.outcome == "missed" else attempt.outcome
     text = (
-        f"{attempt.outcome} in {took} ({counted(attempt.orderings, 'ordering')}; "
+        f"{outcome} in {took} ({counted(attempt.orderings, 'ordering')}; "
         f"{tally.matched} awaited events came, {tally.given_up} did not)"
     )
     text += f"\n  {attempt.reason}" if attempt.reason else ""

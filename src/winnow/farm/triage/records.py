@@ -18,6 +18,8 @@ MAX_JOBS_OF_A_CHECK = 50
 MAX_REPLAYS_IN_A_JOB = 1000
 MAX_SUSPECTS = 1000
 
+# A phrase in straight or typographic quotation marks, or else a word.
+_TERM = re.compile(r'["“„]([^"“”]*)["”“]|([^\s"“”„]+)')
 _COMMIT = re.compile(r"([0-9a-f]{7,64})(-dirty)?")
 
 # Failures that have no certified result are `unsorted`: they look alike, and may be several bugs.
@@ -134,7 +136,7 @@ class Bug(Struct, frozen=True, kw_only=True):
 class BugFilter(Struct, frozen=True):
     """Selects bugs from the list. A bug must match every field that is set."""
 
-    search: str = ""  # words, each of which must occur in its title, ticket, symptom or roads
+    search: str = ""  # words and "phrases", all of which its title, symptom and so on must have
     state: BugState | None = None
     target: str = ""
     invariant: str = ""
@@ -147,7 +149,7 @@ class BugFilter(Struct, frozen=True):
         ).casefold()
         builds = {bug.first_build, bug.last_build, *(each.build for each in failures)}
         return (
-            all(word in text for word in self.search.casefold().split())
+            all("".join(term) in text for term in _TERM.findall(self.search.casefold()))
             and self.state in (None, bug.state)
             and self.target in ("", bug.target)
             and self.invariant in ("", bug.invariant)

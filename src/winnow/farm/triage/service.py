@@ -13,6 +13,7 @@ from copy import copy
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from winnow.diagnosis.record import digest
 from winnow.farm import ids
@@ -192,11 +193,16 @@ class Triage:
         return self.sorter.bug(ids.the_only(asked, found) or asked, since_unix_s)
 
     def bugs(self, since_unix_s: float, wanted: BugFilter) -> list[Bug]:
-        sorter = self.sorter
+        """A search also finds a bug by the id of one of its jobs, or of a bug that went into it."""
+        sorter, asked = self.sorter, wanted.search.strip().lower()
+        jobs = self._catalog.starting_with(asked, "job")
+        named = {*map(sorter.bug_of, jobs), *self.bugs_starting_with(asked)}
         return [
             bug
             for bug in sorter.bugs(since_unix_s)
-            if wanted.passes(bug, sorter.failures(bug.bug) if wanted.build else ())
+            if (replace(wanted, search="") if bug.bug in named else wanted).passes(
+                bug, sorter.failures(bug.bug) if wanted.build else ()
+            )
         ]
 
     def is_original_of_a_bug(self, trace: str) -> bool:

@@ -46,6 +46,8 @@ def test_every_page_agrees_with_a_nights_exit_status(farm: LocalFarm, tmp_path: 
         sign_in(page, url, os.environ["WINNOW_TOKEN"])
         for status, night in nights.items():
             _expect_on_every_page(page, url, night, status)
+        page.goto(url)
+        expect(page.locator("main > section").first).to_contain_text("has no verdict on build")
         page.goto(f"{url}/jobs/{nights[1]}")
         expect(page.locator(f"tr:has(a[href='/bugs/{bug}'])")).to_contain_text("still there")
 

@@ -20,17 +20,21 @@ KEPT = 200
 REDRAW_EVERY_S = 2.0
 
 
-async def explanation_of(farm: Context, job: Job, bug: str) -> Markup:
-    """The part of a page that explains the job's result. Empty if there is none to show."""
+async def explanation_of(farm: Context, job: Job, bug: str, name: str) -> Markup:
+    """The part of a page that explains the job's result. Empty if there is none to show.
+
+    `name` is that of the file which the page offers, less its suffix.
+    """
 
     async def draw() -> Markup:
         try:
             data = await farm.storage.blobs.get(job.explanation or "")
         except NoSuchBlobError:
             return Markup()
-        return await asyncio.to_thread(_explanation, data, job, bug)
+        return await asyncio.to_thread(_explanation, data, job, bug, name)
 
-    return await _once(farm, (job.explanation, job.job, bug), draw) if job.explanation else Markup()
+    key = job.explanation, job.job, bug, name
+    return await _once(farm, key, draw) if job.explanation else Markup()
 
 
 async def search_of(farm: Context, job: Job) -> Markup:
@@ -44,6 +48,16 @@ async def search_of(farm: Context, job: Job) -> Markup:
 
     moment = time.monotonic() // REDRAW_EVERY_S if job.is_open else None
     return await _once(farm, (job.job, job.result, moment), draw)
+
+
+async def summary_of(farm: Context, night: Job) -> Markup:
+    """Says whether a night that has ended passed, on which build, and which bugs are new."""
+
+    async def draw() -> Markup:
+        report = await farm.coordinator.nights.report(night)
+        return Markup(templates.get_template("last_night.html").render(report=report))
+
+    return await _once(farm, (night.job, night.version, time.monotonic() // REDRAW_EVERY_S), draw)
 
 
 async def _once(farm: Context, key: Hashable, draw: Callable[[], Awaitable[Markup]]) -> Markup:
@@ -63,11 +77,11 @@ async def _once(farm: Context, key: Hashable, draw: Callable[[], Awaitable[Marku
     return await asyncio.shield(drawing)
 
 
-def _explanation(data: bytes, job: Job, bug: str) -> Markup:
+def _explanation(data: bytes, job: Job, bug: str, name: str) -> Markup:
     told = decode_explanation(data)
     if told is None:
         return Markup()
-    file_name = f"{bug}.trace"
+    file_name = f"{name}.trace"
     values = {"file_name": file_name, "fetch_command": f"winnow fetch {job.job} -o {file_name}"}
     try:
         template = templates.get_template("explanation.html")

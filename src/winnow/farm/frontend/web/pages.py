@@ -1,6 +1,8 @@
 """The pages: the list of bugs, one bug, the list of jobs, one job, and the farm's machines."""
 
+import math
 import uuid
+from collections.abc import Callable
 from functools import partial
 from itertools import islice
 from typing import Annotated, Literal
@@ -10,12 +12,13 @@ from fastapi import APIRouter, Query, Request, Response
 from msgspec.structs import replace
 
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own
-from winnow.farm.frontend.api.reading import download, seen_by
-from winnow.farm.frontend.web.drawings import explanation_of, search_of
+from winnow.farm.frontend.api.reading import download, seen_by, view_of
+from winnow.farm.frontend.web.drawings import explanation_of, search_of, summary_of
 from winnow.farm.frontend.web.html import form_of, page, see
 from winnow.farm.frontend.web.session import Guest
+from winnow.farm.frontend.web.users import users_of
 from winnow.farm.jobs import CAMPAIGNS, Job, State
-from winnow.farm.triage.records import BugEdit, BugFilter, BugState
+from winnow.farm.triage.records import Bug, BugEdit, BugFilter, BugState
 from winnow.trace.errors import BadInputError
 
 LISTED = 50
@@ -24,6 +27,14 @@ MOST_BUGS = 200
 router = APIRouter(tags=["page"], include_in_schema=False)
 
 Skip = Annotated[int, Query(ge=0, le=10**9)]
+Order = Literal["varied", "failures", "latest", "smallest"]
+
+_SORT_KEYS: dict[Order, Callable[[Bug], float]] = {
+    "varied": lambda bug: 0,  # as `Sorter.bugs` gives them
+    "failures": lambda bug: -bug.failures,
+    "latest": lambda bug: -bug.last_unix_s,
+    "smallest": lambda bug: math.inf if bug.inputs is None else bug.inputs + (bug.orderings or 0),
+}
 
 
 @router.get("/")
@@ -40,21 +51,28 @@ async def night(
     target: str = "",
     invariant: str = "",
     build: str = "",
+    order: Order = "varied",
 ) -> Response:
     since_unix_s = farm.storage.ledger.unix_s() - 3600 * hours
     bugs = triage.sorter.bugs(since_unix_s)
     wanted = BugFilter(search, state or None, target, invariant, build)
     passing = bugs if wanted == BugFilter() else triage.bugs(since_unix_s, wanted)
+    passing = sorted(passing, key=_SORT_KEYS[order])
+    nights = [
+        await _with_verdict(farm, job)
+        for job in islice(own.nights(), LISTED)
+        if job.is_open or (job.ended_unix_s or 0) >= since_unix_s
+    ]
+    latest = {job.target: job for job in reversed(nights) if not job.is_open}
     return page(
         "night.html",
         visitor=visitor,
         bugs=bugs,
         runs=own.tally_since(since_unix_s),
-        nights=[
-            await _with_verdict(farm, job)
-            for job in islice(own.nights(), LISTED)
-            if job.is_open or (job.ended_unix_s or 0) >= since_unix_s
-        ],
+        nights=nights,
+        last_nights=[await summary_of(farm, job) for job in latest.values()],
+        shortage=_shortage(farm),
+        order=order,
         wanted=wanted,
         listed=passing[skip : skip + MOST_BUGS],
         next_skip=skip + MOST_BUGS if passing[skip + MOST_BUGS :] else 0,
@@ -83,6 +101,16 @@ def _standing(farm: Farm, job: Job) -> str:
     return job.standing()
 
 
+@router.get("/bugs")
+@router.get("/bugs/")
+@router.get("/jobs/")
+@router.get("/farm/")
+async def near_miss(request: Request) -> Response:
+    """Leads from an address that people type or shorten by hand to the page that they mean."""
+    path = request.url.path.rstrip("/").removesuffix("/bugs") or "/"
+    return see(f"{path}?{request.url.query}".removesuffix("?"))
+
+
 @router.get("/bugs/{bug}")
 async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip = 0) -> Response:
     found = triage.bug(bug)
@@ -104,7 +132,7 @@ async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip
         failures=failures,
         skip=skip,
         others=others[:MOST_BUGS],
-        explanation=await explanation_of(farm, job, found.bug) if is_sorted else "",
+        explanation=await explanation_of(farm, job, found.bug, found.bug) if is_sorted else "",
         key=uuid.uuid4().hex,
     )
 
@@ -201,7 +229,7 @@ async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) ->
 async def story_page(farm: Farm, visitor: Guest, found: NamedJob) -> Response:
     """Explains one job's result as a bug's page does, so that two failures can be compared."""
     bug = farm.coordinator.triage.of(found.team).sorter.bug_of(found.job) or found.job
-    explanation = await explanation_of(farm, found, bug)
+    explanation = await explanation_of(farm, found, bug, found.job)
     return page("story.html", visitor=visitor, job=found, explanation=explanation)
 
 
@@ -220,6 +248,9 @@ async def farm_page(farm: Farm, visitor: Guest, own: Own) -> Response:
         workers=farm.coordinator.roster.workers(),
         shortage=_shortage(farm),
         shares=[(share, held.get(share.job)) for share in shares[:LISTED]],
+        users=users_of(view_of(farm.coordinator).shares, farm.coordinator.catalog, own.sees)[
+            :LISTED
+        ],
         widest=max(
             (max(each.share, each.running + each.speculating) for each in shares), default=0
         ),
