@@ -31,6 +31,7 @@ nav:
       - docs/github.md
       - docs/python.md
       - docs/operations.md
+      - docs/sharing.md
       - docs/changing.md
   - Reference:
       - docs/reference.md

@@ -118,6 +118,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [How a replay is kept from starting after its verdict](fencing-replays.md)
 - [Not taking a worker at its word](not-trusting-workers.md)
 - [An identity for each machine](an-identity-for-each-machine.md)
+- [Machines that enrol themselves](machines-that-enrol-themselves.md)
+- [Teams](teams.md)
 - [One time for the farm](one-time-for-the-farm.md)
 - [What one controller may take of a worker](limits-of-a-job.md)
 - [Breaking the farm](breaking-the-farm.md)

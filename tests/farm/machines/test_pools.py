@@ -10,6 +10,7 @@ import msgspec
 import pytest
 
 from tests.farm.frontend.api.served import ACCESS, WITH_AN_OPERATOR, Served, served
+from tests.farm.frontend.api.test_app import NIGHT
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.client import Client, TokenError
 from winnow.farm.machines import keys
@@ -111,3 +112,12 @@ async def test_ephemeral_machines_leave_nothing_on_the_list_or_in_the_ledger(
         later.setattr(time, "monotonic", lambda: later_s)
         for each in (roster, restarted):
             assert [(it.name, it.state) for it in each.workers()] == [("lasting", "missing")]
+
+
+def test_a_night_wants_workers_of_a_farm_that_has_none(farm: Served) -> None:
+    def metrics() -> str:
+        return httpx.get(farm.url + "/metrics", headers={"Authorization": "Bearer r"}).text
+
+    assert "winnow_wanted_workers 0" in metrics()
+    Client([farm.url], "s").start_night(NIGHT)
+    assert "winnow_wanted_workers 1" in metrics()

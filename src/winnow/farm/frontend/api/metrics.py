@@ -45,6 +45,10 @@ def _measure(own: TeamView, add: partial[None]) -> None:
     add("coordinators", "Coordinators that this one hears.", len(view.coordinators))
     add("accepting", "0 while new work is refused.", view.refusal is None)
     add("waiting_tasks", "Tasks that want a worker.", sum(each.waiting for each in view.shares))
+    wanted = sum(each.running + each.waiting for each in view.shares)
+    if coordinator.nights.open:  # a night asks only for the workers that there are
+        wanted = max(wanted, 2 * view.workers, 1)
+    add("wanted_workers", "How many workers the farm could use. Scale on this.", wanted)
     add("jobs", "Jobs.", dict.fromkeys(get_args(State), 0) | own.count_by_state(), "state")
 
     bugs = own.triage.sorter.bugs(coordinator.storage.ledger.unix_s() - RECENT_S)
