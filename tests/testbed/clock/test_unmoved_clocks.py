@@ -147,3 +147,12 @@ def test_a_run_proves_nothing_only_if_it_met_a_tcp_timer_that_skipped_time_left_
 ) -> None:
     bench.python(f"{_CONNECTED}time.sleep(100)\ntry: {code}\nexcept OSError: pass")
     assert bench.clock.has_misled == is_misled
+
+
+def test_a_process_that_is_said_to_read_no_ages_from_tcp_info_leaves_time_skipping(
+    bench: Bench, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_TCP_INFO", "no-ages")
+    bench.python(f"{_CONNECTED}time.sleep(100)\ncaller.getsockopt(IPPROTO_TCP, TCP_INFO, 256)")
+    assert bench.clock.is_skipping
+    assert not bench.clock.has_misled

@@ -17,6 +17,8 @@
 #include <linux/netlink.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <stdlib.h>
+#include <string.h>
 #include <sys/socket.h>
 
 /* SO_TIMESTAMP_NEW and its kin, which older headers lack, are given by their numbers. */
@@ -50,6 +52,22 @@ static void note_option(struct thread *thread, registers *call)
         go_by_the_machine(thread->process, of_tcp);
 }
 
+/* Of all that TCP_INFO says, a skip falsifies only the ages of the last packets. Which fields a
+ * program goes by cannot be seen from outside, so its target may say so in its environment. */
+static bool reads_no_ages(struct thread *thread)
+{
+    char *variable = NULL;
+    size_t room = 0;
+    bool is_said = false;
+    FILE *file = open_proc(thread->id, "environ");
+    while (file && !is_said && getdelim(&variable, &room, 0, file) > 0)
+        is_said = !strcmp(variable, "WINNOW_TCP_INFO=no-ages");
+    if (file)
+        fclose(file);
+    free(variable);
+    return is_said;
+}
+
 /* The thread has stopped at the start of a call. False if that is not about such times. */
 bool begin_network_call(struct thread *thread, registers *call)
 {
@@ -68,7 +86,8 @@ bool begin_network_call(struct thread *thread, registers *call)
             go_by_the_machine(thread->process, of_tcp);
         return false;
     case SYS_getsockopt:
-        go_by_the_machine(thread->process, of_tcp);
+        if (!reads_no_ages(thread))
+            go_by_the_machine(thread->process, of_tcp);
         return true;
     case SYS_sendto:
     case SYS_sendmsg:
