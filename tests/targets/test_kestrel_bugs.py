@@ -14,7 +14,7 @@ from bench.corpus.trials import (
 )
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.scenario import load_scenario
-from winnow.trace.targets.target import INVARIANTS
+from winnow.trace.targets.target import DEFAULT_INVARIANTS
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -68,7 +68,7 @@ def test_the_published_trigger_is_the_one_in_the_corpus(bug: str) -> None:
 
 
 def test_between_them_the_bugs_break_every_invariant() -> None:
-    assert {bug.invariant for bug in BUGS.values()} == set(INVARIANTS) - {"exception"}
+    assert {bug.invariant for bug in BUGS.values()} == set(DEFAULT_INVARIANTS) - {"exception"}
 
 
 def test_the_two_target_files_differ_only_in_their_bugs() -> None:

@@ -36,6 +36,10 @@ EnvOption = Annotated[
 BuildOption = Annotated[
     str | None, typer.Option(metavar="LABEL", help="Name this build. Default: its git commit.")
 ]
+UpgradeFromOption = Annotated[
+    Path | None,
+    typer.Option(metavar="TARGET", help="Begin as this build, until `controller-upgrade`."),
+]
 EventsOption = Annotated[
     int, typer.Option(min=0, metavar="N", help="Stop each run after about this many events.")
 ]
@@ -95,11 +99,16 @@ def with_weights(target: Target, settings: list[str] | None) -> Target:
     return replace(target, fuzz_weights=target.fuzz_weights | weights)
 
 
-def load_target_with(path: Path, settings: list[str] | None, build: str | None = None) -> Target:
-    """Reads a target file, and applies each `--env NAME=VALUE` and the label of `--build`."""
+def load_target_with(
+    path: Path, settings: list[str] | None, build: str | None = None, old: Path | None = None
+) -> Target:
+    """Reads a target file, and applies each `--env NAME=VALUE`, the label of `--build` and the
+    `old` build of `--upgrade-from`.
+    """
     from winnow.trace.flaws import convert
     from winnow.trace.targets.build import labelled
     from winnow.trace.targets.target_file import check_target, load_target
+    from winnow.trace.targets.upgrades import upgraded_from
 
     target = labelled(load_target(path), path, build)
     for setting in settings or ():
@@ -112,6 +121,11 @@ def load_target_with(path: Path, settings: list[str] | None, build: str | None =
             check_target(target)
         except FlawError as flaw:
             raise BadInputError(f"--env {setting}: {flaw}") from flaw
+    if old:
+        try:
+            check_target(target := upgraded_from(load_target(old), target))
+        except FlawError as flaw:
+            raise BadInputError(f"--upgrade-from {old}: {flaw}") from flaw
     return target
 
 

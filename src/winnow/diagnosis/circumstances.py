@@ -85,7 +85,7 @@ def _effects_in(chronicle: Chronicle, burst: range) -> Iterator[Circumstance]:
 
 def _effects_of(step: Step) -> Iterator[Circumstance]:
     line, caught = step.line, step.caught
-    if line.do in ("controller-start", "controller-wipe"):
+    if KINDS[line.do].starts_process:
         yield "replica-restart"
     if line.do == "drop" and caught and max(caught.source, caught.dest) >= 0:
         yield LOSSES.get(type_of(caught.data), "message-lost")

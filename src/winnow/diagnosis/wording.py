@@ -3,7 +3,7 @@
 import re
 
 from winnow.diagnosis.record import Circumstance, Course, Diagnosis
-from winnow.trace.targets.target import AT_ONCE, NEVER
+from winnow.trace.targets.target import AT_ONCE, HITLESS, NEVER
 
 _NEWS = {
     "link-down": "A link that fails",
@@ -113,9 +113,12 @@ def _news_in_words(news: str) -> str:
 def _outcome_of(diagnosis: Diagnosis) -> str:
     if diagnosis.harm == "dead" and diagnosis.news in ("link-down", "switch-down"):
         return _OF_A_FAILED_THING[diagnosis.course]
-    return _COURSES[diagnosis.course].format(harm=_harm_of(diagnosis))
+    course = "unclear" if diagnosis.invariant == HITLESS else diagnosis.course  # it may yet end
+    return _COURSES[course].format(harm=_harm_of(diagnosis))
 
 
 def _harm_of(diagnosis: Diagnosis) -> str:
+    if diagnosis.invariant == HITLESS:
+        return "an outage of untouched hosts"
     kind = diagnosis.harm.partition(" ")[0] if diagnosis.subject else ""
     return _HARMS.get(kind, f'a violation of "{diagnosis.invariant}"')

@@ -5,7 +5,8 @@ and variables. The *judge* is how it is tested: the invariants and their code, t
 states, the log files, the commands of the inputs, and what the first input waits for. If each build
 brought its own judge, `invariants = []` would fix any bug. judging.py chooses the judges.
 
-How the network behaves, `grace` and the seeds are always the recording's, whoever judges.
+How the network behaves, `grace`, `outage`, the seeds and the build that the replicas are upgraded
+from are always the recording's, whoever judges.
 """
 
 import re
@@ -26,6 +27,7 @@ from winnow.trace.targets.target import (
     StatePattern,
     Target,
 )
+from winnow.trace.targets.upgrades import upgraded_from
 
 _IDLE = ("sh", "-c", "while sleep 100000; do :; done")
 
@@ -37,6 +39,7 @@ def comparable_build(recorded: Target, build: Target) -> Target:
     """
     if obstacle := _obstacle_to(recorded, build):
         raise BadInputError(f"this target cannot be compared with the trace's: {obstacle}")
+    build = upgraded_from(recorded.old_build, build)
     asked, own = build.judging or Judging(), _with_seeds_drawn(recorded, replace(build, judge=None))
     judges = {"recorded": recorded, "own": own, "named": build.judge or own}
     judge, interface, started = judges[asked.by], judges[asked.interface], own.processes
@@ -94,6 +97,7 @@ def _check(recorded: Target, judge: Target, build: Target) -> Check:
         declared=judge.check.declared,
         members=judge.check.members,
         never=judge.check.never,
+        outage_s=recorded.check.outage_s or judge.check.outage_s or build.check.outage_s,
     )
 
 

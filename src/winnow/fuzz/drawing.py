@@ -59,6 +59,10 @@ def _by_its_row(setting: Setting) -> Line | None:
     return narrowed(line, setting.target, switch, setting.variant) if kind.optional else line
 
 
+def _upgrade(setting: Setting) -> Line | None:
+    return _by_its_row(setting) if setting.target.upgrade_from else None
+
+
 def _move(setting: Setting) -> Line | None:
     host, free, terrain = setting.spot.host, setting.free_ports(), setting.terrain
     if host is None or not free:
@@ -106,12 +110,18 @@ def _declared(setting: Setting) -> Line | None:
 # Each gives None if the fault cannot be had just there, or not with this target.
 DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
     **{kind: _by_its_row for kind in FAULT_KINDS if kind not in TRAP_KINDS},
+    "controller-upgrade": _upgrade,
     "host-move": _move,
     "host-send": _send,
     "run": _command,
     "apply": _declared,
     "invoke": _declared,
 }
+
+
+def _weight_of(kind: Action, target: Target) -> float:
+    is_ruled_out = target.fuzz_weights.get(KINDS[kind].variety_of or kind) == 0
+    return target.fuzz_weights.get(kind, 0 if is_ruled_out else KINDS[kind].weight or 0)
 
 
 def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
@@ -133,8 +143,7 @@ def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
     weights = {
         kind: weight
         for kind in FAULT_KINDS
-        if (weight := target.fuzz_weights.get(kind, KINDS[kind].weight or 0)) > 0
-        and can_be_had(kind)
+        if (weight := _weight_of(kind, target)) > 0 and can_be_had(kind)
     }
     if set(weights) <= set(TRAP_KINDS):
         raise BadInputError(

@@ -19,6 +19,7 @@ from winnow.fuzz.sketch_player import SketchPlayer
 from winnow.fuzz.sketch_writer import SketchWriter
 from winnow.fuzz.steering import Steering, learn_from_failure
 from winnow.fuzz.terrain import RouteFinder, Terrain
+from winnow.fuzz.varieties import Varieties
 from winnow.trace.events import Record, Settle
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import Target
@@ -44,7 +45,8 @@ class Fuzzer:
         self._pause = Line("settle", wait_s=target.check.grace_s / 10)
         self.steering = Steering(chance, knowledge)
         self._player = SketchPlayer(target, topology, weights, terrain, self.steering, knowledge)
-        self._writer = SketchWriter(chance, weights, knowledge, target)
+        self._varieties = Varieties(seed, weights)
+        self._writer = SketchWriter(chance, self._varieties.plain_weights, knowledge, target)
         self._reader = SituationReader()
         self._needs_tidying = False
         self._position = 0  # in the trace
@@ -64,7 +66,7 @@ class Fuzzer:
                 self._needs_tidying, lines = False, self._player.tidy_up()
             else:
                 self._needs_tidying, lines = True, []
-                self._player.begin_sketch(self._writer.write(self._now_s))
+                self._player.begin_sketch(self._varieties.added_to(self._writer.write(self._now_s)))
             if lines:
                 return lines
         # Some recoveries may be waiting for a settle.

@@ -46,7 +46,7 @@ def narrowed(line: Line, target: Target, switch: int | None, chance: random.Rand
         machine = chance.randrange(target.replicas, machine_count(target))
         line = replace(line, replica=machine)
     processes = layout.processes_on(machine)
-    fair_game = [each.name for each in processes if line.do not in each.spared]
+    fair_game = [each.name for each in processes if not {line.do, kind.variety_of} & {*each.spared}]
     if not fair_game:
         return None
     # A lone replica has only its own processes to be cut off from.

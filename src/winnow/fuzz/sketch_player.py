@@ -251,10 +251,11 @@ class SketchPlayer:
     def _is_too_much(self, failure: Line) -> bool:
         """Whether so much is broken already that this fault should be left out."""
         alike = [each.failure for each in self._outages if each.failure.do == failure.do]
-        # Until a wiped replica has caught up, the others hold the only copies.
-        wipes = [each for each in (*self._burst, failure) if each.do == "controller-wipe"]
-        if wipes and KINDS[failure.do].cuts_off:
-            return any(map(self._cut_off, self._quorums)) or wipes != [failure]
+        # Until a wiped or upgraded replica has caught up, the others must carry on without it.
+        cuts = (each for each in (*self._burst, failure) if KINDS[each.do].cuts_off)
+        restarts = [each for each in cuts if KINDS[each.do].starts_process]
+        if restarts and KINDS[failure.do].cuts_off:
+            return any(map(self._cut_off, self._quorums)) or restarts != [failure]
         if group := self._quorum_hit_by(failure):  # one more than it can spare, for one burst
             return len(self._cut_off(group)) > (len(group) - 1) // 2
         is_repeated = subject_of(failure) in map(subject_of, alike)

@@ -127,7 +127,7 @@ class Steering:
             yield "replicas-apart"
         elif line.do.startswith(("switch", "channel")):
             yield "reconnection"
-        if line.do in ("controller-crash", "controller-start", "controller-wipe"):
+        if kind.ends_process or kind.starts_process:
             yield "replica-restart"
         if kind.cuts_off and line.replica in ("master", self.master):
             yield "takeover"

@@ -2,10 +2,13 @@
 controller. `drop`, `hold` and `release` act on single messages, and are carried out in gate/.
 """
 
+from math import inf
 from pathlib import Path
 
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.workspace import empty_folder
+from winnow.testbed.settling.grace import GraceClock
+from winnow.testbed.settling.settle import LONGEST_IN_GRACES
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.lines import Line
 
@@ -16,6 +19,7 @@ def act(testbed: Testbed, line: Line) -> bool:
     Any replica in it must be given by number, and not by a name such as "master". Returns False if
     it changed nothing.
     """
+    testbed.referee.outages.note_input(line)
     changed = _act(testbed, line)
     if changed:
         testbed.referee.note_input(line)
@@ -33,6 +37,8 @@ def _act(testbed: Testbed, line: Line) -> bool:
             return network.set_edge_port(switch, port, line.do == "port-up", now_s)
         case Line(do="controller-crash", replica=int(replica)):
             return bool(testbed.supervisor.crash(replica, line.process))
+        case Line(do="controller-stop", replica=int(replica)):
+            return any(each.is_wanted for each in testbed.machines[replica].named(line.process))
         case Line(do="controller-start", replica=int(replica)):
             return testbed.supervisor.start(replica, line.process)
         case Line(do="controller-pause" | "controller-resume", replica=int(replica)):
@@ -60,10 +66,33 @@ def finish(testbed: Testbed, line: Line) -> None:
     """Does the part of an input that takes time, such as running its command, after it is
     recorded.
     """
-    if line.do == "controller-wipe" and isinstance(line.replica, int):
-        _wipe(testbed, testbed.machines[line.replica], line.process)
-    if line.do == "run" and isinstance(line.replica, int):
-        _run(testbed, line.replica, line.command)
+    match line:
+        case Line(do="controller-wipe", replica=int(replica)):
+            _wipe(testbed, testbed.machines[replica], line.process)
+        case Line(do="controller-stop", replica=int(replica)):
+            _stop(testbed, testbed.machines[replica], line.process)
+        case Line(do="controller-upgrade", replica=int(replica)):
+            _stop(testbed, testbed.machines[replica], line.process)
+            testbed.machines[replica].upgrade(line.process)
+            testbed.supervisor.start(replica, line.process)
+            testbed.stir()
+        case Line(do="run", replica=int(replica)):
+            _run(testbed, replica, line.command)
+
+
+def _stop(testbed: Testbed, machine: Machine, process: str | None) -> None:
+    """Tells processes to end, and kills those that have not done so after `grace`."""
+    members, grace_s = machine.named(process), testbed.target.check.grace_s
+    for member in members:
+        member.tell_to_stop()
+    clock = GraceClock(testbed, LONGEST_IN_GRACES * grace_s)
+
+    def is_over() -> bool:
+        is_overdue = clock.elapsed_s() >= grace_s or clock.is_exhausted()
+        return is_overdue or not any(each.is_alive for each in members)
+
+    testbed.run_until(is_over, inf)
+    testbed.supervisor.crash(machine.number, process)
 
 
 def _run(testbed: Testbed, machine: int, command: tuple[str, ...]) -> None:

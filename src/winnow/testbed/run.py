@@ -25,6 +25,7 @@ from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
+from winnow.testbed.judging.patience import after_any_outage
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.idleness import count_awake, cpu_waits_s
@@ -295,6 +296,7 @@ class Run:
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
+        settled = after_any_outage(testbed, settled)
         lacks_verdict = settled.unjudged or self.obstacle or testbed.spin_watch.doubt
         if is_last and lacks_verdict and not settled.violation and self._seeks_a_hang:
             self._seek_a_hang(testbed.health.probe_replicas())
@@ -432,6 +434,7 @@ class Run:
         follows_probe = testbed.health.has_probed and not self._earlier and bool(self.violation)
         if follows_probe and testbed.crash:
             testbed.recording.warn(_CRASHED_WHEN_PROBED)
+        outage_s = testbed.referee.outages.longest_s
         return Summary(
             events=testbed.events,
             inputs=testbed.inputs,
@@ -448,6 +451,7 @@ class Run:
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
             idle_invariants=self._idle_invariants(),
             crash_rules=crashes.RULES,
+            longest_outage_s=outage_s and round(outage_s, 2),
             commands=tuple(testbed.commands.items()),
             follows_probe=follows_probe,
             probed_before=self._probed_before if follows_probe else None,

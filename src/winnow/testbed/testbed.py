@@ -117,6 +117,7 @@ class Testbed(Deployment):
             most_s = _LONGEST_SLEEP_S if self._seen_cpu_ns == seen_cpu_ns else self._stride.real_s
             most_s += poller.skipped_s - skipped_s
             self.quiet.idle_clock_s += min(poller.now_s - began_s, most_s)
+        self.referee.judge_outages()
         if ready:
             poller.serve(ready)
             self.tend()
@@ -216,6 +217,7 @@ class Testbed(Deployment):
             self.poller.flush()
         self.proxy.tend()
         self.referee.judge_real_leaks()
+        self.referee.judge_outages()
         if network.changes != self._changes:
             self._changes, self.changed_s = network.changes, now_s
             self.quiet.wrote()
@@ -322,7 +324,7 @@ class Testbed(Deployment):
         """
         steps = [(each, each.spec.prepare) for each in machine.named(process)]
         if process is None and machine in self.replicas:
-            steps.insert(0, (machine.main, self.target.prepare))
+            steps.insert(0, (machine.main, machine.main.build.prepare))
         for member, command in steps:
             if command and not self.crash:
                 self.judge.let_go()
@@ -336,7 +338,7 @@ class Testbed(Deployment):
     def _run_prepare(
         self, member: Member, command: tuple[str, ...], of_judge: CommandContext | None = None
     ) -> None:
-        run = self._await_command(member.run(command, context=of_judge))
+        run = self._await_command(member.run(command, context=of_judge or member.own_context))
         if run.exit_status != 0 and not self.crash:
             whose = "the judge's " if of_judge else ""
             what = f"{whose}`prepare` {run.ending} for {member}. The end of its output:"

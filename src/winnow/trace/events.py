@@ -169,6 +169,8 @@ class Summary(Struct, frozen=True):
     probed_before: int | None = None
     commands: tuple[tuple[str, CommandFate], ...] = ()  # by the name of the input
     unfrozen: UnfrozenFiles | None = None  # a failing recording's target gets these, once saved
+    # Of two hosts whose path no input had touched. None if the run did not measure it.
+    longest_outage_s: float | None = None
 
     @property
     def outcome(self) -> RunOutcome:

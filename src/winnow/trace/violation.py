@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.targets.target import AT_ONCE
+from winnow.trace.targets.target import AT_ONCE, HITLESS
 
 
 class Hop(Struct, frozen=True, array_like=True):
@@ -71,7 +71,7 @@ class Violation(Struct, frozen=True, omit_defaults=True):
     def came_at_once(self) -> bool:
         """Whether it ended its run when it happened, with no `grace`."""
         is_real_leak = self.invariant == "isolation" and self.witnesses[0].is_real
-        return self.invariant in AT_ONCE or is_real_leak
+        return self.invariant in (*AT_ONCE, HITLESS) or is_real_leak
 
 
 def fault_made_by(line: Line) -> tuple[str, str] | None:

@@ -80,6 +80,7 @@ def campaign(
     weight: options.WeightOption = None,
     env: options.EnvOption = None,
     build: options.BuildOption = None,
+    upgrade_from: options.UpgradeFromOption = None,
     key: KeyOption = "",
     priority: PriorityOption = "normal",
 ) -> None:
@@ -93,7 +94,8 @@ def campaign(
     if seed is None:
         # So a repeat with the key asks for the same runs.
         seed = random.Random(key).randrange(10**9)
-    target = options.with_weights(options.load_target_with(target_path, env, build), weight)
+    target = options.load_target_with(target_path, env, build, upgrade_from)
+    target = options.with_weights(target, weight)
     topology = load_topology(topology_spec)
     client = connect()
     client.store_build(target, "campaign", key)

@@ -59,6 +59,7 @@ def night(
     weight: options.WeightOption = None,
     env: options.EnvOption = None,
     build: options.BuildOption = None,
+    upgrade_from: options.UpgradeFromOption = None,
     fail_on: Annotated[
         Literal["any", "new"],
         typer.Option(help="Exit with 1 for any bug, or only for one that is new or has come back."),
@@ -88,7 +89,8 @@ def night(
     from winnow.trace.topologies.topology_file import load_topology
 
     began_s = time.monotonic()
-    target = options.with_weights(options.load_target_with(target_path, env, build), weight)
+    target = options.load_target_with(target_path, env, build, upgrade_from)
+    target = options.with_weights(target, weight)
     specs = with_smaller(topology_specs) if smaller else topology_specs
     topologies = {spec[-200:]: load_topology(spec) for spec in specs}
     name = invocation.key = key or date.today().isoformat()

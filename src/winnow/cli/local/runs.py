@@ -13,7 +13,13 @@ from typing import Annotated, Literal, NoReturn
 import typer
 
 from winnow.cli import options
-from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
+from winnow.cli.local.summary import (
+    doubt_lines,
+    outage_lines,
+    summary_fields,
+    verdict_lines,
+    warning_lines,
+)
 from winnow.cli.output import Status, example, finish, note, printable
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
@@ -50,6 +56,7 @@ def record(
     out: OutOption = None,
     env: options.EnvOption = None,
     build: options.BuildOption = None,
+    upgrade_from: options.UpgradeFromOption = None,
     real_time: options.RealTimeFlag = False,
     switch_processes: SwitchProcessesOption = "shared",
 ) -> None:
@@ -60,7 +67,7 @@ def record(
     """
     from winnow.testbed import recorder
 
-    target = options.load_target_with(target_path, env, build)
+    target = options.load_target_with(target_path, env, build, upgrade_from)
     topology = load_topology(topology_spec)
     lines = load_scenario(scenario, topology, target.replicas, target=target)
     if lines and 0 < len(lines[0].only) < len(topology.switches):
@@ -110,6 +117,7 @@ def fuzz(
     weight: options.WeightOption = None,
     env: options.EnvOption = None,
     build: options.BuildOption = None,
+    upgrade_from: options.UpgradeFromOption = None,
     real_time: options.RealTimeFlag = False,
     switch_processes: SwitchProcessesOption = "shared",
 ) -> None:
@@ -128,7 +136,8 @@ def fuzz(
     began_s = time.monotonic()
     from winnow.fuzz import campaign
 
-    target = options.with_weights(options.load_target_with(target_path, env, build), weight)
+    target = options.load_target_with(target_path, env, build, upgrade_from)
+    target = options.with_weights(target, weight)
     topology = load_topology(topology_spec)
     if seed is None:
         seed = secrets.randbelow(10**9)
@@ -217,6 +226,7 @@ def _finish_run(
     lines = [
         *verdict_lines(summary),
         *doubt_lines(summary),
+        *outage_lines(summary),
         f"{counted(summary.events, 'event')} and {counted(summary.inputs, 'input')} "
         f"in {describe_length(summary)}. {saved}",
     ]

@@ -29,6 +29,7 @@ def summary_fields(summary: Summary) -> dict[str, object]:
         },
         "unjudged": summary.unjudged or None,
         "frozen_seconds": round(summary.frozen_s, 3),
+        "longest_outage_seconds": summary.longest_outage_s,
         "warnings": summary.warnings,
     }
 
@@ -42,6 +43,12 @@ def verdict_lines(summary: Summary) -> list[str]:
     lines = [f"Violation: {seen}" if outcome.is_judged else f"No verdict: {outcome.detail}: {seen}"]
     lines += [f"  {part}" for part in (*describe_evidence(first), *details)]
     return [*lines, f"Before that, {summary.unjudged}."] if summary.unjudged else lines
+
+
+def outage_lines(summary: Summary) -> list[str]:
+    if not summary.longest_outage_s:
+        return []
+    return [f"Hosts whose path no input touched were cut off for {summary.longest_outage_s:g} s."]
 
 
 def doubt_lines(summary: Summary) -> list[str]:

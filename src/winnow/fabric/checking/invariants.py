@@ -79,6 +79,7 @@ class Checker:
             "loop": has_pairs,
             "isolation": "block" in self._expectations or (has_pairs and self.judges("blackhole")),
             "blackhole": "reach" in self._expectations,
+            "hitless": "reach" in self._expectations,
         }
         return [name for name in self._names if not has_work.get(name, True)]
 
@@ -100,7 +101,7 @@ class Checker:
     def _witnesses_against(self, name: str) -> tuple[Witness, ...]:
         network = self._network
         match name:
-            case "crash" | "exception":  # the testbed notices those, since it watches the processes
+            case "crash" | "exception" | "hitless":  # the testbed watches for those all the time
                 return ()
             case "one-master":
                 return tuple(

@@ -107,6 +107,7 @@ class Paths:
         self._restarted_hosts = set(wiring.hosts)
         self._cut_short: set[_Journey] = set()  # whose latest walk stopped at a loop
         self._suspects: dict[_Journey, Walk] = {}  # the walks that may have gone wrong
+        self._renewed: set[_Journey] = set()  # since `take_renewed` was last called
         self.delivered = 0  # the frames that reached a host which they must, when last worked out
 
     def note_rules(self, switch: int, rules: list[Rule]) -> None:
@@ -173,6 +174,19 @@ class Paths:
                     for name in journey.must_reach - journey.walk.reached.keys():
                         if self._wiring.joined_hosts(sender, name):
                             yield sender, name, journey.source.traffic
+
+    def take_renewed(self) -> list[tuple[tuple[str, str, str], Walk]]:
+        """The sender, addressee and kind of each frame that must arrive, and whose path may have
+        changed since the last call. Each comes with what now becomes of it.
+        """
+        self.refresh(past_loops=True)
+        renewed, self._renewed = self._renewed, set()
+        return [
+            ((journey.source.sender, name, journey.source.traffic), journey.walk)
+            for journey in renewed
+            if journey.walk
+            for name in journey.must_reach
+        ]
 
     def refresh(self, *, past_loops: bool) -> None:
         """Works out again the path of each frame that the recent changes to the network may have
@@ -247,6 +261,7 @@ class Paths:
         for (switch, _, _), step in old_steps.items():
             self._steps_at[switch].remove(step)
         journey.walk = result
+        self._renewed.add(journey)
         has_reached = result.reached.__contains__
         delivered = sum(map(has_reached, journey.must_reach))
         self.delivered += delivered - journey.delivered

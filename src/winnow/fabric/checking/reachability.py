@@ -40,6 +40,10 @@ class Reachability:
             return "either" if within_tenant else "block"
         return expectation
 
+    def has_rule_for(self, sender: str, addressee: str, traffic: str) -> bool:
+        hosts = self._wiring.hosts
+        return self._first_match(hosts[sender], hosts[addressee], traffic) is not None
+
     @cached_property
     def expectations(self) -> set[Expectation]:
         """Whether some frame must "reach" a host, and whether one must be kept from it: "block"."""

@@ -83,9 +83,9 @@ def _restarts(trace: Trace, controller: str) -> Iterator[Edge]:
     starts: dict[object, Input] = {}  # by replica
     for record in trace.records:
         if type(record) is Input and record.changed and record.line.process in (None, controller):
-            if record.line.do in ("controller-start", "controller-wipe"):
+            if KINDS[record.line.do].starts_process:
                 starts[record.line.replica] = record
-            elif record.line.do in ("controller-crash", "controller-pause"):
+            elif KINDS[record.line.do].ends_process or record.line.do == "controller-pause":
                 starts.pop(record.line.replica, None)
         elif type(record) is Message and ~record.source in starts and record.dest >= 0:
             start = starts.pop(~record.source)
@@ -127,7 +127,7 @@ def _elections_of(victory: Selector, process: str, trace: Trace, habits: Habits)
             if is_at_leader and KINDS[line.do].cuts_off and line.process in (None, process):
                 outage = outage or record
                 # One that has died claims the switches anew only if it has been elected anew.
-                leader = None if line.do in ("controller-crash", "controller-wipe") else leader
+                leader = None if KINDS[line.do].ends_process else leader
         elif isinstance(record, Message | StateChange) and selects(victory, record):
             winner = record.replica if isinstance(record, StateChange) else ~record.source
             won, cause = replace(victory, replica=winner), outage or upset

@@ -9,6 +9,7 @@ from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import StateChange
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import ALL_PROCESSES, SETTLE, Line, Ordering, Selector
 
 _MOST_FORMS = 2
@@ -22,7 +23,7 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
     """
     for step in recording.recent if recording.has_masters and recording.controller else ():
         line = step.line
-        is_start = line.do in ("controller-start", "controller-wipe")
+        is_start = KINDS[line.do].starts_process
         is_start &= line.replica in range(recording.target.replicas)
         is_start &= not recording.is_cleared(line.replica, step.at_s)
         if is_start and line.process in (None, recording.controller):

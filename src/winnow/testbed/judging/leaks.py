@@ -34,6 +34,7 @@ from winnow.fabric.wiring import Place
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of
 from winnow.testbed.policy import Channel
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Witness
@@ -134,7 +135,7 @@ class LeakWatch:
                 return [old, (switch, port)]
             case Line(do="port-up", switch=int(switch), port=int(port)):
                 return [(switch, port), *self._moved_hosts(switch, port)]
-            case Line(do="switch-up" | "controller-start" | "controller-wipe"):
+            case _ if line.do == "switch-up" or KINDS[line.do].starts_process:
                 return [*self._moved_hosts(line.switch)]
             case Line(do="link-up", a=int(one), b=int(other)):
                 towards = self._network.wiring.port_towards

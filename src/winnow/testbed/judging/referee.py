@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.judging.leaks import LeakWatch
+from winnow.testbed.judging.outages import OutageWatch
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import Readiness
-from winnow.trace.targets.target import AT_ONCE, NEVER
+from winnow.trace.targets.target import AT_ONCE, HITLESS, NEVER
 from winnow.trace.violation import Violation
 
 
@@ -23,6 +24,12 @@ class Referee:
         self._check = deployment.target.check
         self._sound_s = inf  # when a settle last found no violation
         self._leak_watch = LeakWatch(self._network, self._deployment.target)
+        self.outages = OutageWatch(deployment)
+        # A search's replays report no longest outage, and can spare the work.
+        is_reported = deployment.options.watches_out_grace and deployment.checker.judges(
+            "blackhole"
+        )
+        self._times_outages = is_reported or deployment.checker.judges(HITLESS)
         # The invariant of each violation that the run has carried on past, by its kind and place.
         self._overlooked: dict[tuple[str, str], str] = {}
 
@@ -55,12 +62,18 @@ class Referee:
         """Call it soon after frames have moved, while the tables are still those that they met."""
         if dropped := self._deployment.exchange.dropped:
             self._leak_watch.note_drops(dropped, self._quiet.idle_clock_s)
+            self.outages.note_drops(dropped)
             dropped.clear()
         if strays := self._network.real_frames.strays:
             if self._seeks_real_leaks and self._is_fair():
                 leaks = self._leak_watch.leaks(self._quiet.idle_clock_s)
                 self._end_with(Violation("isolation", leaks))
             strays.clear()
+
+    def judge_outages(self) -> None:
+        """Call it whenever time has passed or the tables have changed."""
+        if witnesses := self.outages.tick():
+            self._end_with(Violation(HITLESS, witnesses))
 
     def judge_log(self) -> None:
         self._end_with(self._deployment.log_watch.take_violation())
@@ -100,6 +113,8 @@ class Referee:
         """Notes that the network has settled, and has been judged to have no violation."""
         self._sound_s = self._deployment.now_s
         self._network.give_up_frames()
+        if self._times_outages:
+            self.outages.note_sound()
         if self._seeks_real_leaks:
             self._leak_watch.note_settled(self._quiet.idle_clock_s)
 
@@ -133,7 +148,7 @@ class Referee:
         """The `logs` that `never` should have searched, and that no replica has ever had."""
         found: dict[tuple[str, str], bool] = {}
         for member in self._deployment.supervisor.members if self._check.never else ():
-            for path, log in zip(member.spec.logs, member.logs, strict=True):
+            for path, log in zip(member.spec.logs, member.logs, strict=False):
                 key = member.id.name, path
                 found[key] = found.get(key, False) or log.has_existed
         return [path for (_, path), has_existed in found.items() if not has_existed]

@@ -9,6 +9,16 @@ from msgspec.structs import replace
 from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.workspace import Workspace
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.processes import ProcessSpec
+
+
+def _specs_on(machine: int, layout: Layout) -> dict[str, ProcessSpec]:
+    """The processes of one machine by name, with the target's own `logs` as the controller's."""
+    specs = {spec.name: spec for spec in layout.processes_on(machine)}
+    if controller := specs.get(layout.controller):
+        specs[controller.name] = replace(controller, logs=controller.logs + layout.target.logs)
+    return specs
 
 
 class Machine:
@@ -19,9 +29,8 @@ class Machine:
         shared = {"python": sys.executable} | workspace.placeholders(number)
         shared |= addresses.placeholders(number)
         self.members: dict[str, Member] = {}
-        for spec in layout.processes_on(number):
-            if spec.name == layout.controller:
-                spec = replace(spec, logs=spec.logs + around.target.logs)
+        self._specs = _specs_on(number, layout)
+        for spec in self._specs.values():
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
             process = ProcessId(number, spec.name)
             self.members[spec.name] = Member(
@@ -29,6 +38,15 @@ class Machine:
             )
         # On a replica, this is the process that speaks OpenFlow. Commands get its placeholders.
         self.main = self.members.get(layout.controller) or next(iter(self.members.values()))
+        if old := around.target.old_build:
+            its_own = workspace.places_of_old_build(old) | addresses.filled_lists(old.lists)
+            for name, spec in _specs_on(number, Layout(old)).items():
+                self.members[name].run_as(old, spec, {**self.members[name].placeholders, **its_own})
+
+    def upgrade(self, process: str | None) -> None:
+        """Makes these processes start as the target's own build from now on."""
+        for member in self.named(process):
+            member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
 
     def named(self, process: str | None) -> list[Member]:
         """The process with this name, or all of the machine's processes if the name is None."""
@@ -41,8 +59,9 @@ class Machine:
 
     @property
     def is_running(self) -> bool:
-        """Whether none of the machine's processes is down or paused."""
-        return all(each.is_wanted and not each.is_paused for each in self.members.values())
+        """Whether none of the machine's processes is down, going down or paused."""
+        members = self.members.values()
+        return all(each.is_wanted and not (each.is_paused or each.is_stopping) for each in members)
 
     @property
     def is_ready(self) -> bool:

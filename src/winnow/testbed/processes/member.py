@@ -6,6 +6,7 @@ import os
 import signal
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -60,30 +61,43 @@ class Member:
     is_alive: bool = False
     is_due: bool = False  # it is to start once the processes that it needs are ready
     is_paused: bool = False
+    is_stopping: bool = False  # it has been told to end, so its exit is no crash
     is_overdue: bool = False  # it has had all of `startup` to get ready, and gets no more
     started_s: float = 0.0
 
     def __post_init__(self) -> None:
-        around, spec, placeholders = self.around, self.spec, self.placeholders
-        target, machine = around.target, self.id.machine
-        here = Path(placeholders["here"])
-        self._seeds = {seed.name: seed.value_for(machine) for seed in around.options.seeds}
-        env = {name: expand(text, placeholders) for name, text in (target.env | spec.env).items()}
-        self._context = CommandContext(env, placeholders, here)
+        seeds = self.around.options.seeds
+        self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
+        self.logs: list[LogFile] = []  # those of the target itself come first
+        self._log_paths: set[Path] = set()
+        self.run_as(self.around.target, self.spec, self.placeholders)
+        self._context = self.own_context  # the commands of inputs and invariants always have this
+
+    def run_as(self, build: Target, spec: ProcessSpec, placeholders: Mapping[str, str]) -> None:
+        """Makes the process start as this build from now on: the target, or its old build."""
+        around, here = self.around, Path(placeholders["here"])
+        env = {name: expand(text, placeholders) for name, text in (build.env | spec.env).items()}
+        self.build, self.spec = build, spec
+        self.own_context = CommandContext(env, placeholders, here)
+        its_own = {state.name for state in build.states}
         self._patterns = [
             (state.name, LinePattern(state.pattern))
-            for state in target.states
+            for state in (
+                *build.states,
+                *(it for it in around.target.states if it.name not in its_own),
+            )
             if state.process in ("", spec.name)
         ]
-        self.logs = [
-            LogFile(self.where_written(here / expand(path, placeholders)), self._read_logged_line)
-            for path in spec.logs
-        ]
-        for log in self.logs:
-            log.pass_over()  # it may have come with the target's files
+        paths = [self.where_written(here / expand(path, placeholders)) for path in spec.logs]
+        for path in (each for each in paths if each not in self._log_paths):
+            self.logs.append(LogFile(path, self._read_logged_line))
+            self.logs[-1].pass_over()  # it may have come with the target's files
+        self._log_paths.update(paths)
         port = spec.ready.port
         dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
-        self.readiness = ReadinessProbe(spec.ready, dial, self.run)
+        self.readiness = ReadinessProbe(
+            spec.ready, dial, partial(self.run, context=self.own_context)
+        )
 
     def __str__(self) -> str:
         replica = f"replica {self.id.machine}"
@@ -158,7 +172,7 @@ class Member:
     def start(self) -> None:
         self.started_s = self.around.poller.tick()
         self.readiness.restart()
-        self.process = self.run(self.spec.command, is_own=True)
+        self.process = self.run(self.spec.command, is_own=True, context=self.own_context)
         self.is_alive, self.is_due, self.is_overdue = True, False, False
 
     def kill(self) -> None:
@@ -169,7 +183,15 @@ class Member:
             for log in self.logs if self.has_exited else ():
                 log.end_line()
         self.readiness.cancel()
-        self.is_alive = self.is_due = self.is_paused = False
+        self.is_alive = self.is_due = self.is_paused = self.is_stopping = False
+
+    def tell_to_stop(self) -> None:
+        """Sends SIGTERM to the process and all that it has started, as systemd would."""
+        if self.process and self.is_alive:
+            self.is_stopping = True
+            self.process.send_signal(signal.SIGTERM)
+        self.set_paused(False)
+        self.is_due = False
 
     def await_end(self) -> None:
         if self.process:

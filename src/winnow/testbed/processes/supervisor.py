@@ -62,7 +62,9 @@ class Supervisor:
     def tend(self, now_s: float) -> None:
         for member in self.members:
             member.read_logs()
-            if member.has_exited:
+            if member.has_exited and member.is_stopping:
+                self.crash(*member.id)
+            elif member.has_exited:
                 member.kill()
                 self.on_exit(member)
             elif member.readiness.missing and member.is_running:

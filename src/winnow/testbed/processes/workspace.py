@@ -15,7 +15,7 @@ from winnow.builds.view import BuildView, MountNamespace
 from winnow.testbed.processes.installs import installed_folder, tree_of
 from winnow.trace.removal import locked, remove_folder
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import format_topology
@@ -69,6 +69,10 @@ class Workspace:
             "installed": str(installed_folder(build)),
             "bundle": str(build.bundle and bundles.unpacked_folder(build.bundle)),
         }
+
+    def places_of_old_build(self, old: Target) -> dict[str, str]:
+        (here := self.here / OLD_BUILDS_FOLDER).mkdir(exist_ok=True)
+        return self.places_of(old) | {"here": str(here)}
 
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")

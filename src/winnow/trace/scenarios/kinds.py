@@ -50,11 +50,22 @@ class InputKind(Struct, frozen=True):
     upsets: bool = False
     # Messages are delayed or lost while it is in force.
     delays: bool = False
+    # It changes the data plane: which links, switches and ports work, or where a host is.
+    rewires: bool = False
+    # A process ends, or starts, or both.
+    ends_process: bool = False
+    starts_process: bool = False
+    # It can be played again in another round, once the round before has been undone.
+    is_repeatable: bool = True
+    # It is a rarer variety of this kind of fault. The fuzzer leaves it out where a target rules
+    # that kind out, and draws it from a random stream of its own (see fuzz/varieties.py).
+    variety_of: Action | None = None
 
 
 _LONGEST_KIND = 300  # characters. A farm's record of a job holds a dozen such names
 _BETWEEN_REPLICAS = ("process", "peer", "way", "channel")
 
+_of_the_network = partial(InputKind, rewires=True)
 _of_a_replica = partial(InputKind, required=("replica",), upsets=True)
 _of_a_process = partial(_of_a_replica, optional=("process",), cuts_off=True)
 _of_a_message = partial(InputKind, has_selector=True, delays=True)
@@ -63,13 +74,13 @@ _DECLARED = ("replica", "switch", "host", "to", "arguments")
 _declared = partial(InputKind, brief="{name}", required=("name",), optional=_DECLARED, upsets=True)
 
 KINDS: dict[Action, InputKind] = {
-    "link-down": InputKind(
+    "link-down": _of_the_network(
         "link {a}-{b} goes down", "{link} down", ("a", "b"), undone_by="link-up", weight=10
     ),
-    "switch-down": InputKind(
+    "switch-down": _of_the_network(
         "switch {switch} goes down", "{switch} down", ("switch",), undone_by="switch-up", weight=4
     ),
-    "port-down": InputKind(
+    "port-down": _of_the_network(
         "edge port {switch}:{port} goes down",
         "an edge port of {switch} down",
         required=("switch", "port"),
@@ -77,7 +88,30 @@ KINDS: dict[Action, InputKind] = {
         weight=1,
     ),
     "controller-crash": _of_a_process(
-        "{replica} is killed", "{replica} killed", undone_by="controller-start", weight=2
+        "{replica} is killed",
+        "{replica} killed",
+        undone_by="controller-start",
+        weight=2,
+        ends_process=True,
+    ),
+    "controller-stop": _of_a_process(
+        "{replica} is told to stop",
+        "{replica} stopped",
+        undone_by="controller-start",
+        simpler=("controller-crash",),
+        weight=0.5,
+        ends_process=True,
+        variety_of="controller-crash",
+    ),
+    # The fuzzer chooses it only for a target that has an old build. An old build need not be able
+    # to read what a new one has stored, so no round can undo it.
+    "controller-upgrade": _of_a_process(
+        "{replica} is stopped, and starts as the new build",
+        "{replica} upgraded",
+        weight=2,
+        ends_process=True,
+        starts_process=True,
+        is_repeatable=False,
     ),
     "controller-pause": _of_a_process(
         "{replica} is paused",
@@ -94,6 +128,8 @@ KINDS: dict[Action, InputKind] = {
         "{replica} wiped",
         simpler=("controller-crash",),
         weight=0,
+        ends_process=True,
+        starts_process=True,
     ),
     "partition": _of_a_replica(
         "{replica} is cut off from {peers}",
@@ -140,7 +176,7 @@ KINDS: dict[Action, InputKind] = {
         weight=12,
         lasts="burst",
     ),
-    "host-move": InputKind(
+    "host-move": _of_the_network(
         "host {host} moves to port {switch}:{port}",
         "{host} moves",
         required=("host", "switch", "port"),
@@ -149,11 +185,14 @@ KINDS: dict[Action, InputKind] = {
     "host-send": InputKind(
         "host {host} sends a frame to {to}", "{host} sends", required=("host", "to"), weight=2
     ),
+    # Winnow cannot tell whether a scenario's own command may be run twice. The inputs that a target
+    # declares may be, since the fuzzer runs them again and again too.
     "run": _of_a_replica(
         "{replica} runs {command}",
         "{replica} runs {command}",
         required=("replica", "command"),
         weight=2,
+        is_repeatable=False,
     ),
     "apply": _declared("{declared} is applied", undone_by="undo", weight=12),
     "invoke": _declared("{declared} is run", weight=8),
@@ -187,13 +226,23 @@ def _recovery_from(failure: InputKind, words: str, brief: str) -> InputKind:
     """
     required = tuple(name for name in failure.required if name != "delay_s")
     fields = (required, failure.optional, failure.has_selector)
-    return InputKind(words, brief, *fields, upsets=failure.upsets)
+    return InputKind(
+        words,
+        brief,
+        *fields,
+        upsets=failure.upsets,
+        rewires=failure.rewires,
+        starts_process=failure.ends_process,
+    )
 
 
 RECOVERY_OF: dict[Action, Action] = {
     name: kind.undone_by for name, kind in KINDS.items() if kind.undone_by
 }
-FAILURE_OF: dict[Action, Action] = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
+# A recovery that ends several kinds of failure belongs to the first of them.
+FAILURE_OF: dict[Action, Action] = {
+    recovery: failure for failure, recovery in reversed(RECOVERY_OF.items())
+}
 for _recovery, _failure in FAILURE_OF.items():
     KINDS[_recovery] = _recovery_from(KINDS[_failure], *_RECOVERIES[_recovery])
 # The kinds that the fuzzer chooses from, and that a user can give a weight.
@@ -218,7 +267,7 @@ def subject_of(line: Line) -> Hashable:
 
     The recovery of that thing has the same key, so the two can be paired in a trace.
     """
-    failure = FAILURE_OF.get(line.do, line.do)
+    failure = FAILURE_OF.get(RECOVERY_OF.get(line.do, line.do), line.do)
     fields = _fields_for(RECOVERY_OF.get(failure, failure), line)
     if "a" in fields:  # a link has no direction
         return failure, frozenset((line.a, line.b))

@@ -18,7 +18,7 @@ from itertools import count, groupby
 from msgspec.structs import replace
 
 from winnow.trace.events import Caught, Input, Record, Trace
-from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of, undo_of
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of, undo_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -36,12 +36,8 @@ Port = tuple[int | None, int | None]  # a switch, and a port of it
 
 
 def can_repeat(lines: Iterable[Line]) -> bool:
-    """Whether these lines may be played again after they have been undone.
-
-    Winnow cannot tell what a scenario's own command does, nor whether it may be run twice. The
-    inputs that a target declares may be, since the fuzzer runs them again and again too.
-    """
-    return all(line.do != "run" for line in lines)
+    """Whether these lines may be played again after they have been undone."""
+    return all(KINDS[line.do].is_repeatable for line in lines)
 
 
 def rotated(replica: int, variant: int, replicas: int) -> int:
@@ -78,7 +74,7 @@ def with_waits_of(variant: int, line: Line) -> Line:
 
 def ends(recovery: Line, failure: Line) -> bool:
     """Whether a recovery ends a failure. That of a whole replica also ends one of its processes."""
-    if FAILURE_OF.get(recovery.do) != failure.do:
+    if RECOVERY_OF.get(failure.do) != recovery.do:
         return False
     is_of_every_process = recovery.process is None and recovery.do.startswith("controller-")
     ended = replace(failure, process=None) if is_of_every_process else failure

@@ -13,6 +13,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import check_target
+from winnow.trace.targets.upgrades import upgraded_from
 
 MAX_LABEL_LENGTH = 200
 _GIT_WITHIN_S = 10.0
@@ -35,11 +36,13 @@ class Build(Struct, frozen=True):
 
 
 def build_of(target: Target) -> Build:
-    """Identifies a target's build, by a hash of all of it except its label and its [fuzz] table.
+    """Identifies a target's build, by a hash of all of it except its label, its [fuzz] table and
+    the build that it is upgraded from.
 
     A field that has its default value is left out of the hash. Otherwise a new setting in a later
     version of Winnow would change the identity of every build.
     """
+    target = upgraded_from(None, target)
     target, blank = map(_without_exception, (target, Target(name="", command=())))
     content = {
         name: value

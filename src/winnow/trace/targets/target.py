@@ -5,7 +5,7 @@ files that this names. target_file.py reads one.
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Struct, UnsetType, field
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from winnow.builds.records import Bundle as Bundle
 from winnow.builds.records import TargetFile as TargetFile
@@ -19,13 +19,18 @@ from winnow.trace.targets.processes import ChannelSpec, Command, OpenFlowSpec, P
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 
 # In the order in which they are reported, when several are violated at once.
-INVARIANTS = ("crash", "exception", "one-master", "loop", "isolation", "blackhole")
+DEFAULT_INVARIANTS = ("crash", "exception", "one-master", "loop", "isolation", "blackhole")
+HITLESS = "hitless"
+INVARIANTS = (*DEFAULT_INVARIANTS, HITLESS)
 NEVER = "never"  # the invariant that a line breaks if it matches a pattern under that key
 # These are watched all the time, and one sighting is a violation, whatever faults are in force.
 AT_ONCE = ("crash", "exception", NEVER)
 
 # The replays that an earlier release saved may have a judge within a judge, to this depth.
 MAX_NESTED_JUDGES = 16
+
+# Among a target's files, those of the build that it is upgraded from are in this folder.
+OLD_BUILDS_FOLDER = ".upgrade-from"
 
 # A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
 # and few controllers could mend that damage within their grace.
@@ -60,7 +65,7 @@ class StatePattern(Struct, frozen=True, forbid_unknown_fields=True, omit_default
 
 class Check(Struct, frozen=True, forbid_unknown_fields=True):
     # Built-in names, or "file.py:function" for an invariant of the user's own.
-    invariants: tuple[str, ...] = INVARIANTS
+    invariants: tuple[str, ...] = DEFAULT_INVARIANTS
     grace_s: TimeLimit = field(default=2.0, name="grace")
     startup_s: TimeLimit = field(default=30.0, name="startup")
     # How long the controller may sit idle in the middle of its work. If None, Winnow measures it.
@@ -76,6 +81,8 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     # Patterns that no line of the output or the logs may match. Unset for the same reason.
     never: tuple[str, ...] | UnsetType = UNSET
     crash_name: str | UnsetType = UNSET  # a pattern for the line that names a crash. Likewise
+    # For how long `hitless` lets two hosts be cut off. Likewise.
+    outage_s: TimeLimit | UnsetType = field(default=UNSET, name="outage")
 
     @property
     def names(self) -> tuple[str, ...]:
@@ -180,6 +187,17 @@ class Target(Settings, frozen=True):
     judge: "Target | None" = field(default=None, name="recorded")
     judging: Judging | UnsetType = UNSET
     unfrozen: UnfrozenFiles | UnsetType = UNSET  # what a failing recording of it has read
+    # The build that the replicas begin as, less its files. See upgrades.py, and use `old_build`.
+    upgrade_from: "Target | UnsetType" = UNSET
+
+    @property
+    def old_build(self) -> "Target | None":
+        if not self.upgrade_from:
+            return None
+        folder = f"{OLD_BUILDS_FOLDER}/"
+        its_own = (each for each in self.files if each.path.startswith(folder))
+        files = tuple(replace(each, path=each.path.removeprefix(folder)) for each in its_own)
+        return replace(self.upgrade_from, files=files)
 
     @property
     def filed_under(self) -> str:
@@ -203,13 +221,15 @@ class Target(Settings, frozen=True):
         return [*filter(None, (self.prepare, *(each.prepare for each in self.processes)))]
 
     def _sources_of(self, placeholder: str) -> list["Target"]:
-        """This target, and its judge if that may be led to its own {bundle} or {installed}."""
+        """The builds that run, and the judge if it may be led to its {bundle} or {installed}."""
+        builds = [*filter(None, (self, self.old_build))]
         if (judge := self.author) is self:
-            return [self]
+            return builds
         commands = (*judge.check.commands, *([] if judge.judge_files else judge.prepare_commands))
         envs = (each.values() for each in (judge.env, *(each.env for each in judge.processes)))
         texts = (text for each in (*commands, *envs) for text in each)
-        return [self, judge] if any(placeholder in placeholders_in(it) for it in texts) else [self]
+        is_needed = any(placeholder in placeholders_in(text) for text in texts)
+        return [*builds, judge] if is_needed else builds
 
     @property
     def builds_to_install(self) -> list["Target"]:

@@ -27,6 +27,7 @@ from winnow.trace.targets.process_tables import check_processes, own_placeholder
 from winnow.trace.targets.processes import ChannelSpec, Command, ProcessSpec, Readiness
 from winnow.trace.targets.reach import check_traffic
 from winnow.trace.targets.target import (
+    HITLESS,
     INVARIANTS,
     MAX_NESTED_JUDGES,
     Bundle,
@@ -35,6 +36,7 @@ from winnow.trace.targets.target import (
     Target,
     TargetFile,
 )
+from winnow.trace.targets.upgrades import check_upgrade
 
 MAX_FILES = 20_000
 MAX_FILES_BYTES = 60 * 2**20
@@ -137,6 +139,10 @@ def check_target(target: Target) -> None:
         check_target(target.judge)
         if Layout(target.judge).groups != Layout(target).groups:
             raise FlawError(("recorded",), "its judge has other machines")
+    if old := target.old_build:
+        check_processes(old)
+        check_upgrade(old, target)
+        check_target(old)
     if not re.fullmatch(_PROJECT, target.project):
         remedy = "use up to 100 letters, digits, dots, dashes and single spaces"
         raise FlawError(("project",), f"{target.project!r} cannot name a project ({remedy})")
@@ -199,7 +205,10 @@ def _target_of(document: _Document, path: Path) -> Target:
     settings = _fields(document, records.Settings)
     settings["name"] = document.name or path.resolve().parent.name
     declared = document.check.declared + document.invariant
-    settings["check"] = structs.replace(document.check, declared=declared)
+    invariants = document.check.invariants
+    if document.check.outage_s and HITLESS not in invariants:
+        invariants += (HITLESS,)
+    settings["check"] = structs.replace(document.check, declared=declared, invariants=invariants)
     settings |= {f"fuzz_{key}": value for key, value in structs.asdict(document.fuzz).items()}
     states = [structs.replace(state, process=each.name) for each in tables for state in each.state]
     target = Target(
@@ -292,6 +301,9 @@ def _check_forbidden(pattern: str, keys: Keys) -> None:
 
 
 def _check_invariants(check: Check) -> None:
+    if HITLESS in check.invariants and not check.outage_s:
+        remedy = "add the seconds for which hosts may be cut off, as in `outage = 0.5`"
+        raise FlawError(("check", "invariants"), f"`hitless` has no limit ({remedy})")
     if not check.traffic:
         raise FlawError(("check", "traffic"), 'list a kind of traffic, such as "udp:9"')
     for index, traffic in enumerate(check.traffic):

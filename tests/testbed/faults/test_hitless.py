@@ -1,0 +1,85 @@
+"""The invariant `hitless`, and the longest outage in a run's summary."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.faults.routers import SETTLE, router, run, target_file, verdict_of
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.wording import sentence_of
+from winnow.fixes.comparable import comparable_build
+from winnow.replay.attempt import Subsequence
+from winnow.replay.driver import Replayer
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.target_file import load_target
+
+RESET = {"do": "channel-reset", "replica": 0, "switch": 1}
+
+
+def test_a_summary_gives_an_outage_that_is_shorter_than_grace(tmp_path: Path) -> None:
+    trace = run(tmp_path, router("rewrites-late"), RESET)
+    assert verdict_of(trace) == "clean"
+    assert 0.5 < (trace.summary.longest_outage_s or 0) < 1.1
+
+
+def test_a_controller_that_rewrites_its_entries_at_once_is_hitless(tmp_path: Path) -> None:
+    trace = run(tmp_path, router(outage_s=0.3), RESET)
+    assert (verdict_of(trace), trace.summary.longest_outage_s) == ("clean", 0)
+
+
+def test_an_outage_within_the_limit_is_no_violation(tmp_path: Path) -> None:
+    assert verdict_of(run(tmp_path, router("rewrites-late", 1.5), RESET)) == "clean"
+
+
+def test_a_longer_outage_is_replayed_and_cannot_be_fixed_by_a_laxer_limit(tmp_path: Path) -> None:
+    trace = run(tmp_path, router("rewrites-late", 0.3), RESET)
+    assert verdict_of(trace) == "hitless"
+    assert (diagnosis := diagnose(trace)) and "outage" in sentence_of(diagnosis)
+    assert Replayer(trace).attempt(Subsequence((0,))).outcome == "reproduced"
+    for build, outcome in ((router("rewrites-late", 5), "reproduced"), (router(), "missed")):
+        judged = comparable_build(trace.header.target, build)
+        assert Replayer(trace, judged).attempt().outcome == outcome
+
+
+def test_a_settle_waits_for_the_limit_even_if_blackholes_are_not_judged(tmp_path: Path) -> None:
+    target = router("wipes-as-it-stops", 5)
+    target = replace(target, check=replace(target.check, invariants=("hitless",)))
+    assert verdict_of(run(tmp_path, target, {"do": "controller-stop", "replica": 0})) == "hitless"
+
+
+def test_hosts_whose_switch_has_rebooted_are_excused_until_the_next_settle(tmp_path: Path) -> None:
+    reboot = {"do": "switch-down", "switch": 1}, {"do": "switch-up", "switch": 1}, SETTLE
+    assert verdict_of(run(tmp_path, router("rewrites-late", 0.3), *reboot)) == "clean"
+    assert verdict_of(run(tmp_path, router("rewrites-late", 0.3), *reboot, RESET)) == "hitless"
+
+
+def test_a_failure_elsewhere_excuses_no_other_hosts(tmp_path: Path) -> None:
+    spare_port_fails = {"do": "port-down", "switch": 3, "port": 4}
+    trace = run(tmp_path, router("rewrites-late", 0.3), spare_port_fails, RESET)
+    assert verdict_of(trace) == "hitless"
+
+
+def test_the_time_for_which_a_write_is_held_is_no_outage(tmp_path: Path) -> None:
+    hold = {"do": "hold", "switch": 1, "type": "FLOW_MOD", "subtype": "add"}
+    trace = run(tmp_path, router(outage_s=0.3), hold, RESET, {"do": "settle", "wait": 1.5})
+    assert verdict_of(trace) == "clean"
+
+
+@pytest.mark.parametrize(("habit", "verdict"), [("", "hitless"), ("passes-frames-on", "clean")])
+def test_a_frame_that_goes_to_the_controller_is_lost_unless_it_is_passed_on(
+    tmp_path: Path, habit: str, verdict: str
+) -> None:
+    target = router(f"rewrites-late takes-misses {habit}", 0.4)
+    assert verdict_of(run(tmp_path, target, RESET)) == verdict
+
+
+def test_an_outage_limit_turns_the_invariant_on(tmp_path: Path) -> None:
+    target = load_target(target_file(tmp_path / "new", check="outage = 0.5"))
+    assert "hitless" in target.check.invariants
+
+
+def test_the_invariant_is_refused_without_its_limit(tmp_path: Path) -> None:
+    (tmp_path / "target.toml").write_text('command = ["x"]\n[check]\ninvariants = ["hitless"]')
+    with pytest.raises(BadInputError, match=r"target.toml:3: `hitless` has no limit"):
+        load_target(tmp_path)

@@ -1,0 +1,108 @@
+"""The inputs `controller-stop` and `controller-upgrade`, and the option `--upgrade-from`."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.faults.routers import SETTLE, logged, router, run, target_file, verdict_of
+from winnow.cli.options import load_target_with
+from winnow.fixes.comparable import comparable_build
+from winnow.fuzz.drawing import usable_weights
+from winnow.replay.driver import Replayer
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.upgrades import upgraded_from
+from winnow.trace.topologies.topology_file import load_topology
+
+STOP, START, UPGRADE = (
+    {"do": f"controller-{it}", "replica": 0} for it in ("stop", "start", "upgrade")
+)
+OLD = router("old-format", version="old")
+
+
+def test_a_replica_that_is_stopped_hears_of_it_and_has_not_crashed(tmp_path: Path) -> None:
+    trace = run(tmp_path, router(), STOP, START, STOP, START)
+    assert verdict_of(trace) == "clean"
+    assert logged(trace)[:2] == [(0, "new"), (0, "stop")]
+
+
+def test_a_replica_that_ignores_the_order_to_stop_is_killed_after_grace(tmp_path: Path) -> None:
+    trace = run(tmp_path, router("ignores-sigterm"), STOP, START)
+    assert (verdict_of(trace), logged(trace)) == ("clean", [(0, "new"), (0, "stop"), (0, "new")])
+    assert next(each for each in trace.records if isinstance(each, Input)).took_us >= 2e6
+
+
+def test_replicas_begin_as_the_old_build_and_keep_their_build_over_a_crash(tmp_path: Path) -> None:
+    target = upgraded_from(replace(OLD, replicas=2), replace(router(), replicas=2))
+    restarts = (
+        {"do": f"controller-{step}", "replica": replica}
+        for replica in (0, 1)
+        for step in ("crash", "start")
+    )
+    trace = run(tmp_path, target, UPGRADE, SETTLE, *restarts)
+    assert verdict_of(trace) == "clean"
+    lives = [[word for replica, word in logged(trace) if replica == each] for each in (0, 1)]
+    assert lives == [["old", "stop", "new", "new"], ["old", "old"]]
+
+
+def test_each_build_has_its_own_install_and_the_old_one_prepares(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_INSTALLS", str(tmp_path / "installs"))
+    script = 'echo started as $(cat {state_dir}/version {installed}/version); exec "$@"'
+    old, new = (
+        replace(
+            each,
+            install=("cp", "{here}/version", "{installed}"),
+            prepare=("cp", "{here}/version", "{state_dir}"),
+            command=("sh", "-c", script, "sh", *each.command),
+        )
+        for each in (OLD, router())
+    )
+    words = [word for _, word in logged(run(tmp_path, upgraded_from(old, new), UPGRADE))]
+    assert words == ["oldold", "old", "stop", "oldnew", "new"]
+
+
+def test_a_fix_of_an_upgrade_is_replayed_from_the_recorded_old_build(tmp_path: Path) -> None:
+    trace = run(tmp_path, upgraded_from(OLD, router("rejects-old-format")), UPGRADE)
+    assert verdict_of(trace) == "crash"
+    for habits, outcome in (("rejects-old-format again", "reproduced"), ("", "missed")):
+        build = comparable_build(trace.header.target, router(habits))
+        assert Replayer(trace, build).attempt().outcome == outcome
+
+
+@pytest.mark.parametrize(("habit", "verdict"), [("wipes-as-it-stops", "hitless"), ("", "clean")])
+def test_an_upgrade_is_hitless_only_if_the_tables_outlast_it(
+    tmp_path: Path, habit: str, verdict: str
+) -> None:
+    target = upgraded_from(router(habit), router("starts-slowly", outage_s=0.5))
+    assert verdict_of(run(tmp_path, target, UPGRADE)) == verdict
+
+
+def test_the_old_build_is_no_part_of_the_new_builds_identity() -> None:
+    assert build_of(upgraded_from(OLD, router())) == build_of(router())
+
+
+def test_the_fuzzer_upgrades_only_a_target_that_has_an_old_build() -> None:
+    ring = load_topology("ring:4")
+    assert "controller-upgrade" not in usable_weights(router(), ring)
+    assert "controller-upgrade" in usable_weights(upgraded_from(OLD, router()), ring)
+
+
+def test_fuzzing_from_an_old_build_finds_what_only_an_upgrade_breaks(tmp_path: Path) -> None:
+    old = target_file(tmp_path / "old", "old-format")
+    new = target_file(tmp_path / "new", "rejects-old-format")
+    words = f"-m winnow fuzz {new} --upgrade-from {old} -t tree:3 --seed 1 --json".split()
+    done = subprocess.run([sys.executable, *words], capture_output=True, check=False)
+    assert "unknown format" in json.loads(done.stdout)["violation"]["text"]
+
+
+def test_an_old_build_with_other_replicas_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "old.toml").write_text('command = ["x"]\nreplicas = 3')
+    with pytest.raises(BadInputError, match=r"--upgrade-from .*different replicas and machines"):
+        load_target_with(target_file(tmp_path / "new"), None, old=tmp_path / "old.toml")
