@@ -16,13 +16,14 @@ from winnow.fuzz.knowledge import Knowledge
 from winnow.protocols.openflow import TYPE_NUMBERS
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Fate, Input, Message, Record, Settle, StateChange
-from winnow.trace.scenarios.kinds import FAULT_KINDS, RECOVERY_OF
+from winnow.trace.scenarios.kinds import FAILURE_OF, FAULT_KINDS, RECOVERY_OF, plain_kind_of
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.scenario import format_line, load_scenario
 from winnow.trace.targets.declaration_checks import declaration_of
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Peers, StatePattern, Target
+from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.generators import generate
 from winnow.trace.topologies.topology import Topology
 
@@ -35,8 +36,13 @@ INPUTS = (
 )
 TARGET = Target("example", ("run",), replicas=3, peers=Peers("lines"), fuzz_commands=(("reload",),))
 DECLARING = replace(TARGET, inputs=INPUTS)
-FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
-REPLICA_FAULTS = ("controller-crash", "controller-pause", "partition")
+REPLICA_FAULTS = (
+    "controller-crash",
+    "controller-stop",
+    "controller-pause",
+    "partition",
+    "disk-full",
+)
 TIME_TO_HEAR_S = TARGET.check.grace_s / 5
 Burst = list[Line]
 
@@ -98,7 +104,7 @@ def with_outages(bursts: list[Burst]) -> Iterator[tuple[Line, set[tuple[object, 
     for line in lines_of(bursts):
         yield line, outages
         subject = (
-            line.switch,
+            None if line.a else line.switch,  # a link is known by its ends, wherever it is moved
             line.a,
             line.b,
             line.alias or line.replica,
@@ -106,10 +112,10 @@ def with_outages(bursts: list[Burst]) -> Iterator[tuple[Line, set[tuple[object, 
             line.host,
             line.to,
             line.arguments,
-            *(line.port, line.process, line.peer, line.way, line.channel),
+            None if line.a else (line.port, line.process, line.peer, line.way, line.channel),
         )
         if line.selector is None and line.do in RECOVERY_OF:
-            outages.add((line.do, *subject))
+            outages.add((plain_kind_of(line), *subject))
         elif line.selector is None and line.do in FAILURE_OF:
             outages.remove((FAILURE_OF[line.do], *subject))
 
@@ -147,9 +153,9 @@ def test_a_targets_own_inputs_are_drawn_as_declared_also_with_no_switches() -> N
 
 
 def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:
-    bursts = run(
-        1, generate("fat-tree:100"), replace(DECLARING, fuzz_weights={"controller-wipe": 1})
-    )
+    asked_for = dict.fromkeys(("controller-wipe", "link-silent", "link-move"), 1.0)
+    target = upgraded_from(TARGET, replace(DECLARING, fuzz_weights=asked_for))
+    bursts = run(1, generate("fat-tree:100"), target)
     assert {line.do for line in lines_of(bursts)} >= {*FAULT_KINDS, *RECOVERY_OF.values()}
     overlaps = [bool(outages) for line, outages in with_outages(bursts) if line.do in FAULT_KINDS]
     assert sum(overlaps) > len(overlaps) / 2
@@ -291,7 +297,7 @@ def test_a_moved_hosts_announcement_is_never_put_at_risk(spec: str, replicas: in
         if FAILURE_OF.get(line.do, line.do) in REPLICA_FAULTS:
             assert not unheard
             replicas_were_disturbed = True
-        elif line.do in ("switch-down", "channel-down"):
+        elif plain_kind_of(line) in ("switch-down", "channel-down"):
             assert line.switch not in unheard.values()
         elif line.do == "host-move":
             assert line.host and line.switch and line.port
@@ -299,7 +305,7 @@ def test_a_moved_hosts_announcement_is_never_put_at_risk(spec: str, replicas: in
             assert unheard.get(line.host, line.switch) == line.switch
             assert not replicas_were_disturbed
             assert (line.switch, line.port) not in unusable
-            assert all(outage[1] != line.switch for outage in outages)
+            assert all(it[1] != line.switch for it in outages if it[0] != "switch-reorder")
             places[line.host] = (line.switch, line.port)
             unusable.add(places[line.host])
             unheard[line.host] = line.switch
@@ -333,7 +339,12 @@ def test_now_and_then_a_link_stays_down_for_many_times_grace_but_a_replica_never
     longest_s: Counter[object] = Counter()
     for second, burst in enumerate(usual_run("ring:8")):
         for line in burst:
-            subject = (FAILURE_OF.get(line.do, line.do), line.a, line.b, line.alias or line.replica)
+            subject = (
+                FAILURE_OF.get(line.do) or plain_kind_of(line),
+                line.a,
+                line.b,
+                line.alias or line.replica,
+            )
             if line.do in ("link-up", "controller-start"):
                 longest_s[line.do] = max(longest_s[line.do], second - since[subject])
             since[subject] = second

@@ -13,10 +13,11 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.scenario import format_line, load_scenario
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
+from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.generators import generate
-from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology import Link, Topology
 
-RING = generate("ring:4")
+RING = replace(generate("ring:4"), links=(*generate("ring:4").links, Link(1, 9, 2, 9)))
 STORE = ProcessSpec(
     "store", ("store",), ports={"rpc": ChannelSpec("http2")}, spared=("controller-wipe",)
 )
@@ -25,7 +26,8 @@ STACK = replace(
     processes=(STORE, ProcessSpec("agent", ("agent",), on="chassis")),
     machines={"chassis": 2},
     # At their defaults some forms of these come twice in a run, and a new kind may crowd them out.
-    fuzz_weights={"controller-wipe": 2, "channel-reset": 3, "channel-slow": 3},
+    fuzz_weights={"controller-wipe": 2, "channel-reset": 3, "channel-slow": 3}
+    | dict.fromkeys(("link-silent", "link-move", "controller-stop", "disk-full"), 2),
 )
 
 
@@ -35,12 +37,14 @@ def test_every_way_to_narrow_a_fault_is_drawn_and_valid(
     tmp_path: Path, replicas: int, topology: Topology
 ) -> None:
     target = replace(STACK, replicas=replicas)
+    target = upgraded_from(target, target)
     lines = lines_of(run(1, topology, target))
     (tmp_path / "inputs").write_text("\n".join(map(format_line, lines)))
     assert load_scenario(tmp_path / "inputs", topology, replicas, ["leader"], target) == lines
     for name in set(KINDS) - {"apply", "undo", "invoke"}:  # those are the target's own
         kind = KINDS[name]
-        for field in set(kind.optional) - (set() if topology.switches else {"switch"}):
+        of_switches = {*kind.optional} if kind.rewires else {"switch"}
+        for field in set(kind.optional) - (set() if topology.switches else of_switches):
             assert {getattr(line, field) is None for line in lines if line.do == name} == {
                 True,
                 False,

@@ -21,12 +21,11 @@ from winnow.trace.events import (
     StateChange,
     Trace,
 )
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
 
 # The inputs that change what the tables should say. All others are faults of the control plane.
-CHANGES = frozenset(
-    ("link-down", "link-up", "switch-down", "switch-up", "port-down", "port-up", "host-move")
-) | {"run", "apply", "undo", "invoke"}
+CHANGES = {"run", "apply", "undo", "invoke", *(name for name in KINDS if KINDS[name].rewires)}
 _LEAST_QUIET_S = 0.12  # the shortest silence after which the testbed judges a run for the last time
 
 

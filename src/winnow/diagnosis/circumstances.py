@@ -85,6 +85,8 @@ def _effects_in(chronicle: Chronicle, burst: range) -> Iterator[Circumstance]:
 
 def _effects_of(step: Step) -> Iterator[Circumstance]:
     line, caught = step.line, step.caught
+    if hardship := KINDS[FAILURE_OF.get(line.do, line.do)].circumstance:
+        yield hardship
     if KINDS[line.do].starts_process:
         yield "replica-restart"
     if line.do == "drop" and caught and max(caught.source, caught.dest) >= 0:

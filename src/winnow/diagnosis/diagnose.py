@@ -32,7 +32,7 @@ from winnow.diagnosis.upsets import disputed_state, last_talk, upsets_since
 from winnow.protocols.southbound import claims_mastership, grants_mastership
 from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
 from winnow.trace.sameness import manner_of
-from winnow.trace.scenarios.kinds import exact_kind_of, touched_by
+from winnow.trace.scenarios.kinds import exact_kind_of, plain_kind_of, touched_by
 from winnow.trace.violation import Witness
 
 _DEAD = ("dead-link", "dead-switch")
@@ -140,7 +140,7 @@ def _concerns(step: Step, witness: Witness, subject: str) -> bool:
     if line.name is not None:  # an input of the target's own, with a name that the witness has
         values = {line.host, line.to, *(value for _, value in line.arguments or ())}
         return not values.isdisjoint(re.findall(r"[^\W\d][\w-]*", witness.text))
-    if line.do in ("switch-down", "switch-up") and witness.kind == "dead-link":
+    if plain_kind_of(line) in ("switch-down", "switch-up") and witness.kind == "dead-link":
         return str(line.switch) in _parts_of(subject)
     return subject in touched_by(line)
 

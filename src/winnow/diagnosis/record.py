@@ -18,6 +18,7 @@ from typing import Literal
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
+from winnow.trace.scenarios.kinds import Hardship
 from winnow.trace.targets.target import AT_ONCE
 
 # What the controller did about the change that it got wrong.
@@ -31,6 +32,7 @@ Course = Literal[
 ]
 # What else was going on (`circumstances.py`), from the most informative to the least.
 Circumstance = Literal[
+    Hardship,
     "role-lost",
     "report-lost",
     "write-lost",

@@ -15,10 +15,13 @@ from msgspec.structs import replace
 
 from winnow.fabric.checking.walk import Arrival, Walk, walk
 from winnow.fabric.device import Forwarding
+from winnow.fabric.inputs import rewire
 from winnow.fabric.network import Network
+from winnow.fabric.reordering import Reordering
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Trace
+from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.violation import Hop, Witness
@@ -100,21 +103,37 @@ def entry_that_turns_back(trace: Trace, witness: Witness) -> tuple[int, str] | N
 def _turns_of(trace: Trace, follower: "_Follower", since: int) -> list[Turn]:
     records = trace.records
     turns: list[Turn] = []
+    reordering: Reordering[tuple[int, Message]] = Reordering()
+
+    def carry_out(writes: list[tuple[int, Message]], now_s: float) -> bool:
+        followed = (sent for _, sent in writes if class_of(sent.data) in _FOLLOWED)
+        return any([follower.deliver(sent.dest, sent, now_s) for sent in followed])  # noqa: C419
+
+    def look(position: int, now_s: float) -> None:
+        if position >= since:
+            fate = follower.fate(now_s)
+            if not turns or fate != turns[-1][1:]:
+                turns.append(Turn(position, *fate))
+
     for position, record in enumerate(records):
+        now_s = record.time_us / 1e6
+        if reordering.batches and carry_out(due := reordering.take_due(now_s), now_s):
+            look(max(at for at, _ in due), now_s)
         may_differ = position == since or record.time_us >= follower.next_expiry_us
         if type(record) is Message or type(record) is Outcome:
             sent = records[record.message] if type(record) is Outcome else record
-            if type(sent) is Message and sent.dest >= 0 and class_of(sent.data) in _FOLLOWED:
-                is_delivered, at_s = record.fate is Fate.DELIVERED, record.time_us / 1e6
-                may_differ |= is_delivered and follower.deliver(sent.dest, sent, at_s)
-        elif type(record) is Input:
-            may_differ |= record.changed and follower.apply(record.line, record.time_us / 1e6)
+            if type(sent) is Message and sent.dest >= 0 and record.fate is Fate.DELIVERED:
+                ends = sent.dest, ~sent.source
+                writes = reordering.take(ends, sent.data, (position, sent), now_s)
+                may_differ |= carry_out(writes, now_s)
+        elif type(record) is Input and record.changed:
+            reordering.follow(record.line)
+            may_differ |= follower.apply(record.line, now_s)
         elif type(record) is Connection:
-            follower.deliver(record.switch, record, record.time_us / 1e6)
-        if may_differ and position >= since:
-            fate = follower.fate(record.time_us / 1e6)
-            if not turns or fate != turns[-1][1:]:
-                turns.append(Turn(position, *fate))
+            may_differ |= carry_out(reordering.end_batch((record.switch, record.replica)), now_s)
+            follower.deliver(record.switch, record, now_s)
+        if may_differ:
+            look(position, now_s)
     return turns
 
 
@@ -153,18 +172,9 @@ class _Follower:
 
     def apply(self, line: Line, now_s: float) -> bool:
         """Applies an input to the emulated network. True if it changed the wiring."""
-        network = self._network
-        match line:
-            case Line(do="link-down" | "link-up", a=int(one_end), b=int(other_end)):
-                return network.set_link(one_end, other_end, line.do == "link-up", now_s)
-            case Line(do="switch-down" | "switch-up", switch=int(switch)):
-                self._unread.pop(switch, None)
-                return network.set_switch(switch, line.do == "switch-up", now_s)
-            case Line(do="port-down" | "port-up", switch=int(switch), port=int(port)):
-                return network.set_edge_port(switch, port, line.do == "port-up", now_s)
-            case Line(do="host-move", host=str(host), switch=int(switch), port=int(port)):
-                return network.move_host(host, switch, port, now_s)
-        return False
+        if plain_kind_of(line) in ("switch-down", "switch-up") and line.switch is not None:
+            self._unread.pop(line.switch, None)
+        return rewire(self._network, line, now_s)
 
     def fate(self, now_s: float) -> tuple[str, str]:
         """Sends the frame through the tables as they are now, and returns what goes wrong and

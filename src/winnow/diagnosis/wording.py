@@ -7,8 +7,11 @@ from winnow.trace.targets.target import AT_ONCE, HITLESS, NEVER
 
 _NEWS = {
     "link-down": "A link that fails",
+    "link-silent": "A link that fails silently",
+    "link-move": "A link that is plugged in elsewhere",
     "link-up": "A link that comes back",
     "switch-down": "A switch that fails",
+    "switch-power-loss": "A switch that loses power",
     "switch-up": "A switch that reboots",
     "port-down": "An edge port that fails",
     "port-up": "An edge port that comes back",
@@ -16,6 +19,11 @@ _NEWS = {
 }
 # From the most informative to the least.
 _CIRCUMSTANCES: dict[Circumstance, str] = {
+    "upgrade": "during an upgrade",
+    "half-open": "while a switch's old connection is half open",
+    "reordering": "while a switch reorders its flow-mods",
+    "disk-full": "while a disk is full",
+    "clock-jump": "while a replica's time of day jumps",
     "role-lost": "while a role request or its reply is lost",
     "report-lost": "while a switch's report is lost",
     "write-lost": "while a write to a switch is lost",
@@ -43,6 +51,7 @@ _COURSES: dict[Course, str] = {
     "undone": "is handled, but a timer later brings {harm}",
     "unclear": "is followed by {harm}",
 }
+_FAILURES = ("link-down", "link-silent", "switch-down", "switch-power-loss")
 _OF_A_FAILED_THING: dict[Course, str] = {
     "never-mended": "is never routed round",
     "answered-wrongly": "is still written into the routes",
@@ -111,7 +120,7 @@ def _news_in_words(news: str) -> str:
 
 
 def _outcome_of(diagnosis: Diagnosis) -> str:
-    if diagnosis.harm == "dead" and diagnosis.news in ("link-down", "switch-down"):
+    if diagnosis.harm == "dead" and diagnosis.news in _FAILURES:
         return _OF_A_FAILED_THING[diagnosis.course]
     course = "unclear" if diagnosis.invariant == HITLESS else diagnosis.course  # it may yet end
     return _COURSES[course].format(harm=_harm_of(diagnosis))

@@ -123,13 +123,17 @@ class Network:
                 self._warn(STORM_WARNING)
             self._carry(admitted, now_s)
 
-    def set_link(self, a: int, b: int, up: bool, now_s: float) -> bool:
-        if not self.wiring.set_link(a, b, up):
-            return False
-        self.revision += 1
-        self._update_port(a, towards=b)
-        self._update_port(b, towards=a)
-        return True
+    def set_link(self, a: int, b: int, up: bool, now_s: float, a_port: int | None = None) -> bool:
+        return self.note_cables(self.wiring.set_link(a, b, a_port, up))
+
+    def note_cables(self, ports: Sequence[Place]) -> bool:
+        """Takes the ports at which the wiring has changed, and returns whether there are any."""
+        self.revision += bool(ports)
+        for place in ports:
+            self._update_port(*place)
+        if any(self.wiring.far_ends[switch][port] is None for switch, port in ports):
+            self._dead_ends = DeadEnds(self.wiring)  # a link has moved, so distances have changed
+        return bool(ports)
 
     def set_switch(self, switch: int, up: bool, now_s: float) -> bool:
         if not self.wiring.set_switch(switch, up):
@@ -141,8 +145,8 @@ class Network:
         for host in self.wiring.hosts.values():
             if host.switch == switch:
                 self.paths.note_host(host.name)
-        for neighbour in self.wiring.port_towards[switch]:
-            self._update_port(neighbour, towards=switch)
+        for far_end in filter(None, self.wiring.far_ends[switch].values()):
+            self._update_port(*far_end)
         return True
 
     def move_host(self, host: str, switch: int, port: int, now_s: float) -> bool:
@@ -252,10 +256,9 @@ class Network:
             for switch in due:
                 self._absorb(switch, self.switches[switch].expire(now_s))
 
-    def _update_port(self, switch: int, towards: int) -> None:
+    def _update_port(self, switch: int, port: int) -> None:
         if self.is_up(switch):
-            port = self.wiring.port_towards[switch][towards]
-            link_up = self.wiring.carries(switch, towards)
+            link_up = self.wiring.is_port_up(switch, port)
             self.paths.note_port(switch, port)
             self._absorb(switch, self.switches[switch].set_port(port, link_up))
 
@@ -303,6 +306,8 @@ class Network:
         """
         arrivals = []
         for port, frame in frames:
+            if self.wiring.silent_ends and (switch, port) in self.wiring.silent_ends:
+                continue
             if (far_end := self.wiring.far_ends[switch][port]) is not None:
                 arrivals.append((*far_end, frame))
             elif host := self._attached_host(switch, port):

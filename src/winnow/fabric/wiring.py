@@ -1,13 +1,16 @@
 """Keeps track of what is plugged into each port, and of which links and switches are up."""
 
+from collections.abc import Iterator
 from functools import cache
 from ipaddress import IPv4Address, IPv4Network
+from itertools import permutations
 from typing import Any
 
 from msgspec import structs
 
 from winnow.fabric.frame import Frame, arp_reply, gratuitous_arp, ipv4_frame
 from winnow.fabric.openflow.fields import ETH_DST
+from winnow.trace.scenarios.lines import Way
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.topologies.topology import Host, Topology
 
@@ -32,17 +35,21 @@ class Wiring:
         self.host_at = {(host.switch, host.port): host for host in topology.hosts}
         self.link_count = len(topology.links)
         self.down_switches: set[int] = set()
-        self.down_links: set[LinkEnds] = set()
+        self.down_ends: set[Place] = set()  # both ports of each link that is down
+        self.silent_ends: set[Place] = set()  # ports that are up, and lose all that they send
         self.down_ports: set[Place] = set()  # edge ports
         # For each switch, where each port leads: None for an edge port.
         self.far_ends: dict[int, dict[int, Place | None]] = {each: {} for each in topology.switches}
-        # For each switch, the port that leads to each neighbour.
+        # For each switch, a port that leads to each neighbour.
         self.port_towards: dict[int, dict[int, int]] = {switch: {} for switch in topology.switches}
+        # The two ports of each link from one switch to another, as the topology has them.
+        self._cables: dict[tuple[int, int], list[tuple[Place, Place]]] = {}
+        self._moved_to: dict[Place, Place] = {}  # where such a port's plug is now, if elsewhere
         for link in topology.links:
-            self.far_ends[link.a][link.a_port] = (link.b, link.b_port)
-            self.far_ends[link.b][link.b_port] = (link.a, link.a_port)
-            self.port_towards[link.a][link.b] = link.a_port
-            self.port_towards[link.b][link.a] = link.b_port
+            for near, far in permutations(((link.a, link.a_port), (link.b, link.b_port))):
+                self.far_ends[near[0]][near[1]] = far
+                self.port_towards[near[0]][far[0]] = near[1]
+                self._cables.setdefault((near[0], far[0]), []).append((near, far))
         for switch, port in self.host_at:
             self.far_ends[switch][port] = None
         for spare in topology.spare_ports:
@@ -71,28 +78,97 @@ class Wiring:
         return self.is_up(host.switch) and (host.switch, host.port) not in self.down_ports
 
     def carries(self, switch: int, neighbour: int) -> bool:
-        """Whether the link from a live switch to this neighbour is up, and the neighbour too."""
-        return (
-            neighbour not in self.down_switches
-            and link_between(switch, neighbour) not in self.down_links
-        )
+        """Whether some link from a live switch to this neighbour carries frames both ways."""
+        return neighbour in self._live_neighbours(switch)
+
+    def _live_neighbours(self, switch: int) -> Iterator[int]:
+        for port, far in self.far_ends[switch].items():
+            is_up = far and far[0] not in self.down_switches and far not in self.down_ends
+            if far and is_up and self.silent_ends.isdisjoint((far, (switch, port))):
+                yield far[0]
+
+    @property
+    def down_links(self) -> set[LinkEnds]:
+        """The pairs of switches between which some link is down."""
+        ends = ((switch, self.far_ends[switch][port]) for switch, port in self.down_ends)
+        return {link_between(switch, far[0]) for switch, far in ends if far}
+
+    def is_port_up(self, switch: int, port: int) -> bool:
+        if far := self.far_ends[switch][port]:
+            return far[0] not in self.down_switches and far not in self.down_ends
+        return (switch, port) not in self.down_ports
 
     def port_states(self, switch: int) -> dict[int, bool]:
-        states = {port: (switch, port) not in self.down_ports for port in self.far_ends[switch]}
-        for neighbour, port in self.port_towards[switch].items():
-            states[port] = self.carries(switch, neighbour)
-        return states
+        return {port: self.is_port_up(switch, port) for port in self.far_ends[switch]}
 
-    def set_link(self, one: int, other: int, up: bool) -> bool:
-        exists = other in self.port_towards.get(one, ())
-        return exists and self._set(self.down_links, link_between(one, other), up)
+    def cables(self, one: int, other: int, port: int | None) -> list[tuple[Place, Place]]:
+        """The ports that the topology gives the links between two switches, with that of `one`
+        first. A `port` of `one` picks a single link.
+        """
+        return [each for each in self._cables.get((one, other), ()) if port in (None, each[0][1])]
+
+    # The next three methods return the ports at which anything has changed.
+
+    def set_link(self, one: int, other: int, port: int | None, up: bool) -> list[Place]:
+        """To bring a link up also ends its silence, and plugs it in where it belongs."""
+        changed: list[Place] = []
+        for home in self.cables(one, other, port):
+            ends = [self._moved_to.get(end, end) for end in home]
+            if not up:
+                changed += (end for end in ends if end not in self.down_ends)
+                self.down_ends.update(ends)
+            elif ends != [*home] or {*ends} & (self.down_ends | self.silent_ends):
+                changed += dict.fromkeys((*ends, *home))
+                self.down_ends.difference_update(ends)
+                self.silent_ends.difference_update(ends)
+                self._plug_in(home, home)
+        self._islands.clear()
+        return changed
+
+    def silence_link(self, one: int, other: int, port: int | None, way: Way | None) -> list[Place]:
+        senders = (
+            self._moved_to.get(end, end)
+            for cable in self.cables(one, other, port)
+            for end, its_way in zip(cable, ("out", "in"), strict=True)
+            if way in (None, its_way)
+        )
+        changed = [end for end in senders if end not in self.silent_ends]
+        self.silent_ends.update(changed)
+        self._islands.clear()
+        return changed
+
+    def move_link(self, one: int, other: int, port: int | None, place: Place) -> list[Place]:
+        """Pulls a working link out of `other`, and plugs it into an edge port that is free."""
+        is_edge = self.far_ends.get(place[0], {}).get(place[1], place) is None
+        if not is_edge or place in (*self.host_at, *self.down_ports, *self._moved_to):
+            return []
+        for near, far in self.cables(one, other, port):
+            if {near, far}.isdisjoint((*self.down_ends, *self.silent_ends, *self._moved_to)):
+                self._plug_in((near, far), (near, place))
+                self._islands.clear()
+                return [near, far, place]
+        return []
+
+    def _plug_in(self, home: tuple[Place, Place], ends: tuple[Place, Place]) -> None:
+        """Moves the plugs of the link that the topology has at the ports `home`."""
+        old_ends = tuple(self._moved_to.pop(end, end) for end in home)
+        if old_ends == ends:
+            return
+        self._moved_to |= {end: new for end, new in zip(home, ends, strict=True) if end != new}
+        for switch, port in old_ends:
+            self.far_ends[switch][port] = None
+        for (switch, port), far in permutations(ends):
+            self.far_ends[switch][port] = far
+        for switch, _ in (*old_ends, *ends):
+            ports = self.far_ends[switch].items()
+            self.port_towards[switch] = {far[0]: port for port, far in ports if far}
 
     def set_switch(self, switch: int, up: bool) -> bool:
         return switch in self.far_ends and self._set(self.down_switches, switch, up)
 
     def set_edge_port(self, switch: int, port: int, up: bool) -> bool:
         ports = self.far_ends.get(switch, {})
-        is_edge = port in ports and ports[port] is None
+        is_edge = port in ports and ports[port] is None and (switch, port) not in self._moved_to
         return is_edge and self._set(self.down_ports, (switch, port), up)
 
     def _set(self, those_down: set[Any], part: object, up: bool) -> bool:
@@ -113,7 +189,7 @@ class Wiring:
         ports = self.far_ends.get(switch)
         if name not in self.hosts or ports is None:
             return None
-        if (switch, port) in self.host_at or ports.get(port) is not None:
+        if (switch, port) in self.host_at or (switch, port) in self._moved_to or ports.get(port):
             return None
         old = self.hosts[name]
         del self.host_at[old.switch, old.port]

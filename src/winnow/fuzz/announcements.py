@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from winnow.fuzz.terrain import Terrain
 from winnow.protocols.southbound import SOUTHBOUND
-from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, undo_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort
 
@@ -178,7 +178,8 @@ def _left_deaf(lines: list[Line]) -> list[Line]:
 
 
 def _reconnects(line: Line) -> bool:
-    return line.switch is not None and line.port is None and line.selector is None
+    disturbs = KINDS[FAILURE_OF.get(line.do, line.do)].disturbs
+    return disturbs and line.switch is not None and line.port is None and line.selector is None
 
 
 def _could_lose(line: Line, move: Line) -> bool:

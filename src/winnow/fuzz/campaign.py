@@ -45,6 +45,8 @@ def fuzz(
     def bursts(testbed: Testbed) -> Iterator[Line]:
         view = NetworkView(testbed.network)
         fuzzer.find_route = lambda sender, addressee: view.follow(sender, addressee).switches
+        if not testbed.clock.tracing:
+            fuzzer.do_without_tracing()
         for bursts_so_far in count():
             fuzzer.learn(testbed.recording.take_news())
             is_done = testbed.events >= events and (bursts_so_far > 0 or events == 0)

@@ -7,16 +7,18 @@ All else that the fuzzer needs to know of a kind (its weight, its recovery, whet
 replica or must end before the network is judged) it reads from trace/scenarios/kinds.py.
 """
 
+import dataclasses
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
 from typing import Any
+
+from msgspec.structs import replace
 
 from winnow.fuzz.narrowing import narrowed
 from winnow.fuzz.terrain import Scene, Spot, Terrain
 from winnow.trace.errors import BadInputError
 from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
-from winnow.trace.scenarios.lines import Action, Line, ReplicaName
+from winnow.trace.scenarios.lines import Action, Line, ReplicaName, Way
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import ON_A_REPLICA
 from winnow.trace.targets.target import Target
@@ -26,7 +28,7 @@ from winnow.trace.topologies.topology import EdgePort, Topology
 TRAP_KINDS: tuple[Action, ...] = ("hold", "drop")
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Setting:
     """The kind of one fault, the place and replica chosen for it, and the state of the network."""
 
@@ -56,7 +58,37 @@ def _by_its_row(setting: Setting) -> Line | None:
     if any(at_hand.get(name) is None for name in kind.required):
         return None
     line = Line(setting.do, **{name: at_hand[name] for name in kind.required})
+    if line.a is not None and line.b is not None:
+        ports = setting.terrain.ports_between(line.a, line.b)
+        line = replace(line, a_port=setting.variant.choice([None, *ports])) if ports[1:] else line
+        ways: tuple[Way | None, ...] = (None, None, "out", "in")
+        return replace(line, way=setting.variant.choice(ways)) if "way" in kind.optional else line
     return narrowed(line, setting.target, switch, setting.variant) if kind.optional else line
+
+
+def _move_link(setting: Setting) -> Line | None:
+    line = _by_its_row(dataclasses.replace(setting, do="link-down"))
+    free = [port for port in setting.free_ports() if line and port.switch != line.a]
+    if line is None or not free:
+        return None
+    place = setting.variant.choice(free)
+    return replace(line, do=setting.do, switch=place.switch, port=place.port)
+
+
+def _fill_disk(setting: Setting) -> Line | None:
+    """A full disk also keeps lines out of the log files that Winnow reads, so a target that has
+    any must ask for this fault.
+    """
+    target = setting.target
+    has_logs = target.logs or any(each.logs for each in target.processes)
+    return None if has_logs and setting.do not in target.fuzz_weights else _by_its_row(setting)
+
+
+def _jump_clock(setting: Setting) -> Line | None:
+    """A controller whose timers go by the time of day must still have most of its `grace`."""
+    by_s = setting.target.check.grace_s / 4 * 0.04 ** setting.variant.random()
+    by_s = round(setting.variant.choice((by_s, -by_s)), 4)
+    return Line(setting.do, replica=setting.replica, by_s=by_s)
 
 
 def _upgrade(setting: Setting) -> Line | None:
@@ -111,6 +143,9 @@ def _declared(setting: Setting) -> Line | None:
 DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
     **{kind: _by_its_row for kind in FAULT_KINDS if kind not in TRAP_KINDS},
     "controller-upgrade": _upgrade,
+    "link-move": _move_link,
+    "disk-full": _fill_disk,
+    "clock-jump": _jump_clock,
     "host-move": _move,
     "host-send": _send,
     "run": _command,

@@ -21,6 +21,7 @@ from winnow.fuzz.steering import Steering, learn_from_failure
 from winnow.fuzz.terrain import RouteFinder, Terrain
 from winnow.fuzz.varieties import Varieties
 from winnow.trace.events import Record, Settle
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -51,6 +52,14 @@ class Fuzzer:
         self._needs_tidying = False
         self._position = 0  # in the trace
         self._now_s = 0.0
+
+    def do_without_tracing(self) -> None:
+        """Leaves out the faults that need the timekeeper, for a run that has none."""
+        self._varieties.shares = {
+            kind: share
+            for kind, share in self._varieties.shares.items()
+            if not KINDS[kind].needs_tracing
+        }
 
     def next_burst(self) -> list[Line]:
         """Returns the next few inputs, followed by a step that waits for a quiet network and checks

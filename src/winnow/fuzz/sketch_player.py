@@ -85,6 +85,7 @@ class SketchPlayer:
             "link-down": min(12, 4 + len(topology.links) // 16),
             "switch-down": min(4, 2 + len(topology.switches) // 12),
             "apply": _MOST_APPLIED,
+            "clock-jump": 1,  # or two jumps of one replica would add up
         }
         self._left_broken_share = self._chance.choice(_LEFT_BROKEN_SHARES)
         self._same_scene_share = self._chance.choice(_SAME_SCENE_SHARES)
@@ -185,7 +186,11 @@ class SketchPlayer:
         # Plain Raft may never get a working leader while a partition is one-way or leaves a
         # bridge. So the network is judged under one only if the target asks for that.
         is_partial = failure.peer is not None or failure.way is not None
-        is_unfair = is_partial and not self._target.fuzz_lasting_partial_partitions
+        is_unfair = (
+            is_partial
+            and failure.replica is not None
+            and not self._target.fuzz_lasting_partial_partitions
+        )
         return KINDS[failure.do].lasts == "burst" or is_unfair
 
     def _wait_before_ending(self, failure: Line, timing: Line) -> Line:
@@ -229,7 +234,8 @@ class SketchPlayer:
         return line
 
     def _free_ports(self) -> list[EdgePort]:
-        return self.announcements.free_ports({each.failure.switch for each in self._outages})
+        failures = (each.failure for each in self._outages if KINDS[each.failure.do].disturbs)
+        return self.announcements.free_ports({each.switch for each in failures})
 
     def _replica_for(self, role: Role) -> ReplicaName:
         # A target's own switches do not show who is master, and replica 0 would get most faults.
@@ -258,7 +264,7 @@ class SketchPlayer:
             return any(map(self._cut_off, self._quorums)) or restarts != [failure]
         if group := self._quorum_hit_by(failure):  # one more than it can spare, for one burst
             return len(self._cut_off(group)) > (len(group) - 1) // 2
-        is_repeated = subject_of(failure) in map(subject_of, alike)
+        is_repeated = subject_of(failure) in (subject_of(it.failure) for it in self._outages)
         return is_repeated or len(alike) >= self._most_down.get(failure.do, _HOLDS_PER_BURST)
 
     def _cut_off(self, group: frozenset[int]) -> list[_Outage]:

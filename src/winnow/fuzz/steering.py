@@ -121,11 +121,16 @@ class Steering:
         times = 1 + sum(self._changes[thing] for thing in _changed_by(line))
         for each in filter(None, (line, undo_of(line))):
             yield from _change(exact_kind_of(each, False), times)
+        if kind.circumstance:
+            yield kind.circumstance
         if line.do == "drop" and line.selector and line.selector.type:
             yield LOSSES.get(line.selector.type, "message-lost")
         elif line.do == "drop" or kind.cuts_off:
             yield "replicas-apart"
-        elif line.do.startswith(("switch", "channel")):
+        elif (
+            line.do.startswith(("switch", "channel"))
+            and KINDS[FAILURE_OF.get(line.do, line.do)].disturbs
+        ):
             yield "reconnection"
         if kind.ends_process or kind.starts_process:
             yield "replica-restart"

@@ -49,10 +49,16 @@ class Terrain:
         self.switches = topology.switches
         self._tenants = {host.name: host.tenant for host in topology.hosts}
         self._neighbours: dict[int, list[int]] = {switch: [] for switch in topology.switches}
+        self._ports_between: dict[tuple[int, int], list[int]] = {}
         for link in topology.links:
+            self._ports_between.setdefault((link.a, link.b), []).append(link.a_port)
+            self._ports_between.setdefault((link.b, link.a), []).append(link.b_port)
             self._neighbours[link.a].append(link.b)
             self._neighbours[link.b].append(link.a)
         self._busy = chance.sample(list(self.places), min(len(self.places), _BUSY_HOSTS))
+
+    def ports_between(self, switch: int, neighbour: int) -> list[int]:
+        return self._ports_between.get((switch, neighbour), [])
 
     def move(self, host: str, place: EdgePort) -> None:
         self.former_places[host], self.places[host] = self.places[host], place

@@ -24,12 +24,12 @@ class Varieties:
         self.plain_weights = weights if set(common) <= set(TRAP_KINDS) else common
         total = sum(weight for kind, weight in weights.items() if kind not in TRAP_KINDS)
         rare = (kind for kind in weights if kind not in self.plain_weights)
-        self._shares = {kind: weights[kind] / total for kind in rare}
+        self.shares = {kind: weights[kind] / total for kind in rare}
 
     def added_to(self, sketch: Sketch) -> Sketch:
         chance, steps = self._chance, []
         for step in sketch:
-            for kind, share in self._shares.items():
+            for kind, share in self.shares.items():
                 if chance.random() < share:
                     steps.append(SketchStep(kind, step.spot, step.role, chance.getrandbits(16)))
             steps.append(step)

@@ -27,7 +27,7 @@ from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.lines import orders_timers
+from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.targets.target import Target
 
@@ -123,7 +123,7 @@ class Replayer:
             self._options,
             watches_out_grace=subsequence is None,
             probes=self._trace.summary.follows_probe,
-            orders_timers=self._may_trace and orders_timers(cue.line for cue in plan.cues),
+            orders_timers=self._may_trace and need_tracing(cue.line for cue in plan.cues),
         )
         # The variations of a result that test a fix can wait for minutes, so they always skip.
         if real_time and not plan.is_neighbour:

@@ -26,6 +26,7 @@ from winnow.testbed.judging.log_watch import LogWatch
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
+from winnow.testbed.processes.full_disks import FullDisks
 from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
@@ -84,6 +85,7 @@ class Deployment:
         self.log_watch = LogWatch(target)
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self.memory = MemoryWatch()
+        self.full_disks = FullDisks(self.clock, target.check.grace_s)
         self._build_machines(workspace)
         self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
@@ -200,6 +202,7 @@ class Deployment:
         return self.wiring.taken_port_of(member.id)
 
     def _connect(self, member: Member) -> None:
+        self.full_disks.note_started(member)
         self.proxy.process_started(member.id)
         for invariant in self.state_invariants:
             invariant.forget(member.id)
@@ -230,6 +233,10 @@ class Deployment:
         process = member.process
         assert process and process.exit_status is not None
         self.memory.require_another_cause(str(member), process.exit_status)
+        if self.full_disks.excuses_exit(member, self.now_s):
+            self._cut_connections(member)
+            self.log_watch.excuse(member.id)
+            return
         if "crash" in self.target.check.invariants and not (
             self.crash or self.proxy.is_starting_up
         ):
@@ -295,10 +302,10 @@ class Deployment:
 
     def is_judged(self) -> bool:
         """Whether it is fair to check the invariants now: a majority of the replicas is healthy,
-        and no control channel is down or slow.
+        no control channel is down or slow, and no disk is full.
         """
         is_hindered = self.cut_channels or self.exchange.conditions.is_slow
-        return not is_hindered and self.has_majority()
+        return not (is_hindered or self.full_disks.members) and self.has_majority()
 
     @property
     def are_all_in_service(self) -> bool:
@@ -310,10 +317,11 @@ class Deployment:
         return self.is_reachable(number) and self.replicas[number].is_ready and is_connected
 
     def is_reachable(self, number: int) -> bool:
-        """Whether the machine is not crashed, paused or cut off by a partition."""
+        """Whether the machine is not crashed, paused, out of room or cut off by a partition."""
         has_fellows = len(self.supervisor.members) > 1
         is_partitioned = has_fellows and self.exchange.conditions.is_cut_off(number)
-        return self.machines[number].is_running and not is_partitioned
+        is_full = any(each.id.machine == number for each in self.full_disks.members)
+        return self.machines[number].is_running and not (is_partitioned or is_full)
 
     def is_in_service(self, machine: int) -> bool:
         """Whether this replica or other machine is running and ready, and is on neither side of any

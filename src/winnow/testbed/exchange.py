@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import ClassVar
 
 from winnow.fabric.network import Network
+from winnow.fabric.reordering import Reordering
 from winnow.testbed.channels.conditions import Conditions, InTransit
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.policy import Channel, Policy
@@ -14,6 +15,7 @@ from winnow.testbed.settling.quiet import Quiet
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Message, Node, Outcome, StateChange
 
 _DELIVERED, _HELD, _LOST = Fate.DELIVERED, Fate.HELD, Fate.LOST
+_Delivery = tuple[int, Channel, bytes]  # a message, with its position in the trace
 
 
 @dataclass(eq=False)
@@ -32,6 +34,7 @@ class Exchange:
         self._latest_at: dict[tuple[Node, str], int] = {}
         self.to_controller: dict[tuple[int, int], Channel] = {}  # by switch and replica
         self.conditions = Conditions()
+        self.reordering: Reordering[_Delivery] = Reordering()
         # The messages that the scenario has had dropped. The referee empties it.
         self.dropped: list[tuple[Channel, bytes]] = []
 
@@ -41,7 +44,7 @@ class Exchange:
 
     @property
     def holds_any(self) -> bool:
-        return bool(self._held)
+        return bool(self._held or self.reordering.batches)
 
     def latest_at(self, node: Node, process: str) -> int:
         """The position in the trace of the last message that was delivered to this process of a
@@ -99,8 +102,17 @@ class Exchange:
     def _deliver(self, position: int, channel: Channel, data: bytes) -> None:
         route = channel.route
         self._latest_at[channel.dest, route.receiver if route else self.controller] = position
+        if channel.dest >= 0 and (self.reordering.switches or self.reordering.batches):
+            ends, delivery = (channel.dest, ~channel.source), (position, channel, data)
+            self.hand_to_switches(self.reordering.take(ends, data, delivery, self.poller.now_s))
+            return
         channel.deliver(data)
         if channel.dest >= 0 and self.network.outbox:
+            self.send_from_switches(position)
+
+    def hand_to_switches(self, deliveries: list[_Delivery]) -> None:
+        for position, channel, data in deliveries:
+            channel.deliver(data)
             self.send_from_switches(position)
 
     def _lose(self, channel: Channel) -> None:
@@ -130,6 +142,7 @@ class Exchange:
         self.policy.state_changed(self.recording.add(change), change)
 
     def close(self, channel: Channel) -> None:
+        self.hand_to_switches(self.reordering.end_batch((channel.dest, ~channel.source)))
         channel.is_open = False
         self.conditions.closed(channel)
         if channel.held:

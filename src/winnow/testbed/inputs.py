@@ -5,11 +5,16 @@ controller. `drop`, `hold` and `release` act on single messages, and are carried
 from math import inf
 from pathlib import Path
 
+from winnow.fabric.inputs import rewire
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.machine import Machine
+from winnow.testbed.processes.member import Member
 from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES
 from winnow.testbed.testbed import Testbed
+from winnow.trace.outcome import Reason
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
 
 
@@ -19,6 +24,11 @@ def act(testbed: Testbed, line: Line) -> bool:
     Any replica in it must be given by number, and not by a name such as "master". Returns False if
     it changed nothing.
     """
+    if KINDS[line.do].needs_tracing and not testbed.clock.tracing:
+        why = testbed.clock.obstacle or "this run does without it"
+        raise ControllerError(
+            f"{line.do} needs Winnow's timekeeper, but {why}", Reason.INPUT_FAILED
+        )
     testbed.referee.outages.note_input(line)
     changed = _act(testbed, line)
     if changed:
@@ -29,12 +39,19 @@ def act(testbed: Testbed, line: Line) -> bool:
 def _act(testbed: Testbed, line: Line) -> bool:
     network, now_s = testbed.network, testbed.now_s
     match line:
-        case Line(do="link-down" | "link-up", a=int(one_end), b=int(other_end)):
-            return network.set_link(one_end, other_end, line.do == "link-up", now_s)
         case Line(do="switch-down" | "switch-up", switch=int(switch)):
             return _set_switch(testbed, switch, line.do == "switch-up")
-        case Line(do="port-down" | "port-up", switch=int(switch), port=int(port)):
-            return network.set_edge_port(switch, port, line.do == "port-up", now_s)
+        case Line(do="switch-power-loss", switch=int(switch)):
+            for port in testbed.control_ports:
+                port.abandon(switch)
+            return _set_switch(testbed, switch, False)
+        case Line(do="switch-reorder" | "switch-in-order"):
+            return testbed.exchange.reordering.follow(line)
+        case Line(do="disk-full" | "disk-free", replica=int(replica)):
+            return _set_disk(testbed, testbed.machines[replica].named(line.process), line)
+        case Line(do="clock-jump" | "clock-restore", replica=int(replica)):
+            owners = [member.id for member in testbed.machines[replica].named(None)]
+            return testbed.clock.shift_time_of_day(owners, line.by_s)
         case Line(do="controller-crash", replica=int(replica)):
             return bool(testbed.supervisor.crash(replica, line.process))
         case Line(do="controller-stop", replica=int(replica)):
@@ -55,11 +72,9 @@ def _act(testbed: Testbed, line: Line) -> bool:
             return _reset_channel(testbed, switch, replica)
         case Line(do="channel-reset"):
             return testbed.proxy.reset(line)
-        case Line(do="host-move", host=str(host), switch=int(switch), port=int(port)):
-            return network.move_host(host, switch, port, now_s)
         case Line(do="host-send", host=str(host), to=str(addressee)):
             return network.host_send(host, addressee, now_s)
-    return True
+    return rewire(network, line, now_s) if KINDS[line.do].rewires else True
 
 
 def finish(testbed: Testbed, line: Line) -> None:
@@ -122,6 +137,15 @@ def _wipe(testbed: Testbed, machine: Machine, process: str | None) -> None:
     for member in killed:
         member.is_due = True
     testbed.tend()
+
+
+def _set_disk(testbed: Testbed, members: list[Member], line: Line) -> bool:
+    if line.do == "disk-full":
+        return testbed.full_disks.fill(members)
+    for member in testbed.full_disks.members.intersection(members):
+        for invariant in testbed.state_invariants if member.logs else ():
+            invariant.forget(member.id)  # its log files may lack its latest states
+    return testbed.full_disks.free(members, testbed.now_s)
 
 
 def _change_conditions(testbed: Testbed, line: Line) -> bool:

@@ -18,7 +18,8 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Header, Summary
-from winnow.trace.scenarios.lines import SETTLE, Line, orders_timers
+from winnow.trace.scenarios.kinds import need_tracing
+from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -47,7 +48,7 @@ def record(
     if isinstance(lines, list) and lines and lines[0].is_opening:
         opening, lines = lines[0], lines[1:]
         topology, seeds = opening.network_of(topology), opening.seeds
-    if isinstance(lines, list) and orders_timers(lines):
+    if isinstance(lines, list) and need_tracing(lines):
         options = replace(options, orders_timers=True)
     header = new_header(made_by, target, topology, seed, seeds)
     header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)

@@ -9,6 +9,7 @@ import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -25,7 +26,7 @@ from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError, FloodError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
-from winnow.testbed.judging.patience import after_any_outage
+from winnow.testbed.judging.patience import after_any_outage, after_any_timeout
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.idleness import count_awake, cpu_waits_s
@@ -284,7 +285,8 @@ class Run:
         probes = is_watched or (is_last and testbed.options.probes)
         if probes:
             patience_s += testbed.health.startup_left_s
-        settled = settle(
+        settle_once = partial(
+            settle,
             testbed,
             self._patient_s() if is_last else line.quiet_s or self.quiet_s,
             grace_s=grace_s,
@@ -296,7 +298,7 @@ class Run:
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
-        settled = after_any_outage(testbed, settled)
+        settled = after_any_outage(testbed, after_any_timeout(testbed, settle_once))
         lacks_verdict = settled.unjudged or self.obstacle or testbed.spin_watch.doubt
         if is_last and lacks_verdict and not settled.violation and self._seeks_a_hang:
             self._seek_a_hang(testbed.health.probe_replicas())

@@ -212,6 +212,8 @@ class Testbed(Deployment):
             self.exchange.send_from_switches(self.recording.next_position - 1)
         if self.exchange.conditions.are_any:
             self.exchange.take_arrivals()
+        if self.exchange.reordering.batches:
+            self.exchange.hand_to_switches(self.exchange.reordering.take_due(now_s))
         has_acted = self.exchange.follow_orders() or bool(self.poller.unflushed)
         if flushes:
             self.poller.flush()

@@ -9,6 +9,7 @@ from winnow.trace import events
 from winnow.trace.events import NO_CAUSE, Header, Message, Record, Summary
 from winnow.trace.flaws import FlawError
 from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import LONGEST_JUMP_S
 from winnow.trace.targets.layout import machine_count
 from winnow.trace.targets.target_file import check_target
 from winnow.trace.topologies.topology_file import check_topology
@@ -84,6 +85,7 @@ class RecordChecker:
                 self._words += len(line.command) + 2 * len(line.arguments or ())
                 is_whole = all(getattr(line, key) is not None for key in KINDS[line.do].required)
                 times = (line.wait_s, line.within_s or 0, line.delay_s or 0)
+                is_whole &= abs(line.by_s or 0) <= LONGEST_JUMP_S
                 return is_whole and all(0 <= seconds < math.inf for seconds in times)
         return True
 

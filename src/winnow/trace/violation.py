@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import AT_ONCE, HITLESS
 
@@ -79,8 +80,8 @@ def fault_made_by(line: Line) -> tuple[str, str] | None:
 
     For example, frames can be sent onto a dead link 7-9 only after an input took that link down.
     """
-    if line.do == "link-down" and line.a is not None and line.b is not None:
+    if plain_kind_of(line) == "link-down" and line.a is not None and line.b is not None:
         return "dead-link", f"link {min(line.a, line.b)}-{max(line.a, line.b)}"
-    if line.do == "switch-down":
+    if plain_kind_of(line) == "switch-down":
         return "dead-switch", f"switch {line.switch}"
     return ("leak", f"port {line.switch}:{line.port}") if line.do == "host-move" else None

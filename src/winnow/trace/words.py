@@ -21,7 +21,12 @@ def describe_line(line: Line) -> str:
     if line.process:
         replica = f"process {line.process} of {replica}"
     text = KINDS[line.do].words.format(
-        a=line.a,
+        link=f"link {line.a}-{line.b}"
+        + (f" at port {line.a}:{line.a_port}" if line.a_port else ""),
+        frames=f"the frames from switch {line.a if line.way == 'out' else line.b}"
+        if line.way
+        else "all frames",
+        jump=f"{abs(line.by_s or 0):g} s {'back' if (line.by_s or 0) < 0 else 'ahead'}",
         b=line.b,
         switch=line.switch,
         port=line.port,

@@ -22,6 +22,27 @@ IN_WORDS = {
     '{"do": "controller-start", "replica": "old", "after": {"state": "leader"}}': (
         'replica "old" starts, after a change of "leader"'
     ),
+    '{"do": "controller-stop", "replica": 0}': "replica 0 is told to stop",
+    '{"do": "controller-upgrade", "replica": 0}': (
+        "replica 0 is stopped, and starts as the new build"
+    ),
+    '{"do": "disk-full", "replica": 0}': "the disk of replica 0 is full",
+    '{"do": "disk-free", "replica": 0}': "the disk of replica 0 has room again",
+    '{"do": "clock-jump", "replica": 0, "by": -2}': "the time of day of replica 0 jumps 2 s back",
+    '{"do": "clock-restore", "replica": 0}': "the time of day of replica 0 is set right",
+    '{"do": "link-silent", "a": 1, "b": 2, "a_port": 1, "way": "in"}': (
+        "link 1-2 at port 1:1 loses the frames from switch 2, and its ports stay up"
+    ),
+    '{"do": "link-move", "a": 3, "b": 4, "switch": 2, "port": 4}': (
+        "link 3-4 is unplugged from switch 4, and plugged into port 2:4"
+    ),
+    '{"do": "switch-power-loss", "switch": 3}': (
+        "switch 3 loses power, and its connections stay open"
+    ),
+    '{"do": "switch-reorder", "switch": 3}': (
+        "switch 3 begins to carry out flow-mods backwards between barriers"
+    ),
+    '{"do": "switch-in-order", "switch": 3}': "switch 3 keeps the order of flow-mods again",
     '{"do": "controller-pause", "replica": "backup"}': "a backup is paused",
     '{"do": "controller-resume", "replica": 0}': "replica 0 resumes",
     '{"do": "partition", "replica": 1, "after": {"type": "ERROR"}, "within": 0.1}': (

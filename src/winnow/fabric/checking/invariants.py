@@ -194,7 +194,8 @@ def _witness(misdeliveries: list[Misdelivery]) -> Witness:
     )
     pair, ending = (first.sender, first.addressee), first.ending
     pairs = {(each.sender, each.addressee) for each in misdeliveries}
-    fate = _FATES[ending.kind].format(place=ending.place, host=ending.host)
+    fate = "is lost on {place}, whose ports are up" if ending.is_silent else _FATES[ending.kind]
+    fate = fate.format(place=ending.place, host=ending.host)
     others = f" ({len(pairs)} pairs of hosts in all)" if len(pairs) > 1 else ""
     return Witness(
         kind=ending.kind,

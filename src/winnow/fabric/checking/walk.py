@@ -77,6 +77,7 @@ class Ending(Struct, frozen=True, gc=False):
     rule: Rule | None  # the last flow entry that the copy matched
     host: str = ""  # the host that the copy reached, if any
     last_switch: int | None = None  # where it ended or was heading, unless it left by an edge port
+    is_silent: bool = False  # it was lost on a link whose ports are up
 
 
 def ending_at(host: Host, kind: str, trail: Trail, rule: Rule | None) -> Ending:
@@ -258,8 +259,11 @@ class _Walker(Struct, gc=False):
         far_end = wiring.far_ends[switch].get(port)
         if far_end is not None:
             neighbour, in_port = far_end
-            if (link := link_between(switch, neighbour)) in wiring.down_links:
-                self._lose("dead-link", f"link {link[0]}-{link[1]}", trail, rule, neighbour)
+            is_down = far_end in wiring.down_ends
+            if is_down or (switch, port) in wiring.silent_ends:
+                place = "link {}-{}".format(*link_between(switch, neighbour))
+                ending = Ending("dead-link", place, trail, rule, "", neighbour, not is_down)
+                self.result.dead_ends.append(ending)
             elif neighbour in wiring.down_switches:
                 self._lose("dead-switch", f"switch {neighbour}", trail, rule, neighbour)
             else:

@@ -6,11 +6,13 @@ from functools import lru_cache
 from struct import Struct as Layout
 from typing import TypeVar
 
-from winnow.protocols.openflow import TYPE_NUMBERS, TypeName
+from winnow.protocols.openflow import TYPE_NUMBERS, TypeName, type_of
 
 Parsed = TypeVar("Parsed")
 
 VERSION = 4
+_VERSION_BITMAP = 1
+_KNOWN_VERSIONS = range(1, 7)  # OpenFlow 1.0 to 1.5
 HEADER = Layout("!BBHI")
 MAX_BODY_BYTES = 0xFFFF - HEADER.size
 ONE_NUMBER = Layout("!I4x")
@@ -161,3 +163,21 @@ def split_elements(data: bytes, bad_length: Error, what: str) -> list[tuple[int,
         elements.append((int.from_bytes(data[:2]), data[4:length]))
         data = data[length:]
     return elements
+
+
+def is_of_another_version(message: bytes, follows_hello: bool) -> bool:
+    """Whether a controller shows by its HELLO, or by refusing ours, that it does not speak 1.3."""
+    if follows_hello:
+        return type_of(message) == "ERROR" and message[HEADER.size :].startswith(bytes(4))
+    is_hello = type_of(message) == "HELLO" and message[0] in _KNOWN_VERSIONS
+    return is_hello and not offers_our_version(message)
+
+
+def offers_our_version(hello: bytes) -> bool:
+    """A HELLO's version bitmap decides, or else its header."""
+    is_offered, elements = hello[0] >= VERSION, hello[HEADER.size :]
+    while len(elements) >= 8 and int.from_bytes(elements[:2]) != _VERSION_BITMAP:
+        elements = elements[max(int.from_bytes(elements[2:4]) + 7 & ~7, 8) :]
+    if len(elements) >= 8:
+        is_offered = bool(int.from_bytes(elements[4:8]) >> VERSION & 1)
+    return is_offered

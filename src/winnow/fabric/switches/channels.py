@@ -6,7 +6,12 @@ from struct import Struct as Layout
 
 from msgspec import Struct
 
-from winnow.fabric.openflow.wire import ALL_ONES_64, HEADER, VERSION, Error, RefusalError
+from winnow.fabric.openflow.wire import (
+    ALL_ONES_64,
+    Error,
+    RefusalError,
+    offers_our_version,
+)
 
 ROLE = Layout("!I4xQ")
 NO_CHANGE, EQUAL, MASTER, SLAVE = range(4)
@@ -16,8 +21,6 @@ NO_CHANGE, EQUAL, MASTER, SLAVE = range(4)
 ASYNC_MASKS = Layout("!6I")
 _DEFAULT_ASYNC_MASKS = (0b011, 0, 0b111, 0b111, 0b1111, 0)
 _FIRST_MASK = {"PACKET_IN": 0, "PORT_STATUS": 2, "FLOW_REMOVED": 4}
-
-_VERSION_BITMAP = 1
 
 
 class ControllerConnection(Struct, gc=False):
@@ -85,11 +88,5 @@ class ControllerConnections:
 
 
 def require_our_version(hello: bytes) -> None:
-    """Refuses a controller's HELLO unless its version bitmap, or else its header, offers 1.3."""
-    is_offered, elements = hello[0] >= VERSION, hello[HEADER.size :]
-    while len(elements) >= 8 and int.from_bytes(elements[:2]) != _VERSION_BITMAP:
-        elements = elements[max(int.from_bytes(elements[2:4]) + 7 & ~7, 8) :]
-    if len(elements) >= 8:
-        is_offered = bool(int.from_bytes(elements[4:8]) >> VERSION & 1)
-    if not is_offered:
+    if not offers_our_version(hello):
         raise RefusalError(Error.HELLO_INCOMPATIBLE, "the controller does not offer OpenFlow 1.3")

@@ -19,6 +19,7 @@ from itertools import pairwise, product
 
 from winnow.minimize.clues.guesses import switches_of_place
 from winnow.replay.derive.absent import addresses_of
+from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import Host, HostStart, Topology
 from winnow.trace.violation import Witness
@@ -155,8 +156,10 @@ class SwitchPicker:
 
     def _without_faults(self, lines: Sequence[Line]) -> Graph:
         graph = dict(self._graph)
-        cut = [(line.a, line.b) for line in lines if line.do == "link-down"]
-        for switch in self._known(line.switch for line in lines if line.do == "switch-down"):
+        cut = [(line.a, line.b) for line in lines if plain_kind_of(line) == "link-down"]
+        for switch in self._known(
+            line.switch for line in lines if plain_kind_of(line) == "switch-down"
+        ):
             cut += [(switch, other) for other in graph[switch]]
         for one, other in cut:
             if one in graph and other in graph:
@@ -193,9 +196,9 @@ def _in_force(lines: Sequence[Line]) -> list[Line]:
     last = {
         (line.switch, frozenset((line.a, line.b))): line
         for line in lines
-        if line.do in ("link-down", "link-up", "switch-down", "switch-up")
+        if plain_kind_of(line) in ("link-down", "link-up", "switch-down", "switch-up")
     }
-    return [line for line in last.values() if line.do.endswith("down")]
+    return [line for line in last.values() if not line.do.endswith("-up")]
 
 
 def _shortest(

@@ -12,6 +12,7 @@ from msgspec import Struct
 from winnow.report.listing import nodes_of
 from winnow.report.why.happenings import ToldRun
 from winnow.trace.events import Input
+from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Witness
 
@@ -73,7 +74,7 @@ class _Faults:
         for step, record in enumerate(inputs, 1 - first_shown):
             line = record.line
             part = frozenset(node for node in nodes_of(record) if node >= 0)
-            if line.do in ("link-down", "switch-down"):
+            if plain_kind_of(line) in ("link-down", "switch-down"):
                 self.down.add(part)
             elif line.do in ("link-up", "switch-up"):
                 self.down.discard(part)

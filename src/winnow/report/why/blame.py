@@ -15,6 +15,7 @@ from winnow.protocols.southbound import type_of
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Row, RowMaker, Said
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome
+from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.violation import Hop
 from winnow.trace.words import describe_node
 
@@ -89,7 +90,10 @@ def _history(run: ToldRun) -> list[Change]:
         if isinstance(record, Input):
             if position >= run.start:
                 step, step_us = run.steps.get(record.number, step), record.time_us
-            if record.line.do == "switch-down" and record.line.switch in suspects.switches:
+            if (
+                plain_kind_of(record.line) == "switch-down"
+                and record.line.switch in suspects.switches
+            ):
                 switch = record.line.switch or 0
                 said = Said(f"switch {switch}", "goes down, and loses all its entries")
         elif isinstance(record, Connection):

@@ -7,15 +7,21 @@ from itertools import islice
 from math import inf
 from socket import socket
 
-from winnow.fabric.openflow.wire import VERSION
+from winnow.fabric.openflow.wire import VERSION, is_of_another_version
 from winnow.protocols.southbound import SOUTHBOUND
 from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.channels.half_open import HalfOpenConnections
 from winnow.testbed.channels.poller import OpenWire
+from winnow.testbed.errors import StartError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.health.phases import Phase, ReplicaHealth, Sign
 from winnow.testbed.policy import Channel
 from winnow.trace.events import Connection
 
+_ANOTHER_VERSION = (
+    "does not offer OpenFlow 1.3, the only version that Winnow's switches speak (turn 1.3 on in "
+    "the controller's settings)"
+)
 _RETRY_S = 0.003
 _FLAPS, _FLAPS_WITHIN_S = 4, 1.0  # so many hang-ups for each switch, within so long
 _REDIAL_S = 0.05
@@ -43,6 +49,7 @@ class ControlPort:
         self._hang_ups_s: deque[float] = deque()  # the times of the latest ones
         self._wanted: set[int] = set()
         self.health = ReplicaHealth()
+        self.half_open = HalfOpenConnections(self.exchange)
         self._probed: list[_Connection] = []  # those on which the probe may still be unread
         self._unprobed: list[_Connection] = []  # those on which it is yet to be sent
         self._at_once = 0
@@ -86,7 +93,14 @@ class ControlPort:
         self._waiting.pop(switch, None)
         self._close(switch, reset)
 
+    def abandon(self, switch: int) -> None:
+        """Cuts a switch off as `cut` does, but does not let the replica know."""
+        if connection := self._connections.get(switch):
+            connection.is_abandoned = True
+        self.cut(switch)
+
     def cut_all(self) -> None:
+        self.half_open.end_all()
         for switch in list(self._wanted):
             self.cut(switch, reset=True)
             self.poller.keep_up()
@@ -210,6 +224,7 @@ class ControlPort:
         """Connects the switches that are waiting. After one refusal the others are not tried for a
         moment, so a replica that is not listening yet costs little.
         """
+        self.half_open.tend(now_s)
         while self._hung_up and self._hung_up[0][0] <= now_s:
             _, switch = self._hung_up.popleft()
             if switch in self._wanted:
@@ -253,11 +268,13 @@ class _Connection:
         self._switch = switch
         self._unframed = b""
         self.is_open = True
+        self._is_greeted = False  # the latest message was a HELLO
+        self.is_abandoned = False  # its socket stays open after `close`
         self.has_spoken = False
         self._marked_bytes = 0
         self._unanswered_probes = 0
         self._probed_bytes = 0  # all that was written up to the end of the latest probe
-        self._wire = port.open_wire(connection, self._read, lambda: port.hang_up(switch))
+        self._wire = port.open_wire(connection, self._read, self._end)
         self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
         to_controller = Channel(switch, ~port.replica, self._wire.write)
         port.exchange.to_controller[switch, port.replica] = to_controller
@@ -283,13 +300,25 @@ class _Connection:
     def was_never_read(self) -> bool:
         return self._wire.was_never_read
 
+    def _end(self) -> None:
+        if self.is_abandoned:
+            self._port.half_open.end(self._wire)
+        else:
+            self._port.hang_up(self._switch)
+
     def _read(self, data: bytes) -> None:
         port = self._port
+        if self.is_abandoned:
+            port.half_open.note_write(self._wire)
+            return
         if not self.has_spoken:
             self.has_spoken = True
             port.health.saw(Sign.SPEAKS)
         messages, rest = SOUTHBOUND.split(self._unframed + data)
         for message in messages:
+            if not port.has_spoken and is_of_another_version(message, self._is_greeted):
+                raise StartError(f"replica {port.replica} {_ANOTHER_VERSION}")
+            self._is_greeted = not port.has_spoken and SOUTHBOUND.type_of(message) == "HELLO"
             port.has_spoken |= message[0] == VERSION
             if message != _PROBE_REPLY:
                 port.exchange.send(self._to_switch, message)
@@ -316,6 +345,10 @@ class _Connection:
         exchange.close(self._to_switch)
         exchange.close(to_controller)
         self.is_open = False
+        if self.is_abandoned:
+            self._wire.acknowledge()  # or the replica's socket would not show its keepalive timer
+            self._port.half_open.add(self._switch, self._wire)
+            return
         self._wire.close(reset=reset)
         # These two refer back to this object, and only a full garbage collection would free such a
         # cycle. A run makes none, because it would hold the controller's heartbeats up.

@@ -325,6 +325,11 @@ class Wire:
         return False
 
     @property
+    def keepalive_in_s(self) -> float:
+        """How soon the other end's kernel will check that this end is alive. It may be never."""
+        return far_end(self._socket).keepalive_in_s
+
+    @property
     def is_unread(self) -> bool:
         """Whether the other end has yet to read some of what was written."""
         return self.has_left_unread(self.sent_bytes)

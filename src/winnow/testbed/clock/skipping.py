@@ -27,6 +27,7 @@ from winnow.testbed.channels.poller import Poller
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.idleness import cpu_waits_s
 from winnow.trace.outcome import Reason
+from winnow.trace.scenarios.lines import LONGEST_JUMP_S
 
 # If this is set to 1, no time is skipped. `--real-time` sets it, so that it reaches every child.
 REAL_TIME_VARIABLE = "WINNOW_REAL_TIME"
@@ -35,6 +36,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 # The layouts of `struct request` and `struct answer` in native/main.c.
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
+_SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE = range(5, 8)
 _ANSWER = struct.Struct("=qqqqqq200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
@@ -65,6 +67,7 @@ class SkippingClock:
         self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
         self._paces: dict[Hashable, int] = {None: 0}  # the timekeeper's number for each owner
         self.speeds: dict[Hashable, float] = {}  # of the owners whose clocks are fast or slow
+        self._day_shifts_s: dict[Hashable, float] = {}
 
     def start(
         self,
@@ -199,6 +202,30 @@ class SkippingClock:
             if (speed := speeds.get(owner, 1)) != self.speeds.get(owner, 1):
                 self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
         self.speeds = speeds
+
+    def shift_time_of_day(self, owners: Iterable[Hashable], by_s: float | None) -> bool:
+        """Makes the time of day of these processes jump, or with None sets it right again. Returns
+        whether that changed anything.
+        """
+        has_changed = False
+        for owner in owners:
+            before_s = self._day_shifts_s.get(owner, 0.0)
+            wanted_s = 0.0 if by_s is None else before_s + by_s
+            shift_s = self._day_shifts_s[owner] = max(
+                -LONGEST_JUMP_S, min(wanted_s, LONGEST_JUMP_S)
+            )
+            if shift_s != before_s:
+                self._ask(_SHIFT_TIME_OF_DAY, 0, self._pace_of(owner), 0, round(1e9 * shift_s), 0)
+                has_changed = True
+        return has_changed
+
+    def expect_refused_writes(self, owner: Hashable) -> None:
+        """From now on, a write of this process beyond its limit fails as on a full disk."""
+        self._ask(_EXPECT_REFUSED_WRITES, 0, self._pace_of(owner), 0, 0, 0)
+
+    def take_refused_write(self, owner: Hashable) -> bool:
+        """Whether a write of this process has failed so since the last call."""
+        return self._ask(_TAKE_REFUSED_WRITE, 0, self._pace_of(owner), 0, 0, 0)
 
     def pass_time(self, longest_s: float, longest_real_s: float, may_skip: bool) -> bool:
         """Waits until Winnow has something to read, or `longest_s` has passed on the controller's

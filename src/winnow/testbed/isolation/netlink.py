@@ -8,6 +8,7 @@ sock_diag(7).
 import os
 import socket
 import struct
+from math import inf
 from typing import NamedTuple
 
 SOCK_DIAG = 4
@@ -22,6 +23,7 @@ _NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20,
 _NAME, _LINK_INFO, _NAMESPACE, _KIND, _DATA, _PEER = 3, 18, 28, 1, 2, 1
 _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
 _UP = 1
+_KEEPALIVE = 2  # among the timers of a socket
 _LOCAL_TABLE, _STATIC, _SCOPE_LINK, _SCOPE_HOST, _UNICAST, _LOCAL = 255, 4, 253, 254, 1, 2
 _ANY_STATE, _ANY_COOKIE = 0xFFFFFFFF, b"\xff" * 8
 # The state of a socket that waits for callers: TCP_LISTEN, and for UDP, TCP_CLOSE.
@@ -31,6 +33,7 @@ _WAITING_STATES = {socket.IPPROTO_TCP: 1 << 10, socket.IPPROTO_UDP: 1 << 7}
 class SocketDetails(NamedTuple):
     unread_bytes: int
     inode: int
+    keepalive_in_s: float = inf  # until it next probes its peer, if it has SO_KEEPALIVE
 
 
 def _ask(kernel: socket.socket, kind: int, flags: int, body: bytes) -> list[bytes]:
@@ -99,7 +102,8 @@ def find_socket(kernel: socket.socket, own: Address, peer: Address) -> SocketDet
     hosts = socket.inet_aton(own[0]), socket.inet_aton(peer[0])
     query += struct.pack(">HH16s16s4x", own[1], peer[1], *hosts) + _ANY_COOKIE
     (answer,) = _ask(kernel, _SOCKETS_BY_FAMILY, 0, query)
-    return SocketDetails(*struct.unpack_from("=56xI8xI", answer))
+    timer, expires_ms, unread_bytes, inode = struct.unpack_from("=2xB49xII8xI", answer)
+    return SocketDetails(unread_bytes, inode, expires_ms / 1000 if timer == _KEEPALIVE else inf)
 
 
 def waiting_ports(kernel: socket.socket, protocol: int) -> set[int]:

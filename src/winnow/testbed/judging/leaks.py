@@ -138,8 +138,12 @@ class LeakWatch:
             case _ if line.do == "switch-up" or KINDS[line.do].starts_process:
                 return [*self._moved_hosts(line.switch)]
             case Line(do="link-up", a=int(one), b=int(other)):
-                towards = self._network.wiring.port_towards
-                return [(one, towards[one][other]), (other, towards[other][one])]
+                cables = self._network.wiring.cables(one, other, line.a_port)
+                return [end for cable in cables for end in cable]
+            case Line(do="link-move", switch=int(switch), port=int(port)):
+                return [
+                    *filter(None, ((switch, port), self._network.wiring.far_ends[switch][port]))
+                ]
         return [_RULES] if line.name in self._changes_rules else []
 
     def _moved_hosts(self, switch: int | None = None, port: int | None = None) -> Iterator[str]:

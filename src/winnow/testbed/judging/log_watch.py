@@ -51,6 +51,13 @@ class LogWatch:
                 'a violation, add "exception" to `invariants` under [check])'
             )
 
+    def excuse(self, process: ProcessId) -> None:
+        """Forgets the exception with which a process has exited, as it had every right to."""
+        sighting = self._sighting
+        if sighting and (sighting.invariant, sighting.process) == ("exception", process):
+            self._sighting = None
+        self._readers.pop(process, None)
+
     def _is_forbidden(self, line: str) -> bool:
         whole = line.whole if isinstance(line, CutLine) else line
         return any(each.is_in(without_colours(whole or line[:])) for each in self._forbidden)

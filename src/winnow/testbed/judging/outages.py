@@ -39,7 +39,7 @@ _MOST_PROBED = 8  # pairs of hosts at a time, since each frame may be flooded
 
 
 @dataclass
-class _Outage:
+class _OpenOutage:
     began_s: float  # on the watch's own clock
     walk: Walk
     is_probed: bool = False  # a real frame has been sent, to see if the controller passes it on
@@ -56,7 +56,7 @@ class OutageWatch:
         # The path of each frame that got through when it was last followed. It is None if the
         # tables hand the frame to the controller.
         self._paths: dict[HostFlow, Trail | None] = {}
-        self._outages: dict[HostFlow, _Outage] = {}
+        self._outages: dict[HostFlow, _OpenOutage] = {}
         self._excused: set[HostFlow] = set()
         self._touched: set[str] = set()  # each as in "link 7-9"
         self._changed_rules: list[ReachRule] = []
@@ -179,7 +179,7 @@ class OutageWatch:
             del self._paths[flow]
             self._end(flow, self._first_change_s)
         else:
-            self._outages.setdefault(flow, _Outage(self._last_change_s, walk)).walk = walk
+            self._outages.setdefault(flow, _OpenOutage(self._last_change_s, walk)).walk = walk
 
     def _needs_a_probe(self, flow: HostFlow) -> bool:
         """Whether a frame that now goes to the controller counts as lost until a real one arrives.
@@ -197,7 +197,7 @@ class OutageWatch:
         for flow in undecided[:_MOST_PROBED]:
             self._outages[flow].is_probed = True
         for flow in undecided[_MOST_PROBED:]:  # their time begins once they are tried
-            self._outages[flow] = _Outage(self._clock_s, self._outages.pop(flow).walk)
+            self._outages[flow] = _OpenOutage(self._clock_s, self._outages.pop(flow).walk)
         frames = self._network.real_frames
         was_any_due = frames.was_any_due  # these must not stand in for the frames at a run's end
         self._network.send_all(undecided[:_MOST_PROBED], deployment.now_s)

@@ -3,6 +3,7 @@ everything that the command started.
 """
 
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -114,9 +115,25 @@ class Process:
     def is_idle(self, heard: int) -> bool:
         return not self._is_watched or self.probe.is_idle(heard)
 
-    def send_signal(self, number: signal.Signals) -> None:
+    def _await_birth(self) -> None:
         if not self._report and self._is_watched:
             self._serve_lifeline()  # waits until the reaper has made the process
+
+    def refuse_writes(self, are_refused: bool) -> None:
+        """Sets the limit on the size of the command's files to 0, or back to Winnow's own."""
+        self._await_birth()
+        usual, highest = resource.getrlimit(resource.RLIMIT_FSIZE)
+        done: set[int] = set()
+        while pids := set(self.pids()) - done:  # one may have been born with the old limit
+            done |= pids
+            for pid in pids:
+                with suppress(OSError):
+                    resource.prlimit(
+                        pid, resource.RLIMIT_FSIZE, (0 if are_refused else usual, highest)
+                    )
+
+    def send_signal(self, number: signal.Signals) -> None:
+        self._await_birth()
         reaper.send_signal(pids := self.pids(), number)
         self._clock.has_signalled = True
         # A traced process stops only once the timekeeper has passed the signal on. Until then its

@@ -13,17 +13,19 @@ An example. The row for "partition" says that it needs a `replica`, may be narro
 docs/changing.md says how to add a kind.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from functools import partial
 from typing import Any, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.trace.scenarios.lines import Action, Line
+from winnow.trace.scenarios.lines import Action, Line, orders_timers
 
 # In `touched_by`, all replicas count as one thing, since they take over from each other.
 REPLICAS = "replicas"
+
+Hardship = Literal["upgrade", "half-open", "reordering", "disk-full", "clock-jump"]
 
 
 class InputKind(Struct, frozen=True):
@@ -55,17 +57,29 @@ class InputKind(Struct, frozen=True):
     # A process ends, or starts, or both.
     ends_process: bool = False
     starts_process: bool = False
+    # The timekeeper carries it out, so the controller must be traced even in real time.
+    needs_tracing: bool = False
+    # What a diagnosis says was going on while it was in force, unless its effects say that.
+    circumstance: Hardship | None = None
     # It can be played again in another round, once the round before has been undone.
     is_repeatable: bool = True
     # It is a rarer variety of this kind of fault. The fuzzer leaves it out where a target rules
     # that kind out, and draws it from a random stream of its own (see fuzz/varieties.py).
     variety_of: Action | None = None
 
+    @property
+    def disturbs(self) -> bool:
+        """Whether it can keep a message or a frame from arriving in time."""
+        return self.rewires or self.upsets or self.delays
+
 
 _LONGEST_KIND = 300  # characters. A farm's record of a job holds a dozen such names
 _BETWEEN_REPLICAS = ("process", "peer", "way", "channel")
 
 _of_the_network = partial(InputKind, rewires=True)
+_of_a_link = partial(
+    _of_the_network, required=("a", "b"), optional=("a_port",), undone_by="link-up"
+)
 _of_a_replica = partial(InputKind, required=("replica",), upsets=True)
 _of_a_process = partial(_of_a_replica, optional=("process",), cuts_off=True)
 _of_a_message = partial(InputKind, has_selector=True, delays=True)
@@ -74,11 +88,48 @@ _DECLARED = ("replica", "switch", "host", "to", "arguments")
 _declared = partial(InputKind, brief="{name}", required=("name",), optional=_DECLARED, upsets=True)
 
 KINDS: dict[Action, InputKind] = {
-    "link-down": _of_the_network(
-        "link {a}-{b} goes down", "{link} down", ("a", "b"), undone_by="link-up", weight=10
+    "link-down": _of_a_link("{link} goes down", "{link} down", weight=10),
+    # These two find controllers that trust their ports alone. They are off because no controller
+    # can notice them unless it probes its links. Give them a weight if yours claims to do that.
+    # See journal/faults-of-real-switches-and-machines.md.
+    "link-silent": _of_a_link(
+        "{link} loses {frames}, and its ports stay up",
+        "{link} silent",
+        optional=("a_port", "way"),
+        simpler=("link-down",),
+        weight=0,
+        variety_of="link-down",
+    ),
+    "link-move": _of_a_link(
+        "{link} is unplugged from switch {b}, and plugged into port {switch}:{port}",
+        "{link} moved",
+        required=("a", "b", "switch", "port"),
+        simpler=("link-down", "link-silent"),
+        weight=0,
+        variety_of="link-down",
     ),
     "switch-down": _of_the_network(
         "switch {switch} goes down", "{switch} down", ("switch",), undone_by="switch-up", weight=4
+    ),
+    "switch-power-loss": _of_the_network(
+        "switch {switch} loses power, and its connections stay open",
+        "{switch} loses power",
+        required=("switch",),
+        undone_by="switch-up",
+        simpler=("switch-down",),
+        weight=0.5,
+        lasts="burst",
+        circumstance="half-open",
+        variety_of="switch-down",
+    ),
+    "switch-reorder": InputKind(
+        "switch {switch} begins to carry out flow-mods backwards between barriers",
+        "{switch} reorders",
+        required=("switch",),
+        undone_by="switch-in-order",
+        weight=1,
+        circumstance="reordering",
+        variety_of="hold",
     ),
     "port-down": _of_the_network(
         "edge port {switch}:{port} goes down",
@@ -99,7 +150,7 @@ KINDS: dict[Action, InputKind] = {
         "{replica} stopped",
         undone_by="controller-start",
         simpler=("controller-crash",),
-        weight=0.5,
+        weight=0.2,
         ends_process=True,
         variety_of="controller-crash",
     ),
@@ -108,6 +159,7 @@ KINDS: dict[Action, InputKind] = {
     "controller-upgrade": _of_a_process(
         "{replica} is stopped, and starts as the new build",
         "{replica} upgraded",
+        circumstance="upgrade",
         weight=2,
         ends_process=True,
         starts_process=True,
@@ -130,6 +182,27 @@ KINDS: dict[Action, InputKind] = {
         weight=0,
         ends_process=True,
         starts_process=True,
+    ),
+    "disk-full": _of_a_process(
+        "the disk of {replica} is full",
+        "disk of {replica} full",
+        undone_by="disk-free",
+        circumstance="disk-full",
+        simpler=("controller-crash",),
+        weight=0.2,
+        lasts="burst",
+        needs_tracing=True,
+        variety_of="controller-crash",
+    ),
+    "clock-jump": _of_a_replica(
+        "the time of day of {replica} jumps {jump}",
+        "clock of {replica} jumps",
+        required=("replica", "by_s"),
+        undone_by="clock-restore",
+        circumstance="clock-jump",
+        weight=0.2,
+        needs_tracing=True,
+        variety_of="controller-pause",
     ),
     "partition": _of_a_replica(
         "{replica} is cut off from {peers}",
@@ -201,8 +274,11 @@ KINDS: dict[Action, InputKind] = {
 
 # The `words` and the `brief` of each recovery. The rest of its row follows from its failure's.
 _RECOVERIES: dict[Action, tuple[str, str]] = {
-    "link-up": ("link {a}-{b} comes up", "{link} up"),
+    "link-up": ("{link} comes up", "{link} up"),
     "switch-up": ("switch {switch} comes up", "{switch} up"),
+    "switch-in-order": ("switch {switch} keeps the order of flow-mods again", "{switch} in order"),
+    "disk-free": ("the disk of {replica} has room again", "disk of {replica} freed"),
+    "clock-restore": ("the time of day of {replica} is set right", "clock of {replica} set right"),
     "port-up": ("edge port {switch}:{port} comes up", "an edge port of {switch} up"),
     "controller-start": ("{replica} starts", "{replica} started"),
     "controller-resume": ("{replica} resumes", "{replica} resumed"),
@@ -222,9 +298,9 @@ _RECOVERIES: dict[Action, tuple[str, str]] = {
 
 def _recovery_from(failure: InputKind, words: str, brief: str) -> InputKind:
     """Makes the description of a recovery, such as "link-up", from that of the failure which it
-    ends. It takes the same fields, such as the link or the replica, except for a delay.
+    ends. It takes the same fields, such as the link or the replica, except for a duration.
     """
-    required = tuple(name for name in failure.required if name != "delay_s")
+    required = tuple(name for name in failure.required if name not in ("delay_s", "by_s"))
     fields = (required, failure.optional, failure.has_selector)
     return InputKind(
         words,
@@ -249,6 +325,17 @@ for _recovery, _failure in FAILURE_OF.items():
 FAULT_KINDS = tuple(name for name, kind in KINDS.items() if kind.weight is not None)
 
 
+def plain_kind_of(line: Line) -> Action:
+    """The commonest kind that is ended by the same recovery as this input: "switch-down" for a
+    "switch-power-loss". For most inputs, and for every recovery, that is its own kind.
+    """
+    return FAILURE_OF[RECOVERY_OF[line.do]] if line.do in RECOVERY_OF else line.do
+
+
+def need_tracing(lines: Iterable[Line]) -> bool:
+    return any(KINDS[line.do].needs_tracing or orders_timers([line]) for line in lines)
+
+
 def undo_of(failure: Line) -> Line | None:
     """The input that ends this failure, such as the "link-up" for a "link-down", or None if there
     is none. If the failure gave its replica a name with "as", the recovery uses that name.
@@ -267,10 +354,10 @@ def subject_of(line: Line) -> Hashable:
 
     The recovery of that thing has the same key, so the two can be paired in a trace.
     """
-    failure = FAILURE_OF.get(RECOVERY_OF.get(line.do, line.do), line.do)
+    failure = FAILURE_OF.get(line.do) or plain_kind_of(line)
     fields = _fields_for(RECOVERY_OF.get(failure, failure), line)
     if "a" in fields:  # a link has no direction
-        return failure, frozenset((line.a, line.b))
+        return failure, frozenset((line.a, line.b)), line.a_port
     return failure, *fields.values(), line.selector
 
 

@@ -126,6 +126,12 @@ class LineChecker:
         if line.a is not None and line.b not in self._neighbours[line.a]:
             remedy = f"switch {line.a} is linked to {listing(sorted(self._neighbours[line.a]))}"
             raise flaw(f"there is no link between switches {line.a} and {line.b}", remedy)
+        if line.a_port is not None:
+            near = {it.a_port for it in topology.links if (it.a, it.b) == (line.a, line.b)}
+            near |= {it.b_port for it in topology.links if (it.b, it.a) == (line.a, line.b)}
+            if line.a_port not in near:
+                what = f"port {line.a_port} of switch {line.a} does not lead to switch {line.b}"
+                raise flaw(what, f"use {listing(sorted(near), 'or')}")
         ports = {each.port for each in topology.hosts if each.switch == line.switch}
         ports |= {each.port for each in topology.spare_ports if each.switch == line.switch}
         if line.port is not None and line.port not in ports:

@@ -12,9 +12,14 @@ from winnow.trace.topologies.topology import HostStart, Topology
 
 Action = Literal[
     "link-down",
+    "link-silent",
+    "link-move",
     "link-up",
     "switch-down",
+    "switch-power-loss",
     "switch-up",
+    "switch-reorder",
+    "switch-in-order",
     "port-down",
     "port-up",
     "controller-crash",
@@ -24,6 +29,10 @@ Action = Literal[
     "controller-pause",
     "controller-resume",
     "controller-wipe",
+    "disk-full",
+    "disk-free",
+    "clock-jump",
+    "clock-restore",
     "partition",
     "heal",
     "channel-down",
@@ -46,6 +55,7 @@ ACTIONS: tuple[Action, ...] = get_args(Action)
 
 Direction = Literal["to-switch", "to-controller"]
 # The direction of a one-way fault: "out" is what its replica sends, and "in" what it receives.
+# On a link, "out" is from `a` to `b`.
 Way = Literal["out", "in"]
 
 # A number, "master", "backup", or a name that an earlier line gave with "as".
@@ -53,6 +63,8 @@ ReplicaName = int | str
 
 # Messages of one kind that follow each other as closely as this were sent in one go: a *wave*.
 WAVE_S = 0.0015
+
+LONGEST_JUMP_S = 1e9  # of a clock, either way
 
 
 # As the `timers` of a selector: those of every process of the target.
@@ -182,6 +194,8 @@ class Line(Struct, frozen=True, omit_defaults=True):
     repeat: int | None = None
     variant: int | None = None  # if given, that of the first round, and each round takes the next
     part: Part | None = None  # of the opening settle
+    a_port: int | None = None  # picks one of several links between `a` and `b`. None means all
+    by_s: float | None = None  # how far a clock jumps, backwards if negative; "by" in a file
 
     @property
     def is_opening(self) -> bool:

@@ -12,7 +12,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, check_choice, convert, limited, listing, read_text
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.line_checks import LineChecker, flaw
-from winnow.trace.scenarios.lines import OPENING_FIELDS, Line, Ordering, Selector
+from winnow.trace.scenarios.lines import LONGEST_JUMP_S, OPENING_FIELDS, Line, Ordering, Selector
 from winnow.trace.scenarios.rounds import MOST_ROUNDS, VARIANTS
 from winnow.trace.targets.target import Seconds, Target
 from winnow.trace.topologies.topology import Topology
@@ -26,7 +26,7 @@ _KEY_OF_FIELD = {
     "alias": "as",
     "arguments": "with",
     "orderings": "order",
-    **{f"{key}_s": key for key in ("wait", "within", "delay", "quiet")},
+    **{f"{key}_s": key for key in ("wait", "within", "delay", "quiet", "by")},
 }
 _COMMON_FIELDS = ("alias", "id", "wait_s", "after", "within_s", "orderings")
 _SETTLE_FIELDS = (*OPENING_FIELDS, "quiet_s")
@@ -61,11 +61,13 @@ _WrittenOrdering: Any = _as_in_a_file(
 )
 _ROUNDS = limited(f"is no number of rounds (give 1 to {MOST_ROUNDS})", ge=1, le=MOST_ROUNDS)
 _VARIANT = limited(f"is no variant (give 0 to {VARIANTS - 1})", ge=0, lt=VARIANTS)
+_JUMP = limited("is more than 30 years (give seconds)", ge=-LONGEST_JUMP_S, le=LONGEST_JUMP_S)
 _WrittenLine = _as_in_a_file(
     Line,
     after=_WrittenSelector | None,
     orderings=tuple[_WrittenOrdering, ...],
     id=str | int | None,
+    by_s=Annotated[float, _JUMP] | None,
     arguments=dict[str, str | int] | None,
     quiet_s=Annotated[float, limited("is not above 0 and within an hour", gt=0, le=3600)] | None,
     repeat=Annotated[int, _ROUNDS] | None,
@@ -138,6 +140,8 @@ def parse_line(text: str) -> Line:
     if not isinstance(document, dict):
         raise flaw("this is not a JSON object", 'write one on each line, as in {"do": "settle"}')
     document = {key: value for key, value in document.items() if value is not None}
+    if document.get("do") == "link-down" and "way" in document:  # no port would report that
+        document["do"] = "link-silent"
     action: Any = document.get("do")
     if not isinstance(action, str):
         raise FlawError((), 'the key "do" must name an input, as in {"do": "link-down", ...}')

@@ -1,4 +1,5 @@
 /* The controller's clock: the machine's, plus a lead that only ever grows. */
+#include "faults.h"
 #include "timekeeper.h"
 
 #include <sys/ptrace.h>
@@ -60,14 +61,15 @@ static double speed_of(int pace)
 static int64_t reading_of(int pace, clockid_t clock)
 {
     bool is_own = follows_pace(clock) && shared->paces[pace].version;
-    return is_own ? own_time_ns(&shared->paces[pace], now_ns()) : real_ns(clock) + *lead_ns;
+    int64_t ahead_ns = *lead_ns + day_shift_ns(&shared->paces[pace], clock);
+    return is_own ? own_time_ns(&shared->paces[pace], now_ns()) : real_ns(clock) + ahead_ns;
 }
 
 /* When it will see this reading on one of its clocks. */
 int64_t deadline_at(int pace, clockid_t clock, int64_t reading_ns)
 {
-    int64_t left_ns = shared_length_ns(pace, reading_ns - reading_of(pace, clock));
-    return now_ns() + left_ns;
+    int64_t left_ns = reading_ns - reading_of(pace, clock);
+    return now_ns() + shared_length_ns(follows_pace(clock) ? pace : 0, left_ns);
 }
 
 /* A length of time on the clock of such a process, as one on the shared clock; and the reverse. */
@@ -95,6 +97,13 @@ void set_speed(int pace, int percent)
     has_changed_a_pace = true;
     move_waits(pace, factor);
     move_timers(pace, factor);
+}
+
+/* A wait for a time of day that has already begun keeps its length. */
+void shift_time_of_day(int pace, int64_t ahead_ns)
+{
+    shared->paces[pace].day_shift_ns = ahead_ns;
+    has_changed_a_pace = true;
 }
 
 struct timespec as_timespec(int64_t ns)
@@ -142,7 +151,7 @@ static bool is_for_the_stand_in(struct thread *thread, long address)
 bool answer_clock_call(struct thread *thread, registers *call, long *result)
 {
     long first = *argument(call, 0), second = *argument(call, 1);
-    int64_t unix_ns = real_ns(CLOCK_REALTIME) + *lead_ns;
+    int64_t unix_ns = reading_of(thread->pace, CLOCK_REALTIME);
     struct sysinfo machine;
     *result = 0;
     switch (call->orig_rax) {

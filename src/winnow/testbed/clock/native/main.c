@@ -10,6 +10,7 @@
  * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
  * So the clock cannot run away while Winnow is busy, frozen or gone.
  */
+#include "faults.h"
 #include "timekeeper.h"
 
 #include <poll.h>
@@ -31,9 +32,12 @@
 
 /* skipping.py has the same two layouts. */
 struct request {
-    enum { ADOPT, SET_SPEED, WAIT_FOR_SLEEP, SKIP, WAIT_IN_REAL_TIME } kind;
-    int process, pace, percent; /* for the first two kinds; the others let time pass */
-    int64_t longest_ns;         /* on the controller's clock */
+    enum {
+        ADOPT, SET_SPEED, WAIT_FOR_SLEEP, SKIP, WAIT_IN_REAL_TIME,
+        SHIFT_TIME_OF_DAY, EXPECT_REFUSED_WRITES, TAKE_REFUSED_WRITE,
+    } kind;
+    int process, pace, percent; /* for the kinds that let no time pass */
+    int64_t longest_ns;         /* on the controller's clock; or the shift of the time of day */
     int64_t longest_real_ns;
     int64_t has_signalled; /* Winnow has sent some process a signal since its last request */
 };
@@ -225,6 +229,12 @@ static int serve(void)
         may_have_signalled |= request.has_signalled;
         if (request.kind == SET_SPEED)
             set_speed(request.pace % PACE_COUNT, request.percent);
+        else if (request.kind == SHIFT_TIME_OF_DAY)
+            shift_time_of_day(request.pace % PACE_COUNT, request.longest_ns);
+        else if (request.kind == EXPECT_REFUSED_WRITES)
+            expect_refused_writes(request.pace % PACE_COUNT);
+        else if (request.kind == TAKE_REFUSED_WRITE)
+            answer.is_yes = take_refused_write(request.pace % PACE_COUNT);
         else if (request.kind == ADOPT)
             answer.is_yes = adopt(request.process, request.pace % PACE_COUNT);
         else

@@ -1,4 +1,5 @@
 /* Follows every thread of the run, and deals with its ptrace stops. */
+#include "faults.h"
 #include "timekeeper.h"
 
 #include <fcntl.h>
@@ -256,6 +257,8 @@ static void serve_stop(pid_t id, int signal, int event)
     else if (is_at_a_call)
         finish_call(thread);
     else if (!event && signal == SIGSEGV && answer_counter(thread))
+        signal = 0;
+    else if (!event && signal == SIGXFSZ && answer_refused_write(thread))
         signal = 0;
     else if (!event)
         hide_ignored_signal(thread, signal);

@@ -120,7 +120,7 @@ static bool set(struct thread *thread, struct timer *timer, bool is_absolute, lo
     timer->pace = is_absolute && !follows_pace(timer->clock) ? 0 : thread->pace;
     timer->interval_ns = is_understood ? shared_length_ns(timer->pace, interval_ns) : 0;
     if (is_understood && first_ns && is_absolute)
-        timer->deadline_ns = deadline_at(timer->pace, timer->clock, first_ns);
+        timer->deadline_ns = deadline_at(thread->pace, timer->clock, first_ns);
     else if (is_understood && first_ns)
         timer->deadline_ns = deadline_in(timer->pace, first_ns);
     return is_understood;

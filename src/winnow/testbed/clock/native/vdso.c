@@ -42,6 +42,7 @@ static int read_clock(clockid_t clock, struct timespec *time)
         ns += counts_cpu_time(clock) ? 0 : *settings.lead_ns;
         ns = version ? own_time_ns(pace, ns) : ns;
     } while (pace && (version % 2 || version != pace->version));
+    ns += day_shift_ns(settings.pace, clock);
     *time = (struct timespec){ns / SECOND_NS, ns % SECOND_NS};
     return 0;
 }

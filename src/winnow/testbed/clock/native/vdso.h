@@ -6,12 +6,13 @@
 
 /* One of the target's processes, with its children, may have a monotonic clock that is faster or
  * slower than the shared one. Its timers then fire sooner or later, and that decides an election.
- * The time of day always stays the shared one, since replicas compare it with each other. */
+ * The time of day keeps the shared speed, since replicas compare it with each other. */
 struct pace {
     int64_t version;      /* odd while the timekeeper is changing the other fields */
     int64_t since_ns;     /* on the shared clock: when the speed last changed */
     int64_t ahead_ns;     /* of the shared clock, at that moment. It may be negative */
     int64_t gain_percent; /* 0 at the normal speed, -50 at half of it */
+    int64_t day_shift_ns; /* how far a `clock-jump` has put its time of day ahead */
 };
 
 /* The memory that the timekeeper shares with every process. The first pace is never changed. */
@@ -25,6 +26,13 @@ struct shared_clock {
 static inline int64_t own_time_ns(const volatile struct pace *pace, int64_t shared_ns)
 {
     return shared_ns + pace->ahead_ns + (shared_ns - pace->since_ns) * pace->gain_percent / 100;
+}
+
+static inline int64_t day_shift_ns(const volatile struct pace *pace, clockid_t clock)
+{
+    int is_time_of_day = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE ||
+                         clock == CLOCK_REALTIME_ALARM || clock == CLOCK_TAI;
+    return pace && is_time_of_day ? pace->day_shift_ns : 0;
 }
 
 static inline int follows_pace(clockid_t clock)

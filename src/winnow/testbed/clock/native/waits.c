@@ -101,7 +101,7 @@ static int64_t deadline_of(struct thread *thread, const struct waiting_call *kin
     if (*why_not_skipping && !has_changed_a_pace && !(is_a_time && *lead_ns))
         return NEVER; /* the kernel's count is now the same as ours */
     int pace = thread->deadline_pace = is_a_time && !follows_pace(clock) ? 0 : thread->pace;
-    return is_a_time ? deadline_at(pace, clock, timeout_ns) : deadline_in(pace, timeout_ns);
+    return is_a_time ? deadline_at(thread->pace, clock, timeout_ns) : deadline_in(pace, timeout_ns);
 }
 
 static bool is_the_same_call(struct thread *thread, registers *call)

@@ -1,0 +1,12 @@
+/* The faults of a machine that the timekeeper carries out: `clock-jump` and `disk-full`. */
+#pragma once
+
+#include "timekeeper.h"
+
+/* clock.c */
+void shift_time_of_day(int pace, int64_t ahead_ns);
+
+/* disks.c */
+void expect_refused_writes(int pace);
+bool take_refused_write(int pace);
+bool answer_refused_write(struct thread *thread);
