@@ -18,9 +18,9 @@ from bench.corpus import BUGS, SIZES, Case, make_case
 from bench.farm.rig import machine
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Task, Work
-from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import choose_sandbox
 from winnow.replay.attempt import Subsequence

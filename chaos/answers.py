@@ -11,6 +11,7 @@ class Night(Struct, frozen=True):
     faults: int
     situations: int
     failures: int
+    packed: int = 0
 
 
 class Replaying(Struct, frozen=True):
@@ -42,6 +43,7 @@ class Status(Struct, frozen=True, omit_defaults=True):
     set_aside: str = ""
     night: Night | None = None
     part_of: str | None = None
+    unpacked_from: str = ""
     replaying: Replaying | None = None
     digest: str = ""  # of the whole answer, with the fields that are not kept here
 

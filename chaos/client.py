@@ -281,6 +281,13 @@ class Client:
         view = json.loads(body) if call.is_ok else None
         return view is not None and view["idle_workers"] == view["workers"]
 
+    def shifts_of(self, night: str) -> int | None:
+        """How many shifts of this night are on workers or wait for one, if the farm says."""
+        call, body = self._send("GET", "/v1/farm")
+        shares = json.loads(body)["shares"] if call.is_ok else ()
+        own = (each for each in shares if each["group"] == "campaigns" and night in each["job"])
+        return sum(each["running"] + each["waiting"] for each in own) if call.is_ok else None
+
     def _noted(self, event: Recorded) -> Recorded:
         self._recorder.add(event)
         return event

@@ -142,9 +142,9 @@ SABOTAGES = {
         _CALM * 12,
         (
             Edit(
-                "farm/nights.py",
-                "self._book(draft, job, lesson)",
-                "[self._book(draft, job, lesson) for _ in range(2)]",
+                "farm/night_books.py",
+                "self.book.take_shift(shift.topology, lesson)",
+                "[self.book.take_shift(shift.topology, lesson) for _ in range(2)]",
             ),
         ),
     ),
@@ -330,10 +330,10 @@ SABOTAGES = {
             *EARLY_RESULTS,
             Edit(
                 "farm/coordinator/tenure.py",
-                "    job = replace(job, **known,",
+                "    job = replace(progress.applied_to(job),",
                 "    if job.inputs and progress.result not in (None, job.result):\n"
-                "        known['inputs'] += job.inputs\n"
-                "    job = replace(job, **known,",
+                "        progress = replace(progress, inputs=progress.inputs + job.inputs)\n"
+                "    job = replace(progress.applied_to(job),",
             ),
         ),
     ),

@@ -109,7 +109,7 @@ class StandinPerformer:
             case messages.Fuzz(book=str(), seconds=seconds):
                 self.warm_job = None
                 await asyncio.sleep(seconds)
-                knowledge = Knowledge({f"hold {task.job} | after link-down": 1})
+                knowledge = Knowledge({f"hold {task.id} | after link-down": 1})
                 lesson = ShiftCounts(task.job, knowledge, runs=1, seconds=seconds)
                 log = await self._blobs.put(_clean_log(0, None)) if task.work.is_one_run else None
                 saved = await self._blobs.put(pack(lesson))

@@ -38,18 +38,16 @@ def running_nights(stage: Stage, count: int) -> Iterator[list[str]]:
 
 
 def count_campaigns(stage: Stage, nights: list[str], workers: int) -> None:
-    """Records how near each night comes to a campaign for each of its workers, at best."""
+    """Records how near each night comes to a shift for each of its workers, at best."""
     looks: dict[str, list[NightMeasured]] = {night: [] for night in nights}
     deadline_s = time.monotonic() + _LOOKING_S
     with stage.load.guest("counter") as client:
         while time.monotonic() < deadline_s:
             rivals = [each for each in client.list_newest("night").statuses if each.is_open]
-            campaigns = client.list_newest("campaign")
-            for night in nights if rivals and campaigns.call.is_ok else ():
-                count = sum(each.is_open and each.part_of == night for each in campaigns.statuses)
-                looks[night].append(
-                    NightMeasured(night, time.time(), count, workers // len(rivals))
-                )
+            for night in nights if rivals else ():
+                if (count := client.shifts_of(night)) is not None:
+                    due = workers // len(rivals)
+                    looks[night].append(NightMeasured(night, time.time(), count, due))
             time.sleep(1)
     for each in filter(None, looks.values()):
         stage.recorder.add(max(each, key=lambda look: look.campaigns - look.due))

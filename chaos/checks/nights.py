@@ -13,13 +13,13 @@ from chaos.history import AUDITOR, AttemptsListed, History, NightMeasured, Plant
 
 def a_night_books_everything_once(history: History) -> Iterator[str]:
     final = history.final_statuses()
-    parts = Counter((status.part_of, status.kind) for status in final.values())
+    parts = Counter((it.part_of, it.kind) for it in final.values() if not it.unpacked_from)
     for job, status in final.items():
         if (night := status.night) is None:
             continue
-        campaigns, found = parts[job, "campaign"], parts[job, "minimize"]
+        campaigns, found = parts[job, "campaign"], parts[job, "minimize"] + night.packed
         if night.failures > found or (status.state == "done" and night.failures != found):
-            yield f"night {job} has booked {night.failures} failures, and has jobs for {found}"
+            yield f"night {job} has booked {night.failures} failures, and has traces of {found}"
         if night.most_campaigns is None or status.state != "done":
             continue
         if campaigns != night.most_campaigns or not 0 < night.runs <= campaigns:

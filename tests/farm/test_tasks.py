@@ -42,7 +42,7 @@ ROLE_OF = {"worker": "worker", "coordinator": "coordinator", "blobs": "store"}
     ("module", "owner", "method", "fault"),
     [
         ("worker", "store.bus.StoreBus", "run", "raises"),
-        ("worker", "worker.disk.Outbox", "deliver", "is_cancelled_by_mistake"),
+        ("worker", "worker.outbox.Outbox", "deliver", "is_cancelled_by_mistake"),
         ("coordinator", "store.ledger.ReplicatedLedger", "run", "raises"),
         ("coordinator", "store.monitor.StoreMonitor", "_keep_saving", "returns"),
         ("coordinator", "coordinator.node.Coordinator", "_keep_ticking", "is_cancelled_by_mistake"),

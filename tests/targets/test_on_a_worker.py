@@ -11,9 +11,9 @@ import pytest
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
-from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import choose_sandbox
 from winnow.trace.targets.target_file import load_target

@@ -18,7 +18,7 @@ from typer.core import TyperGroup
 
 from winnow import __version__
 from winnow.cli import demo
-from winnow.cli.farm import bisect, bugs, fixes, jobs, night, regress, tickets
+from winnow.cli.farm import bisect, bugs, duplicates, fixes, jobs, night, regress, tickets
 from winnow.cli.local import export, minimize, onboarding, replay, runs, show, topology
 from winnow.cli.operator import admin, configure, nodes, operate, stores
 from winnow.cli.output import CommandError, Status, example, finish, invocation, note, printable
@@ -33,7 +33,9 @@ _HEADINGS = {
     "Read a trace or a result": "show report export verify",
     "Check other builds": "fixed regress bisect",
     "Give work to a farm": "night campaign submit status fetch cancel",
-    "Keep a farm's list of bugs": "bugs builds tickets rename link assign mute unmute merge split",
+    "Keep a farm's list of bugs": (
+        "bugs duplicates builds tickets rename link assign mute unmute merge split"
+    ),
     "Run a farm": "up down configure store coordinator worker",
     "Look after a farm": "stores workers token backup restore",
 }
@@ -176,7 +178,8 @@ def _winnow(
 
 for module in (
     *(demo, onboarding, topology, runs, replay, minimize, show, export),
-    *(fixes, regress, bisect, night, jobs, bugs, tickets, operate, configure, nodes, stores, admin),
+    *(fixes, regress, bisect, night, jobs, bugs, duplicates, tickets),
+    *(operate, configure, nodes, stores, admin),
 ):
     app.add_typer(module.app)
 

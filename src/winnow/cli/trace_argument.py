@@ -16,7 +16,10 @@ def is_an_id(word: str) -> bool:
     """Whether a command's argument looks like the id of something on a farm, and is no
     file's name.
     """
-    return bool(re.fullmatch("[0-9a-f]{4,64}", word)) and not Path(word).exists()
+    return (
+        bool(re.fullmatch("[0-9a-f]{4,64}(-[0-9]+-[0-9a-f]{16})?", word))
+        and not Path(word).exists()
+    )
 
 
 def _fetched(context: typer.Context, path: Path) -> Path:

@@ -3,6 +3,7 @@
 import os
 import queue
 import random
+import re
 import ssl
 import threading
 import time
@@ -21,6 +22,7 @@ from winnow.builds import bundles
 from winnow.builds.store import draft_file
 from winnow.farm.config import Access, TokenRight
 from winnow.farm.frontend.api import shapes
+from winnow.farm.ids import PACKED_ID
 from winnow.farm.jobs import Job, Receipt
 from winnow.farm.machines.pools import JoinRequest
 from winnow.farm.records.history import JobHistory
@@ -188,11 +190,12 @@ class Client:
 
         A job's id gives its best result, and a bug's id gives the smallest result of its failures.
         """
-        blob = identifier
-        if not hashing.is_blob_id(blob):
+        blob, packed = identifier, re.fullmatch(PACKED_ID, identifier)
+        if not (packed or hashing.is_blob_id(blob)):
             blob = self._get(f"files/{_segment(blob)}", shapes.FileName).trace
         data = self._request(_Call("GET", f"traces/{blob}"))
-        if not _is_saved_as(data, blob):
+        is_as_packed = packed and hashing.blob_id(data).startswith(packed["trace"])
+        if not (is_as_packed or _is_saved_as(data, blob)):
             raise RefusedError(f"{blob} was damaged on its way here (fetch it again)")
         return data
 
@@ -214,6 +217,18 @@ class Client:
 
     def bug(self, bug: str) -> records.BugDetail:
         return self._get(f"bugs/{_segment(bug)}", records.BugDetail)
+
+    def duplicates(
+        self, bug: str, after: str | None = None, limit: int = 1000
+    ) -> shapes.DuplicatePage:
+        """One page of the ids of the bug's traces that lie in packs."""
+        path = f"bugs/{_segment(bug)}/duplicates"
+        return self._get(path, shapes.DuplicatePage, after=after, limit=limit)
+
+    def unpack_duplicates(self, bug: str) -> None:
+        """Gives the bug's packed duplicates jobs, or as many of them as the farm will."""
+        while self._post(f"bugs/{_segment(bug)}/unpack", {}, shapes.Unpacked, None).jobs:
+            pass
 
     def merge(self, bug: str, into: str, key: str | None = None) -> Bug:
         return self._post(f"bugs/{_segment(bug)}/merge", {"into": into}, Bug, key)

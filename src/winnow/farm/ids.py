@@ -5,6 +5,8 @@ from collections.abc import Iterable
 from winnow.trace.errors import BadInputError
 
 SHORTEST_ID = 4
+# The id of a trace that lies in a pack, which cannot be cut short. See packs/service.py.
+PACKED_ID = "(?P<night>[0-9a-f]{20})-(?P<entry>[0-9]{1,12})-(?P<trace>[0-9a-f]{16})"
 _NAMED = 5
 
 

@@ -1,9 +1,9 @@
 """The record of a job, as the farm stores it and as clients see it."""
 
 import hashlib
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import force_setattr, replace
 
 from winnow.diagnosis.record import Diagnosis
@@ -115,6 +115,23 @@ class NightTerms(Struct, frozen=True):
     ] = {}
 
 
+Span = tuple[float, float]  # from one time of the farm's clock to another
+
+
+class LeaseAccount(Struct, frozen=True, omit_defaults=True):
+    """What the workers that a night leases at one coordinator have done, or a sum of that."""
+
+    outcomes: OutcomeTally = field(default_factory=OutcomeTally)
+    spent_s: float = 0.0  # on fuzzing
+    judged_s: float = 0.0  # the part of that which went to runs that were judged
+    blame: Accusers | None = None  # who has reported the runs that blame the build
+    spans: tuple[Span, ...] = ()  # in which some worker did work that it has reported
+    setbacks: dict[str, int] = {}  # how many shifts have failed, for the commonest reasons
+    faults: tuple[str, ...] = ()  # a few traces that show the build at fault
+    shifts: int = 0  # that are under way
+    is_closed: bool = False  # it has no shift, and will say so before it begins another
+
+
 class Night(Struct, frozen=True, kw_only=True):
     """The settings and the progress of an overnight job, which keeps the workers fuzzing
     for hours.
@@ -136,10 +153,30 @@ class Night(Struct, frozen=True, kw_only=True):
     runs: int = 0
     faults: int = 0
     situations: int = 0
-    failures: int = 0  # those whose jobs have ended
+    failures: int = 0  # those that came in packs, or whose jobs have ended
     terms: NightTerms = NightTerms()
     judged_failures: int = 0  # how many failing traces it had when it got its verdict
     announced: str = ""  # the name of the verdict that the webhook has accepted
+    # Those below are of a night that is limited only by time, and so has a log of its own.
+    turns: tuple[str, ...] = ()  # the topologies of the next shifts, round and round
+    is_futile: bool = False  # no run gets as far as its first input
+    leases: dict[str, LeaseAccount] = {}  # by the coordinator's session
+    reports_read: int = 0  # `leases` has the reports in so many entries of its log
+    shifts_booked: int = 0  # and `book` has the shifts in so many
+    has_packs: bool = False
+    packed: int = 0  # the failures that came in packs, and have been counted
+
+    @property
+    def is_timed(self) -> bool:
+        """Whether it leases workers for shifts. Otherwise each of its runs is a campaign's job."""
+        return self.most_campaigns is None
+
+    @property
+    def topologies_in_turn(self) -> tuple[str, ...]:
+        return self.turns or tuple(self.plans)
+
+    def is_fuzzing(self, now_unix_s: float) -> bool:
+        return now_unix_s < self.fuzz_until_unix_s and not self.is_futile
 
 
 class Replaying(Struct, frozen=True):
@@ -195,6 +232,10 @@ class Job(Struct, frozen=True, kw_only=True):
     lesson: str | None = None  # the blob of what a campaign learned, until its night has read it
     may_be_duplicate: bool = False  # whether it may end without a search, if its bug is known
     duplicate_of: str | None = None  # the job whose result explains it
+    # Of a failure that came in a pack: its class's id, and whether it is one of so many samples
+    # that it is listed only if its result is news. See packs/counts.py.
+    unpacked_from: str = ""
+    is_spot_check: bool = False
     submitted_by: str
     submitted_unix_s: float
     started_unix_s: float | None = None
@@ -272,6 +313,17 @@ class Job(Struct, frozen=True, kw_only=True):
     def was_searched(self) -> bool:
         """Whether a coordinator has ever taken this job for more than a check of its diagnosis."""
         return self.tenure > 0 and (self.lane != "probing" or self.replays > 0)
+
+    def part(self, **fields: Any) -> "Job":
+        """A record with these fields for a part of this night, with its team and its build."""
+        inherited = ("target", "build", "team", "priority", "cores", "submitted_unix_s")
+        usual = {name: getattr(self, name) for name in inherited}
+        usual.update(part_of=self.job, submitted_by=f"night {self.job}")
+        return Job(**usual | fields)
+
+    def with_night(self, **changes: Any) -> "Job":
+        assert self.night is not None
+        return replace(self, night=replace(self.night, **changes))
 
     def left_out(self, like: str | None, now_unix_s: float) -> "Job":
         """The record of this waiting failure once it has been ended without being minimized.
@@ -387,6 +439,11 @@ def group_of(target_name: str, violation: Violation) -> str:
     has_words = violation.invariant in AT_ONCE or witness.kind in ("custom", "command")
     error = witness.place if has_words else ""
     return _short_hash(target_name, violation.invariant, witness.kind, error)
+
+
+def group_within(team: str, group: str) -> str:
+    """Keeps the look-alikes of two teams apart, though their targets may have one name."""
+    return group if team == DEFAULT_TEAM else _short_hash(team, group)
 
 
 def _short_hash(*parts: str) -> str:

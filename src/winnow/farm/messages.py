@@ -36,7 +36,7 @@ from winnow.trace.outcome import OutcomeTally, Reason
 
 # Raise this for any change after which an old worker would misread a task, or would answer or check
 # it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
-WORKER_PROTOCOL = 5
+WORKER_PROTOCOL = 6
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
@@ -236,6 +236,7 @@ class Audit(_Tagged, frozen=True):
     shape: str = ""  # these two are as in the Assembled that came with a result
     explanation: str = ""
     first_guess: Diagnosis | None = None  # what a failing trace is said to show
+    is_pack: bool = False  # the file is a pack of a night, whose plans are in `logs`
 
 
 class Fuzz(_Tagged, frozen=True):
@@ -434,6 +435,7 @@ class Found(_Tagged, frozen=True):
     campaign: Name
     trace: BlobId
     is_uploaded: bool = True
+    is_pack: bool = False  # `trace` is a pack of many, which get no jobs (packs/file.py)
 
 
 class Taken(_Tagged, frozen=True):
@@ -444,6 +446,7 @@ class Taken(_Tagged, frozen=True):
 
     receipt: Receipt
     complaint: str = ""
+    wants_packs: bool = False  # the night has so many failures that further ones should be packed
 
     def __post_init__(self) -> None:
         force_setattr(self, "complaint", shortened(self.complaint))

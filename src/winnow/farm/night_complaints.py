@@ -29,7 +29,7 @@ def findings_of(report: NightReport) -> list[str]:
     """Says what the night holds against its build that is no bug with a violation."""
     runs = report.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
     example = report.outcomes.examples.get(Reason.BUILD_AT_FAULT, "")
-    traces = [f"`winnow fetch {job}` gives the trace of such a run." for job in report.faults[:1]]
+    traces = [f"`winnow fetch {it}` gives the trace of such a run." for it in report.faults[:1]]
     finding = f"The build was at fault in {counted(runs, 'run')}, such as: {example}"
     return [finding, *traces] if runs else []
 

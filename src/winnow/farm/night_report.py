@@ -6,41 +6,41 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from winnow.farm.blame import joined, weighed
+from winnow.farm.blame import weighed
 from winnow.farm.frontend.api.shapes import NightReport
-from winnow.farm.jobs import Job
-from winnow.farm.messages import complaint_in
+from winnow.farm.jobs import Job, LeaseAccount, Span
+from winnow.farm.night_accounts import NIGHT_ENDED, account_of, cut_off, merged, spans_of, summed
 from winnow.farm.night_verdict import judge_night
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.run_tally import RunTally, tally_runs
 from winnow.farm.triage.records import Bug
-from winnow.farm.triage.sorting import Sorter
+from winnow.farm.triage.service import Triage
 from winnow.night.coverage import Coverage
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
-_MOST_EXAMPLES = 5
-
 
 def report_on(
-    job: Job, coverage: Coverage, counted_failures: int, catalog: Catalog, sorter: Sorter
+    job: Job, coverage: Coverage, counted_failures: int, catalog: Catalog, triage: Triage
 ) -> NightReport:
     """`counted_failures` is how many failing runs the night's workers have reported."""
     assert job.night is not None
-    found = catalog.ids_in(job.job, "minimize")
-    times = Counter(filter(None, map(sorter.bug_of, found)))
+    sorter, is_timed = triage.sorter, job.night.is_timed
+    found = dict.fromkeys(catalog.ids_in(job.job, "minimize"), 1)
+    searches = [*filter(None, map(catalog.get, sorter.searched_among(found)))]
+    found |= {it.like.job: it.count - it.listed for it in triage.packed.classes_of(job.job)}
+    times = Counter[str]()
+    for failure, count in found.items():
+        if bug_id := sorter.bug_of(failure):
+            times[bug_id] += count
     known = sorter.bugs(job.submitted_unix_s)
-    shifts = list(catalog.jobs(part_of=job.job, kind="campaign"))
-    tally = tally_runs(catalog, shifts)
-    outcomes = _outcomes_of(shifts, coverage, tally, not job.is_open)
-    failed = (it.reason for it in shifts if it.state == "failed" and not _has_a_run_to_blame(it))
-    is_timed = job.night.most_campaigns is None
-    at_work = [it for it in shifts if it.state == "done" or it.judged_s]
-    at_work += filter(None, map(catalog.get, sorter.searched_among(found)))
-    at_fault = [it for it in shifts if it.outcomes and Reason.BUILD_AT_FAULT in it.outcomes.runs]
-    spent_s = sum(max(it.worker_s, it.judged_s) for it in shifts if is_timed)
-    reported = (it.outcomes.runs.get(Reason.VIOLATION, 0) for it in shifts if it.outcomes)
-    counted_failures = max(counted_failures, sum(reported))
-    judged_s = sum(it.judged_s for it in shifts) or (coverage.fuzzing_s if coverage.runs else 0)
+    runs = list(catalog.jobs(part_of=job.job, kind="campaign"))
+    account, tally = _account_of(job, runs), tally_runs(catalog, [job, *runs])
+    outcomes = _outcomes_of(account, coverage, tally)
+    counted_failures = max(counted_failures, account.outcomes.runs.get(Reason.VIOLATION, 0))
+    spent_s = account.spent_s if is_timed else 0.0
+    judged_s = account.judged_s or (coverage.fuzzing_s if coverage.runs else 0)
+    at_work = merged([*account.spans, *spans_of(searches)])
+    lost = sum(it.outcomes.runs.get(Reason.WORKER_LOST, 0) for it in job.night.leases.values())
     report = NightReport(
         job,
         coverage,
@@ -49,20 +49,21 @@ def report_on(
             len(catalog.records({"part_of": job.job, "kind": "minimize", "state": state}, None, -1))
             for state in ("queued", "running")
         ),
-        setbacks=Counter(failed).most_common(_MOST_EXAMPLES),
+        setbacks=list(account.setbacks.items()),
         failing_runs=outcomes.count("violated"),
         clean_runs=outcomes.count("clean"),
         unjudged_runs=tally.unjudged,
-        lost_reports=sum(it.lost_reports for it in shifts) if is_timed else 0,
+        lost_reports=lost + sum(it.lost_reports for it in runs) if is_timed else 0,
         unlike_any=tuple(sorted(sorter.unlike_any_result(found))),
         missing_failures=max(
-            counted_failures - len(found), sum(map(catalog.lacks_a_finding, shifts))
+            counted_failures - catalog.count_failures_in(job),
+            sum(map(catalog.lacks_a_finding, [job, *runs])),
         ),
         idle_s=_idle_s(job.submitted_unix_s, job.night.fuzz_until_unix_s, at_work),
         outcomes=outcomes,
         spent_s=round(spent_s, 1),
         judged_s=round(min(judged_s, spent_s), 1),
-        faults=tuple(it.job for it in at_fault if it.trace and not it.found_job)[:_MOST_EXAMPLES],
+        faults=account.faults,
     )
     if job.is_open:
         return report
@@ -105,15 +106,20 @@ def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], catalog: Cat
     return [replace(bug, state="new") if is_unreported(bug) else bug for bug in bugs]
 
 
-def _outcomes_of(
-    shifts: list[Job], coverage: Coverage, tally: RunTally, has_ended: bool
-) -> OutcomeTally:
+def _account_of(night: Job, runs: list[Job]) -> LeaseAccount:
+    """The work of a night's leases, and of those of its runs and shifts that were jobs."""
+    assert night.night is not None
+    accounts = [*night.night.leases.values()]
+    for run in runs:
+        is_under_way = bool(run.outcomes) and run.state in ("running", "cancelled")
+        accounts.append(replace(account_of(run), shifts=int(is_under_way)))
+    return summed(accounts) if night.is_open else cut_off(summed(accounts), NIGHT_ENDED)
+
+
+def _outcomes_of(account: LeaseAccount, coverage: Coverage, tally: RunTally) -> OutcomeTally:
     outcomes = OutcomeTally()
-    for shift in shifts:
-        outcomes.absorb(shift.outcomes or OutcomeTally())
-        if shift.outcomes and has_ended and shift.state in ("running", "cancelled"):
-            outcomes.add(RunOutcome(Reason.CANCELLED, "the night ended before it did"))
-    if not any(shift.outcomes for shift in shifts):
+    outcomes.absorb(account.outcomes)
+    if not outcomes.total:
         # The records of an earlier release have no reasons, but its totals tell these two apart.
         outcomes.add(RunOutcome(Reason.UNEXPLAINED, coverage.why_unfinished), coverage.unfinished)
         spoilt = RunOutcome(Reason.OVERLOADED, coverage.why_unjudged)
@@ -126,26 +132,11 @@ def _outcomes_of(
     outcomes.runs.pop(CLEAN.reason, None)
     outcomes.add(RunOutcome(Reason.VIOLATION), tally.failing)
     outcomes.add(CLEAN, tally.clean)
-    return weighed(outcomes, joined(shift.blame for shift in shifts))
+    return weighed(outcomes, account.blame)
 
 
-def _has_a_run_to_blame(shift: Job) -> bool:
-    """Whether a failed shift's runs say why it failed, so that it needs no complaint of its own."""
-    return bool(complaint_in(shift.outcomes) if shift.outcomes else shift.unjudged_runs)
-
-
-def _idle_s(start_unix_s: float, end_unix_s: float, jobs: Iterable[Job]) -> float:
-    """For how long between these times no worker was at work on any of the jobs.
-
-    A record has only the sum of its workers' time. That is taken to lie just before the job's end,
-    or just after its start if it is still open.
-    """
-    spans = []
-    for job in jobs:
-        if job.started_unix_s is not None:
-            worked_s = max(job.worker_s, job.judged_s)
-            until_unix_s = job.ended_unix_s or job.started_unix_s + worked_s
-            spans.append((max(until_unix_s - worked_s, job.submitted_unix_s), until_unix_s))
+def _idle_s(start_unix_s: float, end_unix_s: float, spans: Iterable[Span]) -> float:
+    """How much of the time between these two lies in none of the spans."""
     idle_s, busy_unix_s = 0.0, start_unix_s
     for began_unix_s, ended_unix_s in [*sorted(spans), (end_unix_s, end_unix_s)]:
         idle_s += max(min(began_unix_s, end_unix_s) - busy_unix_s, 0)

@@ -1,25 +1,24 @@
-"""Leads each night of fuzzing: starts work on the workers, adds up their reports, and ends on time.
+"""Leads each night of fuzzing: adds up what its workers report, and ends it on time with a verdict.
 
-A night is a job that no coordinator owns. It starts smaller jobs called *shifts*, each of which is
-a stretch of one worker's time with many runs in it. The sum of their reports is the night's *book*
-(night/book.py). Once a second, one of the coordinators looks at the night:
+A night is one job, which no coordinator owns. It leases workers at every coordinator
+(coordinator/night_lease.py), and those report their *shifts*, or stretches of fuzzing, to the
+night's log. A night with a count of runs starts a campaign's job for each run instead. Once a
+second, one of the coordinators looks at the night:
 
-1. It adds the shifts and minimizations that have ended to the book, and saves that as a new file.
-   The job's record then names that file, and the version of the job records up to which it is
-   complete.
-2. It starts new shifts until there is one for each worker.
+1. It copies the latest account of each lease from the log into the job's record.
+2. It adds the shifts and minimizations that have ended to the night's *book* (night_books.py), and
+   saves that as a new file. The record then names that file, and says how far it is complete.
 
-So any coordinator can carry on from the record. Two that both do only waste some work: a shift's id
-comes from its number, and one compare-and-set decides whose book counts. If a book or a shift's
-report is lost, some counts are lost with it. No failure is, since each has a job of its own.
+So any coordinator can carry on from the record. Two that both do only waste some work, since one
+compare-and-set decides whose book counts. If a book or what a shift has learned is lost, some
+counts are lost with it. No failure is, since each has a job or lies in a pack (packs/).
 """
 
 import asyncio
 import logging
-from collections import defaultdict
-from collections.abc import Container
+from collections import Counter, defaultdict
+from collections.abc import Collection, Container
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
-from dataclasses import dataclass
 from functools import partial
 from itertools import count
 
@@ -43,36 +42,36 @@ from winnow.farm.jobs import (
     job_id_for,
     night_id_for,
 )
+from winnow.farm.night_accounts import COORDINATOR_LOST, cut_off, summed
+from winnow.farm.night_books import Draft, book_of, name_of_book
 from winnow.farm.night_report import is_known_in, report_on
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
-from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, Storage, StoreError
+from winnow.farm.records.night_log import ENTRIES_IN_A_VOLUME, NightLog, Worked
+from winnow.farm.storage.access.interface import Storage, StoreError
 from winnow.farm.teams import USUAL_COMMISSION, Commission
 from winnow.farm.triage.service import Triage
-from winnow.farm.triage.sorting import Sorter
 from winnow.fuzz.drawing import usable_weights
-from winnow.night.book import Book, Settlement, pack, unpack
-from winnow.night.counts import ShiftCounts
+from winnow.night.book import Book, pack
 from winnow.night.coverage import coverage_of
 from winnow.night.pace import fuzzing_seconds, fuzzing_share, shift_length_s
-from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
+from winnow.trace.outcome import Reason
 from winnow.trace.targets.build import build_of
 
 logger = logging.getLogger(__name__)
 
 MAX_NAME_LENGTH = 200
-# At most so many shifts are started, and so many added to the totals, in one second.
+# At most so many runs of a night with a count of them are started in one second.
 START_AT_ONCE = 64
-BOOK_AT_ONCE = 48
-MAX_LESSON_BYTES = 8 * 2**20  # a worker may name any blob, and so many are read at once
 # A night's totals are saved each time that this share of a shift's length has passed.
 SAVE_AFTER_SHARE = 0.15
 # After the night's end, a shift that is under way gets this long to hand in what it has.
 LAST_CALL_S = 15.0
-# Every failure keeps its trace in the stores and its job in each coordinator's memory. So a night
-# whose known bugs keep coming, however the fuzzer steers, stops fuzzing after this many.
-MOST_FAILURES = 100_000
+# A night's home puts it away once it has ended. Each other coordinator makes sure of that this much
+# later, and takes one night a second, since after its start it has to look at them all.
+MAKE_SURE_AFTER_S = 60.0
+LOGS_IN_MEMORY = 16  # besides those of open nights
 
 
 def shift_seconds(job: Job, now_unix_s: float) -> float:
@@ -86,60 +85,77 @@ def shift_seconds(job: Job, now_unix_s: float) -> float:
     return left_s if job.night.most_campaigns else min(usual_s, left_s)
 
 
-def settlement_of(job: Job, sorter: Sorter) -> Settlement:
-    """Whether a minimization that has ended found a new bug, a known one, or nothing."""
-    if job.state != "done":
-        return "duplicate" if job.state == "duplicate" else "not-certified"
-    failures = sorter.failures(sorter.bug_of(job.job) or job.group)
-    first = next((each.job for each in reversed(failures) if each.shape), job.job)
-    return "new" if first == job.job else "repeat"
-
-
-@dataclass
-class _Draft:
-    """The running totals of an overnight fuzzing job, with this coordinator's unsaved additions."""
-
-    book: Book
-    blob: str  # the saved book that these began as
-    booked_up_to: int
-    saved_unix_s: float
-    campaigns: int  # how many have been started
-    reports: list[str]  # the blobs of the shifts' counts, which can be deleted once it is saved
-
-
 class Nights:
     def __init__(self, storage: Storage, catalog: Catalog, triage: Triage) -> None:
         """`catalog` must not have read any job yet, since this object has to be told of
         every one.
         """
         self.open: set[str] = set()  # the nights that have not ended, and share the workers
+        self.timed: set[str] = set()  # those of them that lease workers
         self._storage = storage
         self._catalog = catalog
         self._triage = triage
         self._open_parts: dict[str, dict[str, Job]] = {}  # by night and job
         self._searches_s: dict[str, dict[str, float]] = defaultdict(dict)  # workers' time, likewise
-        self._drafts: dict[str, _Draft] = {}
-        self._late: set[str] = set()  # nights that got a failure after their end
+        self._drafts: dict[str, Draft] = {}
+        self._logs: dict[str, NightLog] = {}  # the least recently used first
+        # The ended nights that may have work left, each with the time from which we look at it even
+        # if its home is elsewhere.
+        self._unfinished: dict[str, float] = {}
+        self._late_work: Counter[str] = Counter()  # rises with each piece that a night gets
         # Our own writes count only once we have read them. Otherwise we might see a shift end, and
         # so end its night, before we have seen the failure that it found.
         catalog.on_read.append(self._take_job)
 
     @property
-    def to_tend(self) -> list[str]:
-        """The nights that are open, have left shifts to be cancelled, or have a late failure."""
-        with_shifts = (it for it in self._open_parts if self._open_in(it, "campaign"))
-        return sorted(self.open.union(self._late, with_shifts))
+    def to_tend(self) -> dict[str, bool]:
+        """The nights that need looking after, and whether that is due even away from their home."""
+        with_runs = (it for it in self._open_parts if self._open_in(it, "campaign"))
+        unfinished = {night: from_s <= _now_s() for night, from_s in self._unfinished.items()}
+        return dict.fromkeys(with_runs, False) | unfinished | dict.fromkeys(self.open, False)
+
+    def log_of(self, night_id: str) -> NightLog:
+        log = self._logs.pop(night_id, None)
+        self._logs[night_id] = log or NightLog(self._storage, night_id)
+        unused = [it for it in self._logs if it not in self.open and it not in self._unfinished]
+        for each in unused[:-LOGS_IN_MEMORY]:
+            del self._logs[each]
+        return self._logs[night_id]
+
+    def note_late_work(self, night_id: str) -> None:
+        """Notes that we have added to a night's log, perhaps after its home has put it away."""
+        self._late_work[night_id] += 1
+        if night_id not in self.open:
+            self._unfinished[night_id] = _now_s()
+
+    def late_work_of(self, night_id: str) -> int:
+        return self._late_work[night_id]
+
+    async def put_away(self, job: Job, late_work: int) -> None:
+        """Archives the log of an ended night whose packs are all sorted, and forgets the night,
+        unless it has got more work since `late_work_of` gave that number.
+        """
+        if job.night and job.night.is_timed:
+            await self.log_of(job.job).archive()
+        if self._late_work[job.job] == late_work:
+            self._unfinished.pop(job.job, None)
 
     def _take_job(self, job: Job) -> None:
+        ended = None
         if job.night and job.is_open:
             self.open.add(job.job)
+            self.timed.update([job.job] if job.night.is_timed else [])
         elif job.night:
+            ended = job.job
             self.open.discard(job.job)
+            self.timed.discard(job.job)
             self._drafts.pop(job.job, None)
             self._searches_s.pop(job.job, None)
-        is_new_failure = job.kind == "minimize" and job.version == 1
-        if is_new_failure and job.part_of and job.part_of not in self.open:
-            self._late.add(job.part_of)
+        elif job.kind == "minimize" and job.version == 1 and job.part_of not in self.open:
+            ended = job.part_of
+        if ended:
+            self._late_work[ended] += 1
+            self._unfinished.setdefault(ended, _now_s() + MAKE_SURE_AFTER_S + len(self._unfinished))
         if job.part_of in self.open and job.kind == "minimize" and job.worker_s:
             self._searches_s[job.part_of or ""][job.job] = job.worker_s
         if job.part_of and (job.is_open or job.owner):
@@ -189,6 +205,7 @@ class Nights:
         ]
         for plan in packed.values():
             await blobs.put(plan)
+        book = Book.opened(list(plans), name_of_book(job_id))
         night = Night(
             plans=plans,
             seed=wanted.seed,
@@ -198,7 +215,8 @@ class Nights:
             until_unix_s=now_unix_s + wanted.seconds,
             kinds=tuple(kinds[0]),
             states=tuple(state.name for state in target.states),
-            book=await blobs.put(pack(Book.opened(list(plans), job_id))),
+            book=await blobs.put(pack(book)),
+            turns=book.turns,
         )
         job = Job(
             job=job_id,
@@ -220,19 +238,17 @@ class Nights:
         """What a night of fuzzing has tried and found so far. Call `Triage.refresh` first."""
         if job.night is None:
             raise NotFoundError(f"job {job.job} is not a night")
-        book = await self._book_at(job.night.book) or Book.opened(list(job.night.plans))
+        book = await book_of(job, self._storage.blobs)
         return await self._report(job, book)
 
     async def _report(self, job: Job, book: Book) -> NightReport:
         assert job.night is not None
         coverage = await asyncio.to_thread(coverage_of, book, job.night.kinds, job.night.states)
-        return report_on(
-            job,
-            coverage,
-            book.total.knowledge.failures,
-            self._catalog,
-            self._triage.of(job.team).sorter,
-        )
+        if (in_packs := job.night.packed - book.unpacked) > 0:
+            duplicates = coverage.failures.get("duplicate", 0) + in_packs
+            coverage = replace(coverage, failures={**coverage.failures, "duplicate": duplicates})
+        counted, triage = book.total.knowledge.failures, self._triage.of(job.team)
+        return report_on(job, coverage, counted, self._catalog, triage)
 
     def _with_terms(self, job: Job, terms: NightTerms) -> Job:
         """Adds the bugs that the farm knows the build to have, since later builds hide that."""
@@ -247,7 +263,7 @@ class Nights:
         assert job.night is not None
         if job.is_open:
             return job
-        failures = len(self._catalog.ids_in(job.job, "minimize"))
+        failures = self._catalog.count_failures_in(job)
         job = replace(job, verdict=None, night=replace(job.night, judged_failures=failures))
         report = await (self._report(job, book) if book else self.report(job))
         return replace(job, verdict=report.verdict)
@@ -283,37 +299,44 @@ class Nights:
             shares.append(1 - 1 / max(workers, 2))  # a small farm leaves searches a whole worker
         return min(shares, default=0.0)
 
-    async def tend(self, night_id: str, workers: int, now_unix_s: float) -> None:
-        """Does what is due for one overnight fuzzing job.
+    async def tend(
+        self, night_id: str, workers: int, gone: Collection[str], *, are_packs_sorted: bool
+    ) -> None:
+        """Does what is due for one night. `gone` has the sessions of coordinators that are lost.
 
-        It adds finished work to the totals, saves those, starts more fuzzing for free workers, or
-        ends the job. The caller must first have read the latest jobs and bugs.
+        It adds finished work to the totals, saves those, starts more runs for free workers, or ends
+        the job. The caller must first have read the night's log, and then the latest jobs and bugs.
         """
-        job = self._catalog.get(night_id)
+        job, now_unix_s = self._catalog.get(night_id), self._storage.ledger.unix_s()
         assert job is not None and job.night is not None
+        if job.night.is_timed:
+            job = await self._take_reports(job, gone)
+        assert job.night is not None
         if not job.is_open:
             await self._cancel(self._open_in(night_id, "campaign"), OPEN_STATES, now_unix_s)
-            if job.verdict and job.night.judged_failures != len(
-                self._catalog.ids_in(night_id, "minimize")
-            ):
+            if job.verdict and job.night.judged_failures != self._catalog.count_failures_in(job):
                 await self._judge_again(job)
-            else:
-                self._late.discard(night_id)
             return
         night, draft = job.night, await self._draft_of(job)
-        draft.book.workers = workers
+        draft.book.workers, sorter = workers, self._triage.of(job.team).sorter
         # These and the list of what has ended must be taken at one moment, with no wait between.
         campaigns = self._open_in(night_id, "campaign")
         unsettled = len(self._open_in(night_id, "minimize"))
         is_overdue = now_unix_s > night.until_unix_s + LAST_CALL_S
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
         try:
-            is_behind = await self._book_what_has_ended(draft, night_id, is_overdue)
+            log = self.log_of(night_id)
+            is_behind = await draft.book_ended_jobs(self._catalog, sorter, is_overdue)
+            is_behind |= await draft.book_ended_shifts(log, is_overdue)
+            is_behind |= not (
+                are_packs_sorted and all(it.is_closed for it in night.leases.values())
+            )
             # A futile night still waits for the shifts that are under way. The first to end may
             # all be those of one sick worker, and the night goes on if another does better.
             is_fuzzing = _may_fuzz(night, draft.book, now_unix_s) and not is_used_up
+            is_fuzzing |= night.is_timed and night.is_fuzzing(now_unix_s)  # as the leases believe
             # A shift that is stopped reports at once, while its last trace may be on its way.
-            if now_unix_s >= night.fuzz_until_unix_s and self._missing(night_id, draft.book):
+            if now_unix_s >= night.fuzz_until_unix_s and self._lacks_failures(job, draft.book):
                 is_behind = True
             is_late = is_overdue if campaigns or is_behind else now_unix_s > night.until_unix_s
             if is_late or not (is_fuzzing or campaigns or unsettled or is_behind):
@@ -321,119 +344,90 @@ class Nights:
                 return
             due_s = SAVE_AFTER_SHARE * shift_length_s(now_unix_s - job.submitted_unix_s, workers)
             is_due = now_unix_s - draft.saved_unix_s > due_s
-            if (is_due and draft.booked_up_to > night.booked_up_to) or job.state == "queued":
+            is_due |= (draft.book.turns, draft.book.is_futile) != (night.turns, night.is_futile)
+            if (is_due and draft.has_news) or job.state == "queued":
                 await self._save(job, draft, now_unix_s, "running")
+            if log.length - log.archived >= ENTRIES_IN_A_VOLUME:
+                await log.archive()
         except StoreError:
-            # New shifts need only the ledger, so they do not wait for a blob that is out of reach.
+            # New runs need only the ledger, so they do not wait for a blob that is out of reach.
             await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
             raise
         await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
 
+    async def _take_reports(self, job: Job, gone: Collection[str]) -> Job:
+        """Brings the record up to date with the leases' reports, and with the count of packs.
+
+        The accounts stay as they are once the night has a verdict, since that rests on them.
+        """
+        night, log = job.night, self.log_of(job.job)
+        assert night is not None
+        leases, read = dict(night.leases), night.reports_read
+        while read < log.length and not job.verdict:
+            entries, read = await log.entries_from(read)
+            leases |= {it.session: it.account for it in entries.values() if isinstance(it, Worked)}
+        for session in gone if job.is_open else ():
+            leases[session] = cut_off(leases[session], COORDINATOR_LOST)
+        packed = max(sum(it.count for it in self._triage.packed.classes_of(job.job)), night.packed)
+        if (leases, packed) == (night.leases, night.packed):
+            return job
+
+        def change(latest: Job) -> Job:
+            changed = latest.with_night(leases=leases, reports_read=read, packed=packed)
+            return changed if latest.night == night else latest
+
+        return await self._catalog.update(job.job, change)
+
     async def _keep_workers_busy(
-        self, job: Job, draft: _Draft, campaigns: list[Job], now_unix_s: float
+        self, job: Job, draft: Draft, campaigns: list[Job], now_unix_s: float
     ) -> None:
         assert job.night is not None
-        if _may_fuzz(job.night, draft.book, now_unix_s):
+        if _may_fuzz(job.night, draft.book, now_unix_s) and not job.night.is_timed:
             # A few more than there are workers, so that none waits for our next look.
             wanted = draft.book.workers * 11 // 10 + 1 - len(campaigns)
             await self._start_campaigns(job, draft, min(wanted, START_AT_ONCE), now_unix_s)
         elif now_unix_s >= job.night.fuzz_until_unix_s:
             await self._cancel(campaigns, ("queued",), now_unix_s)
 
-    def _missing(self, night_id: str, book: Book) -> int:
-        """How many of the failures that workers have counted have no job."""
-        found = self._catalog.ids_in(night_id, "minimize")
-        return max(book.total.knowledge.failures - len(found), 0)
+    def _lacks_failures(self, job: Job, book: Book) -> bool:
+        """Whether workers have counted more failures than the farm has taken."""
+        assert job.night is not None
+        reported = summed([*job.night.leases.values()]).outcomes.runs.get(Reason.VIOLATION, 0)
+        return max(book.total.knowledge.failures, reported) > self._catalog.count_failures_in(job)
 
     def _open_in(self, night_id: str, kind: str) -> list[Job]:
         return [job for job in self._open_parts.get(night_id, {}).values() if job.kind == kind]
 
-    async def _draft_of(self, job: Job) -> _Draft:
+    async def _draft_of(self, job: Job) -> Draft:
         night = job.night
         assert night is not None
         if job.job not in self._drafts or self._drafts[job.job].blob != night.book:
-            book = await self._book_at(night.book) or Book.opened(list(night.plans), job.job)
-            self._drafts[job.job] = _Draft(book, night.book, night.booked_up_to, 0.0, 0, [])
+            blobs = self._storage.blobs
+            self._drafts[job.job] = Draft(job, await book_of(job, blobs), blobs)
         draft = self._drafts[job.job]
         while self._catalog.get(job_id_for(f"shift\n{job.job}", draft.campaigns)):
             draft.campaigns += 1
         return draft
 
-    async def _book_what_has_ended(self, draft: _Draft, night_id: str, is_overdue: bool) -> bool:
-        """Adds the finished parts of an overnight fuzzing job to its totals. True if more are left.
-
-        Each call reads only a limited number of the workers' reports, so that it does not delay the
-        start of new fuzzing on free workers.
-        """
-        changed = self._catalog.parts_of(night_id, draft.booked_up_to)
-        ended = [(job, version) for job, version in changed if not (job.is_open or job.owner)]
-        shifts = [job for job, _ in ended if job.campaign][:BOOK_AT_ONCE]
-        lessons = list(await asyncio.gather(*(self._counts_of(it, is_overdue) for it in shifts)))
-        for job, version in ended:
-            if job.campaign and not lessons:
-                return True
-            lesson = lessons.pop(0) if job.campaign else None
-            self._book(draft, job, lesson)
-            draft.booked_up_to = version
-            await asyncio.sleep(0)
-        return False
-
-    def _book(self, draft: _Draft, job: Job, lesson: ShiftCounts | None) -> None:
-        if job.campaign is None:
-            draft.book.take_failure(
-                settlement_of(job, self._triage.of(job.team).sorter), job.worker_s
-            )
-            return
-        if job.state == "failed":
-            draft.book.why_failed = job.reason
-        if lesson and job.lesson:
-            draft.reports.append(job.lesson)
-        if lesson is None and job.state != "cancelled":
-            lesson = ShiftCounts()
-        if lesson and job.outcomes:  # these have the runs of workers that were lost too
-            lesson = lesson.with_runs(job.outcomes)
-            lesson.seconds = max(lesson.seconds, job.judged_s)
-        if lesson:
-            draft.book.take_shift(job.campaign.topology, lesson)
-
-    async def _counts_of(self, job: Job, is_overdue: bool) -> ShiftCounts | None:
-        """What a shift has reported, or None if that is lost.
-
-        A report that is only out of reach is waited for, unless the night should have ended.
-        """
-        if job.lesson is None:
-            return None
-        try:
-            if await self._storage.blobs.size_bytes(job.lesson) > MAX_LESSON_BYTES:
-                raise BadInputError("its worker names a file that is far too large")
-            packed = await self._storage.blobs.get(job.lesson)
-            lesson = await asyncio.to_thread(unpack, packed, ShiftCounts)
-        except (StoreError, BadInputError) as error:
-            if not (
-                is_overdue or isinstance(error, NoSuchBlobError | DamagedError | BadInputError)
-            ):
-                raise
-            logger.warning("the night goes on without the counts of job %s: %s", job.job, error)
-            return None
-        # We delete the blob later, so it must not be one that a worker merely pointed at.
-        return lesson if lesson.name == job.job else None
-
     async def _save(
-        self, before: Job, draft: _Draft, now_unix_s: float, state: State, reason: str = ""
+        self, before: Job, draft: Draft, now_unix_s: float, state: State, reason: str = ""
     ) -> None:
         assert before.night is not None
         book, coverage = draft.book, await asyncio.to_thread(coverage_of, draft.book)
-        book.edition += 1
+        book.name, book.edition = name_of_book(before.job), book.edition + 1
         night = replace(
             before.night,
             book=await self._storage.blobs.put(await asyncio.to_thread(pack, book)),
             earlier_book=before.night.book,
             booked_up_to=draft.booked_up_to,
+            shifts_booked=draft.shifts_booked,
+            turns=book.turns,
+            is_futile=book.is_futile,
             workers=book.workers,
             runs=coverage.runs,
             faults=sum(coverage.faults.values()),
             situations=coverage.situations,
-            failures=sum(book.failures.values()),
+            failures=sum(book.failures.values()) - book.unpacked + before.night.packed,
         )
 
         after = replace(
@@ -450,12 +444,12 @@ class Nights:
         if saved.night != after.night:
             return  # another coordinator's book counts, and we start again from that
         used_up, draft.reports = [*draft.reports, before.night.earlier_book], []
-        draft.blob, draft.saved_unix_s = night.book, now_unix_s
+        draft.blob, draft.saved_unix_s, draft.has_news = night.book, now_unix_s, False
         with suppress(StoreError):
             await asyncio.gather(*map(self._storage.blobs.delete, filter(None, used_up)))
 
     async def _start_campaigns(
-        self, job: Job, draft: _Draft, wanted: int, now_unix_s: float
+        self, job: Job, draft: Draft, wanted: int, now_unix_s: float
     ) -> None:
         night = job.night
         assert night is not None
@@ -463,17 +457,11 @@ class Nights:
         numbers = range(draft.campaigns, min(end, night.most_campaigns or end))
         topologies = map(draft.book.pick_topology, numbers)
         shifts = [
-            Job(
+            job.part(
                 job=job_id_for(f"shift\n{job.job}", number),
                 kind="campaign",
-                target=job.target,
-                build=job.build,
                 group=CAMPAIGNS,
-                cores=job.cores,
                 campaign=Campaign(night.plans[name], night.seed + number, night.events, name),
-                part_of=job.job,
-                team=job.team,
-                submitted_by=f"night {job.job}",
                 submitted_unix_s=now_unix_s,
             )
             for number, name in zip(numbers, topologies, strict=True)
@@ -496,13 +484,6 @@ class Nights:
             some = campaigns[start : start + START_AT_ONCE]
             await asyncio.gather(*(self._catalog.update(job.job, change) for job in some))
 
-    async def _book_at(self, blob: str) -> Book | None:
-        try:
-            return await asyncio.to_thread(unpack, await self._storage.blobs.get(blob), Book)
-        except (NoSuchBlobError, DamagedError, BadInputError) as error:
-            logger.warning("a night's totals are lost, and start again from zero: %s", error)
-            return None
-
 
 def _if_it_is(wanted: NightRequest, plans: dict[str, str], job: Job) -> Job:
     """Returns the night that a key already has, unless the request is for another.
@@ -520,14 +501,15 @@ def _swapped(old: Job, new: Job, current: Job) -> Job:
 
 
 def _may_fuzz(night: Night, book: Book, now_unix_s: float) -> bool:
-    is_futile = book.is_futile or sum(book.failures.values()) >= MOST_FAILURES
-    return now_unix_s < night.fuzz_until_unix_s and not is_futile
+    return now_unix_s < night.fuzz_until_unix_s and not book.is_futile
 
 
 def _ending(book: Book, unsettled: int) -> tuple[State, str]:
     """The state in which an overnight fuzzing job ends, and the reason to show with it."""
     if not book.total.runs:
         return "failed", f"no run came to a verdict: {book.why_failed}"
-    if sum(book.failures.values()) >= MOST_FAILURES:
-        return "done", f"it stopped fuzzing after {MOST_FAILURES:,} failures"
     return "done", f"{unsettled:,} of its failures are still being settled" if unsettled else ""
+
+
+def _now_s() -> float:
+    return asyncio.get_running_loop().time()

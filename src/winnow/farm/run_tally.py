@@ -10,7 +10,10 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from winnow.farm.jobs import NIGHT_IS_OVER, Job
+from winnow.farm.messages import complaint_in
+from winnow.farm.night_accounts import summed
 from winnow.farm.teams import DEFAULT_TEAM
+from winnow.trace.outcome import Reason
 
 if TYPE_CHECKING:
     from winnow.farm.records.catalog import Catalog
@@ -60,13 +63,23 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
     A crash can lose a worker's report after its trace was saved, and the job is then run again. So
     a job's own record does not tell whether it has ever failed.
     """
-    # A campaign makes one run, unless it belongs to a night that is limited only by time.
+    # A campaign makes one run, unless an earlier release made it a shift of a night.
     timed = {each.job for each in catalog.nights() if each.night and not each.night.most_campaigns}
     counts: Counter[str] = Counter()
     alike: dict[tuple[str, str], list[Job]] = {}
     uncounted: dict[str, list[Job]] = {}  # by night, the shifts that an earlier release ended
+    setbacks: list[Setback] = []
     for run in campaigns:
         failures = catalog.count_found_by(run.job)
+        if run.night:
+            counts.update(failing=failures + run.night.packed)
+            for account in run.night.leases.values():
+                runs = account.outcomes
+                others = runs.total - runs.count("clean") - runs.runs.get(Reason.VIOLATION, 0)
+                counts.update(clean=runs.count("clean"), open=account.shifts * run.is_open)
+                counts["unjudged"] += max(others, sum(account.setbacks.values()))
+            setbacks += _setbacks_of(run)
+            continue
         if run.part_of in timed:
             counts.update(clean=run.clean_runs, failing=failures, unjudged=run.unjudged_runs)
             if run.state == "done" and catalog.lacks_field(run.job, "clean_runs"):
@@ -83,13 +96,23 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
             alike.setdefault((run.target, last_line), []).append(run)
     for night, shifts in uncounted.items():
         counts["clean"] += _least_clean_runs(catalog, night, shifts)
-    setbacks = tuple(
-        Setback(len(some), some[0].target, some[0].reason or some[0].state, some[0].job)
-        for some in sorted(alike.values(), key=len, reverse=True)[:MOST_REASONS]
-    )
+    for first, *others_alike in alike.values():
+        reason = first.reason or first.state
+        setbacks.append(Setback(1 + len(others_alike), first.target, reason, first.job))
+    commonest = tuple(sorted(setbacks, key=lambda each: -each.runs)[:MOST_REASONS])
     return RunTally(
-        counts["clean"], counts["failing"], counts["open"], counts["unjudged"], setbacks
+        counts["clean"], counts["failing"], counts["open"], counts["unjudged"], commonest
     )
+
+
+def _setbacks_of(night: Job) -> list[Setback]:
+    assert night.night is not None
+    account = summed([*night.night.leases.values()])
+    reasons = Counter(account.setbacks)
+    if complaint := complaint_in(account.outcomes):
+        at_fault = account.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
+        reasons[complaint] += account.outcomes.count("unknown") + at_fault
+    return [Setback(runs, night.target, reason, night.job) for reason, runs in reasons.items()]
 
 
 def _least_clean_runs(catalog: "Catalog", night_id: str, uncounted: list[Job]) -> int:

@@ -51,6 +51,7 @@ class Book(Struct):
     curve: list[tuple[float, int]] = []  # seconds of fuzzing, and the situations reached by then
     failures: dict[Settlement, int] = {}
     settling_s: dict[Settlement, float] = {}  # of workers
+    unpacked: int = 0  # how many of `failures` came in packs, and so are in the night's count too
 
     @classmethod
     def opened(cls, topologies: Sequence[str], name: str = "") -> "Book":
@@ -66,8 +67,12 @@ class Book(Struct):
         return has_tried_enough and self.total.runs == self.total.failed_at_start
 
     def pick_topology(self, shift_number: int) -> str:
-        """Chooses the topology for the next stretch of fuzzing that is handed to a worker. They
-        take turns, and one on which the controller mostly cannot start is skipped.
+        return self.turns[shift_number % len(self.turns)]
+
+    @property
+    def turns(self) -> tuple[str, ...]:
+        """The topologies of the next stretches of fuzzing that are handed to workers. They take
+        turns, and one on which the controller mostly cannot start is skipped.
 
         A large network makes a fifth as many failures in a second as a small one. So the one that
         was asked for, which comes first, gets half as many turns if it has several smaller ones.
@@ -77,8 +82,7 @@ class Book(Struct):
             for name, counts in self.topologies.items()
             if self.futile.get(name, 0) <= 1 + counts.runs - counts.failed_at_start
         ] or list(self.topologies)
-        turns = usable + usable[1:] if len(usable) > 2 else usable
-        return turns[shift_number % len(turns)]
+        return tuple(usable + usable[1:] if len(usable) > 2 else usable)
 
     def take_shift(self, topology: str, counts: ShiftCounts) -> None:
         """Adds to the totals what one worker has reported of its fuzzing on this topology."""

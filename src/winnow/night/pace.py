@@ -3,7 +3,7 @@
 # The end of a night is kept free of fuzzing, so that what it found last can still be certified.
 _RESERVE_SHARE, _LONGEST_RESERVE_S = 0.1, 900.0
 # A shift is one worker's stretch of fuzzing. It hands in failures as it goes, but shares what it
-# has learned only at its end. So the first shifts are short, and later ones keep the jobs few.
+# has learned only at its end. So the first shifts are short, and later ones keep the reports few.
 _SHIFT_SHARE, _SHORTEST_SHIFT_S, _LONGEST_SHIFT_S = 0.25, 20.0, 300.0
 # One coordinator adds up the counts of all shifts, and should not get more than this many a second.
 _SHIFTS_A_SECOND = 5
@@ -28,7 +28,7 @@ def shift_length_s(elapsed_s: float, workers: int) -> float:
     seconds into a night of fuzzing.
     """
     shortest_s = max(_SHORTEST_SHIFT_S, workers / _SHIFTS_A_SECOND)
-    return min(max(_SHIFT_SHARE * elapsed_s, shortest_s), _LONGEST_SHIFT_S)
+    return min(max(_SHIFT_SHARE * elapsed_s, shortest_s), max(_LONGEST_SHIFT_S, shortest_s / 2))
 
 
 def fuzzing_share(has_new_failures: bool, searched: float, elapsed: float, spent_s: float) -> float:

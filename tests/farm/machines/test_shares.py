@@ -31,7 +31,7 @@ from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.storage.blobs.folder import BlobFolder
 from winnow.farm.storage.blobs.server import SAVES_AT_ONCE, BlobServer
 from winnow.farm.storage.ledger.blob_supervisor import BlobSupervisor
-from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.outbox import Outbox
 from winnow.trace.hashing import digest, manifest_of
 
 pytestmark = pytest.mark.anyio
@@ -167,7 +167,7 @@ async def test_a_failing_trace_gets_in_once_the_quota_has_had_time_to_come_back(
 
     clock = SimpleNamespace(monotonic=lambda: tries * shares.DAY_S / 100)
     monkeypatch.setattr(shares, "time", clock)
-    monkeypatch.setattr("winnow.farm.worker.disk.RETRY_S", 0.01)
+    monkeypatch.setattr("winnow.farm.worker.outbox.RETRY_S", 0.01)
     async with store.client(store.new_machine()) as blobs:
         await use_up_the_quota(blobs)
         monkeypatch.setattr(StoredBlobs, "put", put_later)

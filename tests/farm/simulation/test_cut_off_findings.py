@@ -14,7 +14,7 @@ from tests.farm.simulation.world import World
 from winnow.farm.messages import Outcome, Task
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.worker import __main__ as worker_main
-from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.sandbox import Sandbox
 
 

@@ -11,6 +11,7 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, stan
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.schedule import check_answer
+from tests.farm.simulation.test_night import _shifts
 from tests.farm.simulation.world import World
 from tests.minimize.planted import RECORDED, Bug
 from winnow.farm.frontend.api.shapes import NightRequest
@@ -151,8 +152,8 @@ def test_a_shift_that_was_not_worked_is_not_counted_as_clean(
         request = NightRequest(TARGET, {"only": TOPOLOGY}, 300, seed=1)
         night = await world.ask(lambda each: each.nights.start(request, "key", "me", world.now_s))
         await world.until(lambda: not world.job(night.job).is_open, within_s=400)
-        clean = [job for job in _campaigns(world) if job.state == "done"]
-        assert sum(job.worker_s for job in clean) > 2 * 270
-        assert all(job.lesson is not None for job in clean)  # which the liar never gives
+        clean = [shift for shift in _shifts(world, night.job) if not shift.why_failed]
+        assert sum(shift.judged_s for shift in clean) > 2 * 270
+        assert all(shift.lesson is not None for shift in clean)  # which the liar never gives
 
     world.run(story())

@@ -18,6 +18,7 @@ from bench.farm.standin import (
     standin_trace,
 )
 from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.test_night import _shifts
 from tests.farm.simulation.world import Node, World
 from tests.farm.storage.access.memory import MemoryBlobs
 from tests.minimize.planted import Bug
@@ -131,10 +132,6 @@ def test_a_night_goes_on_fuzzing_after_its_coordinator_is_lost(
     world = World(seed=1)
     monkeypatch.setattr(time, "time", lambda: world.now_s)
 
-    def campaigns() -> int:
-        ids = (log.removeprefix("job.") for log in world.contents.logs if log.startswith("job."))
-        return sum(world.job(each).kind == "campaign" for each in ids)
-
     async def refuse(*_: object, **__: object) -> NoReturn:
         await asyncio.sleep(1)
         raise UnavailableError("no store within reach has that blob")
@@ -153,10 +150,10 @@ def test_a_night_goes_on_fuzzing_after_its_coordinator_is_lost(
             blobs = home.coordinator.storage.blobs
             blobs.get = blobs.put = refuse  # type: ignore[method-assign]
         await asyncio.sleep(120)
-        before = campaigns()
+        before = len(_shifts(world, night.job)) + len(world.workers)  # with those under way
         await asyncio.sleep(500)
-        assert campaigns() > before, (
-            f"from 120 s to 620 s after its coordinator {loss}, the night started no campaign. It"
+        assert len(_shifts(world, night.job)) > before, (
+            f"from 120 s to 620 s after its coordinator {loss}, the night started no shift. It"
             f" is {world.job(night.job).state}, and its reason is {world.job(night.job).reason!r}"
         )
 

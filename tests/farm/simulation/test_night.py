@@ -16,6 +16,8 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.shapes import NightReport, NightRequest
 from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.records import night_log
+from winnow.farm.records.night_log import EndedShift
 from winnow.farm.run_tally import tally_since
 from winnow.farm.triage.records import Bug
 from winnow.night.book import Book, unpack
@@ -38,6 +40,18 @@ def _jobs(world: World, kind: str) -> list[Job]:
     return [job for job in map(world.job, ids) if job.kind == kind]
 
 
+def _shifts(world: World, night: str) -> list[EndedShift]:
+    """The shifts of a night that have ended, straight from the ledger."""
+    appends = world.contents.logs.get(f"night.{night}", [])
+    entries = (night_log.decoder.decode(entry) for each in appends for entry in each.entries)
+    reports = {each.key: each for each in entries if isinstance(each, night_log.Worked)}
+    return [shift for report in reports.values() for shift in report.ended]
+
+
+def _latest_fuzzing(world: World) -> str:
+    return (_jobs(world, "campaign") or _jobs(world, "night"))[-1].job
+
+
 async def _report(world: World, night: str) -> NightReport:
     async def ask(coordinator: Coordinator) -> NightReport:
         await coordinator.triage.refresh()
@@ -47,13 +61,13 @@ async def _report(world: World, night: str) -> NightReport:
 
 
 async def _find(world: World, kind: Kind, replay_s: float = 1.0) -> tuple[str, frozenset[int]]:
-    """As if the latest campaign had. Gives the job, and its true cause."""
+    """As if the latest campaign or night had. Gives the job, and its true cause."""
     planted = planted_as(kind, world.chance, replay_s=replay_s, load_s=0.5)
     trace = standin_trace(planted, "flood", f"{world.chance.getrandbits(64):x}")
 
     async def hand_in(coordinator: Coordinator) -> str:
         blob = await coordinator.storage.blobs.put(trace)
-        receipt = await coordinator.frontend.take_finding(_jobs(world, "campaign")[-1].job, blob)
+        receipt = await coordinator.frontend.take_finding(_latest_fuzzing(world), blob)
         return receipt.job or ""
 
     return await world.ask(hand_in), planted.bug.causes[0]
@@ -106,12 +120,12 @@ def test_a_failure_whose_report_was_lost_takes_nothing_from_a_nights_clean_runs(
     async def story() -> None:
         await world.start(coordinators=1, workers=3)
         night = await _start_night(world, 300)
-        await world.until(lambda: bool(_jobs(world, "campaign")), within_s=60)
+        await world.until(lambda: world.job(night).state == "running", within_s=60)
         for _ in range(2):
             await _find(world, UNLIKE)
         await world.until(lambda: not world.job(night).is_open, within_s=400)
-        # A stand-in makes one run in each campaign, and that run is clean.
-        clean = sum(job.state == "done" for job in _jobs(world, "campaign"))
+        # A stand-in makes one run in each shift, and that run is clean.
+        clean = len(_shifts(world, night))
         assert clean > 2 and await _tally(world) == (clean, 2)
         report = await _report(world, night)
         assert (report.clean_runs, report.failing_runs) == (clean, 2)
@@ -136,10 +150,11 @@ def test_a_night_keeps_every_worker_busy_to_its_end_though_its_coordinators_are_
         booked = world.job(night).night
         assert booked and booked.faults == sum(coverage.faults.values()) > 0
         # A stand-in makes one run in each shift, so no lesson was lost or counted twice.
-        ended = [job for job in _jobs(world, "campaign") if job.state == "done"]
-        assert coverage.runs == len(ended) == coverage.situations
+        assert coverage.runs == len(_shifts(world, night)) == coverage.situations
         await asyncio.sleep(5)
-        assert not any(job.is_open for job in _jobs(world, "campaign"))
+        assert not _jobs(world, "campaign"), "the night is its only job"
+        dispatchers = [it.coordinator.dispatcher for it in world.coordinators if it.coordinator]
+        assert not any(worker.assignment for it in dispatchers for worker in it.workers.values())
 
         assert await _start_night(world, 600) == night
         later = world.job(await _start_night(world, 600, "tuesday")).night
@@ -212,23 +227,6 @@ def test_a_night_with_no_workers_fails_and_the_same_key_then_starts_another(worl
         await world.until(lambda: not world.job(night).is_open, within_s=90)
         assert world.job(night).state == "failed"
         assert await _start_night(world, 60) != night
-
-    world.run(story())
-
-
-def test_a_night_stops_fuzzing_before_its_failures_fill_the_farm(
-    world: World, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("winnow.farm.nights.MOST_FAILURES", 3)
-
-    async def story() -> None:
-        await world.start(coordinators=1, workers=6)
-        night = await _start_night(world, 36_000)
-        await asyncio.sleep(5)
-        for _ in range(3):
-            await _find(world, UNLIKE)
-        await world.until(lambda: not world.job(night).is_open, within_s=1800)
-        assert world.job(night).reason == "it stopped fuzzing after 3 failures"
 
     world.run(story())
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_flood import UNLIKE
-from tests.farm.simulation.test_night import _find, _jobs, _report, world  # noqa: F401 (a fixture)
+from tests.farm.simulation.test_night import _find, _jobs, _report, _shifts, world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryStorage
@@ -142,13 +142,12 @@ def test_a_night_is_not_clean_if_the_stores_had_no_room_for_its_failure(
         await world.start(coordinators=1, workers=2)
         night = await _start(world, replace(REQUEST, seconds=100))
         await asyncio.sleep(10)
-        shift = next(it.job for it in _jobs(world, "campaign") if it.state == "running")
         trace = standin_trace(PLANTED, "look", "run")
         blob = await world.ask(lambda each: each.storage.blobs.put(trace))
 
         async def offer(node: Coordinator) -> None:
             with suppress(UnavailableError):
-                await node.frontend.take_finding(shift, blob)
+                await node.frontend.take_finding(night, blob)
 
         with monkeypatch.context() as full:
             full.setattr(MemoryStorage, "require_writable", refuse)
@@ -173,17 +172,16 @@ def test_a_night_is_not_clean_if_the_farm_has_refused_its_failure(
         await world.start(coordinators=1, workers=2)
         night = await _start(world, replace(REQUEST, seconds=100))
         await asyncio.sleep(10)
-        shift = next(it.job for it in _jobs(world, "campaign") if it.state == "running")
 
         async def offer(node: Coordinator) -> None:
             with pytest.raises(NoSuchBlobError):
-                await node.frontend.take_finding(shift, blob_id(trace))
+                await node.frontend.take_finding(night, blob_id(trace))
 
         await world.ask(offer)
         if arrives != "nothing":
             data = trace if arrives == "the trace" else standin_trace(PLANTED, "look", "other")
             blob = await world.ask(lambda each: each.storage.blobs.put(data))
-            await world.ask(lambda each: each.frontend.take_finding(shift, blob))
+            await world.ask(lambda each: each.frontend.take_finding(night, blob))
         report = await _ended(world, night)
         assert report.clean_runs and report.missing_failures == (arrives != "the trace")
 
@@ -267,12 +265,10 @@ def test_a_night_starts_shifts_and_ends_though_one_report_is_out_of_reach(world:
         blobs, get = coordinator.storage.blobs, coordinator.storage.blobs.get
 
         async def refuse_the_first_report(blob_id: str) -> bytes:
-            if blob_id == world.job(first).lesson:
+            if blob_id in [first.lesson for first in _shifts(world, night)[:1]]:
                 raise UnavailableError("no store within reach has that blob")
             return await get(blob_id)
 
-        await world.until(lambda: bool(_jobs(world, "campaign")), within_s=60)
-        first = _jobs(world, "campaign")[0].job
         blobs.get = refuse_the_first_report  # type: ignore[method-assign]
         assert (await _ended(world, night)).coverage.fuzzing_s > 0.7 * 4 * 540
 
@@ -367,7 +363,7 @@ def test_workers_that_are_restarted_politely_fail_no_shift_and_hide_no_run_that_
                 worker.serving.cancel()
             world.workers = [world.new_worker() for _ in range(3)]
         complaints = complaints_about(await _ended(world, night))
-        assert not [job.reason for job in _jobs(world, "campaign") if job.state == "failed"]
+        assert {shift.why_failed for shift in _shifts(world, night)} == {""}
         assert ["it hung" in each for each in complaints] == [True] * hung_runs
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)

@@ -11,9 +11,9 @@ from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Fuzz, Outcome, Task
 from winnow.farm.worker.cores import Cores, share_of
-from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import Commons, SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.trace.targets.target import Target

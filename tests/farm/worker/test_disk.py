@@ -7,7 +7,8 @@ from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
-from winnow.farm.worker.disk import BlobCache, Outbox, gather_folders_of_cores
+from winnow.farm.worker.disk import BlobCache, gather_folders_of_cores
+from winnow.farm.worker.outbox import Outbox
 
 
 def test_a_failing_trace_outlives_a_restart_until_it_is_acknowledged(tmp_path: Path) -> None:

@@ -19,9 +19,9 @@ from winnow.builds.store import INSTALLS_VARIABLE, installs_folder, locks_folder
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
 from winnow.farm.storage.access.interface import Blobs
-from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.trace.removal import locked, remove_folder

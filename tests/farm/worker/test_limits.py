@@ -22,9 +22,9 @@ from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker import child_handle
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, NextRun, RunFuzzer
-from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.testbed.processes import memory

@@ -7,12 +7,13 @@ take one job, and the farm's replicated log accepts only one of their claims.
 import hashlib
 import heapq
 import math
-from collections import Counter
-from collections.abc import Collection, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping
 from itertools import filterfalse, islice
 
-from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog, night_of
+from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog, line_of, night_of
 from winnow.farm.jobs import CAMPAIGNS, Job, Lane
+from winnow.farm.teams import DEFAULT_WEIGHT
 
 # A coordinator loses its jobs after the first of these silences, and gets no new ones after the
 # second.
@@ -87,7 +88,12 @@ def home_of(job_id: str, sessions: Collection[str]) -> str:
     return max(sessions, key=lambda session: hashlib.sha256(f"{session}{job_id}".encode()).digest())
 
 
-def admit(held: Collection[Job], backlog: Backlog, workers: int) -> dict[str, Lane]:
+def admit(
+    held: Collection[Job],
+    backlog: Backlog,
+    workers: int,
+    weights: Mapping[str, float] | None = None,
+) -> dict[str, Lane]:
     """The waiting jobs that should begin now, the most pressing first, each with its priority
     class.
 
@@ -95,26 +101,32 @@ def admit(held: Collection[Job], backlog: Backlog, workers: int) -> dict[str, La
     and otherwise "ordinary".
 
     While there is room for all the traces that users have submitted, they share the farm evenly,
-    and none of them is moved to the front.
+    and none of them is moved to the front. `weights` are those of the teams.
     """
     active = [job for job in held if job.is_active]
-    going = Counter((job.group, job.lane) for job in active if job.group != CAMPAIGNS)
+    going = [job for job in active if job.group != CAMPAIGNS]
     fuzzing = Counter(night_of(job) for job in active if job.group == CAMPAIGNS)
     campaigns = _next_campaigns(fuzzing, backlog.campaigns, workers + FIRST_FEW)
     lines = backlog.lines
     most = min(workers // WORKERS_FOR_EACH_JOB, MANY_ACTIVE)
-    room = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY) - going.total()
+    capacity = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY)
+    room = capacity - len(going)
     is_crowded = sum(map(len, lines.values())) > room
     maybe_new = backlog.maybe_new(
         held, 1 + workers // WORKERS_FOR_EACH_CHOSEN, max(most, FIRST_FEW)
     )
     # A night on a tiny farm has no more searches than workers, or all would end late, or never.
     young = (job for job in held if job.is_active and job.replays < REPLAYS_IN_A_TURN)
-    places = workers - sum(job.lane == "front" for job in young)
+    places = workers - sum(map(backlog.may_show_a_new_bug, young))
     maybe_new = [job for at, job in enumerate(maybe_new) if at < places or not job.part_of]
     front = [job.job for job in maybe_new if is_crowded or job.needs_no_search]
     admitted: dict[str, Lane] = dict.fromkeys(front, "front")
-    ordinary = _by_turns(going, lines, room - len(front), but_for=admitted)
+    # Urgent jobs need no room, until a team has as many going as would fill the farm.
+    hurried = Counter(job.team for job in going if job.priority == "urgent")
+    for team, urgent in backlog.urgent.items():
+        for job_id in islice(urgent, max(capacity - hurried[team], 0)):
+            admitted.setdefault(job_id, "ordinary")
+    ordinary = _by_turns(going, backlog, room - len(admitted), admitted, weights or {})
     return admitted | dict.fromkeys([*ordinary, *campaigns], "ordinary")
 
 
@@ -154,28 +166,38 @@ def _next_campaigns(
 
 
 def _by_turns(
-    going: Counter[tuple[str, Lane]],
-    lines: dict[str, dict[str, None]],
+    going: Collection[Job],
+    backlog: Backlog,
     room: int,
     but_for: Collection[str],
+    weights: Mapping[str, float],
 ) -> list[str]:
-    """Picks up to `room` waiting jobs to start, taking turns among the groups of similar failures.
+    """Picks up to `room` waiting jobs to start. Teams take turns, and within a team its groups do.
 
-    Each job comes from the group that has the fewest active jobs.
+    Each job comes from the team that has the fewest active jobs for its weight, and from that one
+    of its groups of similar failures which has the fewest.
 
-    A group that has fewer than FIRST_FEW active jobs gets more even if there is no room.
+    Even if there is no room, a team gets its part of all places, and a group gets FIRST_FEW.
     """
+    of_lines = Counter(line_of(job) for job in going if job.lane == "ordinary")
+    of_teams = Counter(job.team for job in going)
+    queues = {name: filterfalse(but_for.__contains__, it) for name, it in backlog.lines.items()}
+    turns: dict[str, list[tuple[int, str]]] = defaultdict(list)  # a heap of lines for each team
+    for line in queues:
+        heapq.heappush(turns[backlog.team_of_line[line]], (of_lines[line], line))
+    weight = {team: weights.get(team, DEFAULT_WEIGHT) for team in (*of_teams, *turns)}
     admitted: list[str] = []
-    queues = {group: filterfalse(but_for.__contains__, line) for group, line in lines.items()}
-    turns = [(going[group, "ordinary"], group) for group in lines]
-    heapq.heapify(turns)
     while turns:
-        count, group = heapq.heappop(turns)
-        if len(admitted) >= room and count >= FIRST_FEW:
-            break
-        if (job_id := next(queues[group], None)) is not None:
+        team = min(turns, key=lambda team: (of_teams[team] / weight[team], team))
+        count, line = heapq.heappop(turns[team])
+        its_part = (len(going) + room) * weight[team] // sum(weight.values())
+        may_begin = len(admitted) < room or count < FIRST_FEW or of_teams[team] < its_part
+        if may_begin and (job_id := next(queues[line], None)) is not None:
             admitted.append(job_id)
-            heapq.heappush(turns, (count + 1, group))
+            of_teams[team] += 1
+            heapq.heappush(turns[team], (count + 1, line))
+        elif not turns[team]:
+            del turns[team]
     return admitted
 
 

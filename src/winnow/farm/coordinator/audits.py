@@ -46,7 +46,7 @@ Answer = (
     tuple[Replay, Replayed]
     | tuple[Assemble, Assembled]
     | tuple[Fuzz, Fuzzed]
-    | tuple[Job, Diagnosis]
+    | tuple[Job, Diagnosis | None]
 )
 
 

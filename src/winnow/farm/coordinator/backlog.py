@@ -9,22 +9,29 @@ each trace gets before minimizing (`triage/explaining.py`):
 2. Of the others, a *sample* is minimized, beginning with those least like the earlier ones. That
    finds other inputs that lead to each bug, and any other bug with the same rough diagnosis. The
    sample grows with the square root of the count of failures: 3 of the first 4, about 15 of 100,
-   and 45 of 1,000.
+   and 45 of 1,000. A flood gets one in 400, up to MOST_SAMPLES.
 3. The rest end without being minimized, once a second machine has come to the same diagnosis
    (job_runs/guess_run.py). Their traces are kept, and their jobs say that they were never examined.
+
+Most of a night's failures lie in packs and have no jobs. `to_unpack` applies the first two rules to
+those, and names the few that should get one.
 
 Each coordinator claims only its own among the first few jobs of a queue. If their queues were in
 different orders, each could wait for ever for the others. So a backlog must be given the records in
 the ledger's order, and never a coordinator's own writes ahead of that.
 """
 
+import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from itertools import islice
 from statistics import fmean
 
 from winnow.farm.jobs import CAMPAIGNS, Job
+from winnow.farm.packs.counts import PackedClass
+from winnow.farm.teams import within
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 
 # After so many searches of look-alikes with no result, further ones count as part of the sample.
@@ -39,6 +46,12 @@ REPLAYS_IN_A_TURN = 400
 WAIT_FOR_SAMPLE_S = 60.0
 # A search of a known bug is given up at this many times the usual cost of its results.
 _PATIENCE = 3
+# Another bug may look just like a common one, and only a search can tell. If it is one failure in
+# 500, so many samples find it 99 times in 100.
+MOST_SAMPLES, _FAILURES_FOR_A_SAMPLE = 2300, 400
+# After so many searches of look-alikes, further samples are spot checks (packs/counts.py).
+LISTED_SAMPLES = 30
+_UNPACK_AT_ONCE = 8
 
 
 def night_of(job: Job) -> str:
@@ -46,7 +59,14 @@ def night_of(job: Job) -> str:
 
     Campaigns outside a night count as one night if they fuzz the same build on the same network.
     """
-    return (job.part_of or job.campaign.plan) if job.campaign else ""
+    if job.kind != "campaign":
+        return ""
+    return job.part_of or (job.campaign.plan if job.campaign else "")
+
+
+def line_of(job: Job) -> str:
+    """The queue in which a search or a job of replays waits."""
+    return within(job.team, job.group)
 
 
 def _line_up(lines: dict[str, dict[str, None]], key: str, job: Job, is_in_line: bool) -> None:
@@ -59,6 +79,12 @@ def _line_up(lines: dict[str, dict[str, None]], key: str, job: Job, is_in_line: 
         del lines[key]
 
 
+@lru_cache(maxsize=4096)
+def _shared(traits: Traits) -> Traits:
+    """One copy of equal sets, since thousands of failures have the same."""
+    return traits
+
+
 @dataclass
 class _Pile:
     """What the farm has done so far about one set of similar failures.
@@ -67,8 +93,9 @@ class _Pile:
     """
 
     waiting: dict[Traits, dict[str, Job]] = field(default_factory=dict)  # the oldest first
-    failures: int = 0
+    failures: set[str] = field(default_factory=set)  # the jobs of those that came in no pack
     searched: dict[str, Traits] = field(default_factory=dict)  # by job
+    searched_traits: Counter[Traits] = field(default_factory=Counter)
     results_s: dict[str, float] = field(default_factory=dict)  # the cost of each result, by job
     fruitless: set[str] = field(default_factory=set)  # searched in front, with no result so far
 
@@ -80,14 +107,26 @@ class _Pile:
         """
         return TRIES_IN_FRONT + len(self.results_s) - len(self.fruitless)
 
-    def is_due_for_a_sample(self, could_confirm: bool) -> bool:
+    def note_search(self, job: str, traits: Traits | None) -> None:
+        """Notes that a failure with these traits has been searched. None takes that back."""
+        if (before := self.searched.pop(job, None)) is not None:
+            self.searched_traits[before] -= 1
+            if not self.searched_traits[before]:
+                del self.searched_traits[before]
+        if traits is not None:
+            self.searched[job] = _shared(traits)
+            self.searched_traits[traits] += 1
+
+    def is_due_for_a_sample(self, could_confirm: bool, packed: int = 0, chosen: int = 0) -> bool:
         """Whether one more of these similar failures should be minimized, as a spot check.
 
         The number minimized grows with the square root of the number of failures. It may be twice
         as large if `could_confirm`, which says that this failure could confirm an unusual
-        earlier result.
+        earlier result. So many more failures are `packed`, and so many are `chosen` already.
         """
-        return len(self.searched) ** 2 < 2 * self.failures * (4 if could_confirm else 1)
+        failures, samples = len(self.failures) + packed, len(self.searched) + chosen
+        due = max(math.sqrt(2 * failures) * (1 + could_confirm), failures / _FAILURES_FOR_A_SAMPLE)
+        return samples < min(due, MOST_SAMPLES)
 
     def unlikeness(self, traits: Traits) -> tuple[int, int]:
         """A sort key that is highest for the failure least like those that have been minimized
@@ -97,7 +136,7 @@ class _Pile:
         write. The key counts how many of them differ from those of the closest minimized failure.
         In a tie, the failure with fewer circumstances wins, since it is the easiest to minimize.
         """
-        distances = (len(traits ^ other) for other in set(self.searched.values()))
+        distances = (len(traits ^ other) for other in self.searched_traits)
         return min(distances, default=0), -len(traits)
 
 
@@ -105,6 +144,8 @@ class Backlog:
     def __init__(self) -> None:
         # By group, the oldest first: the searches and replays that must all be done.
         self.lines: dict[str, dict[str, None]] = {}
+        self.team_of_line: dict[str, str] = {}
+        self.urgent: dict[str, dict[str, None]] = {}  # those of them that go first, by team
         self.campaigns: dict[str, dict[str, None]] = {}  # the waiting ones, by `night_of`
         self.held: dict[str, Job] = {}  # the jobs that some coordinator is at work on
         self._piles: dict[LookAlikes, _Pile] = defaultdict(_Pile)
@@ -112,6 +153,7 @@ class Backlog:
         self._searched: dict[str, set[str]] = defaultdict(set)  # jobs, by group
         self._guessed: dict[str, _Pile] = {}  # by job, while its first diagnosis is unchecked
         self._explanations = Explanations()
+        self._spot_checked: Counter[tuple[LookAlikes, Traits | None]] = Counter()  # by their needs
         # By target and then by bug, so that a common bug does not outweigh all the others.
         self._needed_kinds: dict[str, dict[str, tuple[str, ...]]] = defaultdict(dict)
 
@@ -124,7 +166,10 @@ class Backlog:
         if job.group == CAMPAIGNS:
             _line_up(self.campaigns, night_of(job), job, is_waiting)
         else:
-            _line_up(self.lines, job.group, job, is_waiting and not job.needs_no_search)
+            is_in_line = is_waiting and not job.needs_no_search
+            _line_up(self.lines, line_of(job), job, is_in_line)
+            _line_up(self.urgent, job.team, job, is_in_line and job.priority == "urgent")
+            self.team_of_line[line_of(job)] = job.team
         if job.kind == "minimize":
             self._take_failure(job, is_waiting)
         if job.state == "done" and job.pattern:
@@ -142,17 +187,19 @@ class Backlog:
     def _take_failure(self, job: Job, is_waiting: bool) -> None:
         key, traits = look_alikes_of(job), job.traits
         pile = self._with_waiting[key] = self._piles[key]
-        pile.failures += job.version == 1
+        pile.failures.update(() if job.unpacked_from else [job.job])
         if (guessed := self._guessed.pop(job.job, pile)) is not pile:
             # Its first diagnosis was false, so its search says nothing about those failures.
-            guessed.searched.pop(job.job, None)
+            guessed.note_search(job.job, None)
             guessed.fruitless.discard(job.job)
         if job.guessed_by and job.is_open:
             self._guessed[job.job] = pile
         if job.was_searched:
-            pile.searched[job.job] = traits
+            pile.note_search(job.job, traits)
             self._searched[job.group].add(job.job)
-        if self._explanations.take_job(job):
+        if job.is_spot_check and job.state == "done" and self._repeats_enough_results(job):
+            pass  # to remember thousands of these would only make every question slower
+        elif self._explanations.take_job(job):
             pile.fruitless.discard(job.job)
             pile.results_s[job.job] = job.worker_s
         elif job.lane == "front":
@@ -166,13 +213,18 @@ class Backlog:
         if not pile.waiting:
             del self._with_waiting[key]
 
+    def _repeats_enough_results(self, job: Job) -> bool:
+        result = look_alikes_of(job), job.traits & job.diagnosis.traits if job.diagnosis else None
+        self._spot_checked[result] += 1
+        return self._spot_checked[result] > TRIES_IN_FRONT
+
     def ahead_of(self, job: Job) -> int | None:
         """How many jobs for similar failures are queued ahead of this one.
 
         None if it is not queued.
         """
         is_campaign = job.group == CAMPAIGNS
-        lines, key = (self.campaigns, night_of(job)) if is_campaign else (self.lines, job.group)
+        lines, key = (self.campaigns, night_of(job)) if is_campaign else (self.lines, line_of(job))
         line = list(lines.get(key, ()))
         return line.index(job.job) if job.job in line else None
 
@@ -187,12 +239,12 @@ class Backlog:
 
         These are failures that no minimized trace so far accounts for. Similar failures are mostly
         of one bug, so at most `most_alike` of them are minimized at a time. It is better to finish
-        a few jobs than to begin many, so there are at most `most` in all, and the kinds of
-        violation that have been minimized least go first. A kind that has never been minimized does
+        a few jobs than to begin many, so there are at most `most` in all, and the mistakes
+        that have been minimized least go first. A kind that has never been minimized does
         not wait. Nor does a job that has gone on for long keep others waiting.
         """
         fresh = (job for job in held if job.is_active and job.replays < REPLAYS_OF_MOST)
-        in_front = Counter(look_alikes_of(job) for job in fresh if job.lane == "front")
+        in_front = Counter(look_alikes_of(job) for job in fresh if self.may_show_a_new_bug(job))
         chosen: list[Job] = []
         for key, pile in self._with_waiting.items():
             places = min(most_alike - in_front[key], pile.tries_left)
@@ -201,15 +253,96 @@ class Backlog:
             jobs = [job for traits in unexplained for job in pile.waiting[traits].values()]
             # A bug may need all that a known one does, and more. A submitted trace is searched
             # anyway, so it goes early if it has a trait that no searched look-alike had.
-            seen = Traits().union(*pile.searched.values())
+            seen = Traits().union(*pile.searched_traits)
             odd = (pile.waiting[it] for it in pile.waiting if it - seen and it not in unexplained)
             jobs += [job for alike in odd for job in alike.values() if not job.needs_no_search]
             # A submitted trace that has had its turn waits in the line of its group.
             may_go = (job for job in jobs if job.needs_no_search or not job.set_aside)
             chosen += islice(may_go, max(places, 0))
-        chosen.sort(key=lambda job: (len(self._searched[job.group]), job.submitted_unix_s, job.job))
+        chosen.sort(key=self._attention_paid_to)
         room = most - in_front.total()
         return [job for at, job in enumerate(chosen) if at < room or not self._searched[job.group]]
+
+    def _attention_paid_to(self, job: Job) -> tuple[bool, int, int, float, str]:
+        of_group, pile = len(self._searched[job.group]), self._piles[look_alikes_of(job)]
+        return bool(of_group), len(pile.searched), of_group, job.submitted_unix_s, job.job
+
+    def may_show_a_new_bug(self, job: Job) -> bool:
+        """Whether this search holds a place in front. It loses that once a result explains it."""
+        return job.lane == "front" and not (job.needs_no_search and self.explanation_of(job))
+
+    def to_unpack(
+        self,
+        classes: Sequence[PackedClass],
+        at_hand: Mapping[str, int],
+        room: int,
+        *,
+        may_sample: bool,
+    ) -> list[tuple[Job, bool]]:
+        """The classes of which a packed failure should now get a job, and whether as a spot check.
+
+        Of each class, so many failures are `at_hand`. There is `room` for so many samples.
+        """
+        piles: dict[LookAlikes, list[PackedClass]] = defaultdict(list)
+        for each in classes:
+            piles[look_alikes_of(each.like)].append(each)
+        new: list[tuple[Job, bool]] = []
+        samples: list[tuple[Job, bool]] = []
+        for key in sorted(piles, key=lambda key: len(self._piles[key].searched)):
+            pile, usable = self._piles[key], [it for it in piles[key] if at_hand[it.like.job]]
+            # These wait as jobs, so that the front lane can choose among all that may be new.
+            waiting = {it: len(pile.waiting[it]) for it in pile.waiting if self._is_new(key, it)}
+            wanted = min(pile.tries_left, TRIES_IN_FRONT) - sum(waiting.values())
+            unexplained = [it.like for it in usable if self._is_new(key, it.like.traits)]
+            unexplained.sort(key=lambda it: (it.traits not in waiting, pile.unlikeness(it.traits)))
+            new += [(like, False) for like in unexplained[::-1][: max(wanted, 0)]]
+            packed = sum(each.count for each in piles[key])
+            is_spot_check = len(pile.searched) >= LISTED_SAMPLES
+            for like in islice(self._next_samples(key, usable, packed, may_sample, room), room):
+                samples.append((like, is_spot_check and bool(self.explanation_of(like))))
+        return [*new, *samples[:room]][:_UNPACK_AT_ONCE]
+
+    def has_new_among(self, classes: Iterable[PackedClass]) -> bool:
+        """Whether some of these must yet be searched before they can be counted under a bug."""
+        for each in classes:
+            key, traits = look_alikes_of(each.like), each.like.traits
+            is_due = self._piles[key].is_due_for_a_sample(False, each.count)
+            if self._is_new(key, traits) or (is_due and self._lacks_a_second_result(key, traits)):
+                return True
+        return False
+
+    def _is_new(self, key: LookAlikes, traits: Traits) -> bool:
+        return self._piles[key].tries_left > 0 and not self._explanations.of(key, traits)
+
+    def _next_samples(
+        self, key: LookAlikes, classes: list[PackedClass], packed: int, may_sample: bool, room: int
+    ) -> Iterator[Job]:
+        """Every other sample is of the class that has had the fewest, where a bug that needs more
+        than the known one would be. The others follow the classes' sizes, as a random draw would.
+        """
+        pile = self._piles[key]
+        chosen = sum(len(pile.waiting[it]) for it in pile.waiting if not self._is_new(key, it))
+        left = {it.like.traits: it for it in classes if not self._is_new(key, it.like.traits)}
+        if not may_sample:
+            left = {it: left[it] for it in left if self._lacks_a_second_result(key, it)}
+        confirming = {it for it in left if self._explanations.could_confirm(key, it)}
+
+        def need_of(traits: Traits) -> tuple[bool, bool, float]:
+            samples = pile.searched_traits[traits] + len(pile.waiting.get(traits, ()))
+            if (len(pile.searched) + chosen) % 2 and pile.is_due_for_a_sample(
+                False, packed, chosen
+            ):
+                return False, False, left[traits].count / (1 + samples)
+            return not samples, traits in confirming, -samples
+
+        while left and chosen < room:
+            traits = max(left, key=need_of)
+            is_first = traits not in pile.searched_traits and traits not in pile.waiting
+            is_due = pile.is_due_for_a_sample(traits in confirming, packed, chosen)
+            if not (is_due or (is_first and len(pile.searched) >= MOST_SAMPLES)):
+                return
+            chosen += 1
+            yield left.pop(traits).like
 
     def sample(self, held: Collection[Job], now_unix_s: float) -> tuple[list[Job], list[Job]]:
         """Picks which of the fuzzer's failures to minimize as spot checks, and which to leave
@@ -232,13 +365,16 @@ class Backlog:
                 is_fresh = jobs and now_unix_s - jobs[-1].submitted_unix_s < WAIT_FOR_SAMPLE_S
                 may_wait = is_fresh or (jobs and self._lacks_a_second_result(key, traits))
                 confirms = self._explanations.could_confirm(key, traits)
-                if may_wait and pile.is_due_for_a_sample(confirms) and not jobs[-1].set_aside:
+                if unpacked := [job for job in jobs if job.unpacked_from and not job.set_aside]:
+                    # These were given jobs only to be searched.
+                    fresh[confirms, pile.unlikeness(traits)] = unpacked[0]
+                    jobs = [job for job in jobs if job not in unpacked]
+                elif may_wait and pile.is_due_for_a_sample(confirms) and not jobs[-1].set_aside:
                     fresh[confirms, pile.unlikeness(traits)] = jobs.pop()
                 left_out += jobs
             ranked += [fresh[max(fresh)]] if fresh else []
-        return sorted(
-            ranked, key=lambda job: len(self._piles[look_alikes_of(job)].searched)
-        ), left_out
+        ranked.sort(key=lambda job: len(self._piles[look_alikes_of(job)].searched))
+        return sorted(ranked, key=lambda job: bool(self.explanation_of(job))), left_out
 
     def is_not_worth_more(self, job: Job) -> bool:
         """Whether to give up minimizing a failure that the fuzzer found, because it costs too much.

@@ -28,9 +28,9 @@ from winnow.farm.coordinator.admission import (
     room_for_checks,
     room_for_samples,
 )
-from winnow.farm.coordinator.backlog import Backlog
+from winnow.farm.coordinator.backlog import Backlog, line_of
 from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.night_homes import NightHomes
+from winnow.farm.coordinator.night_duties import NightDuties
 from winnow.farm.coordinator.plan_throttle import PlanningThreads
 from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.coordinator.tenure import RETRY_S, Tenure
@@ -39,6 +39,7 @@ from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Job, Lane, Receipt
 from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
 from winnow.farm.nights import Nights
+from winnow.farm.packs.service import Packs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.roster import Roster
 from winnow.farm.storage.access.interface import EMPTY, NoSuchBlobError, Storage, StoreError
@@ -64,8 +65,10 @@ STALE_S = 10.0
 # After an election, all that are not cut off find the new leader within this time of each other.
 RESIGN_S = 4.0
 TEND_EVERY_S = 1.0
+LOOK_S_FOR_EACH_JOB = 0.001
 MAX_CLAIMS_AT_ONCE = 50
 MAX_FINDINGS_AT_ONCE = 4
+MAX_PACKS_AT_ONCE = 32  # of which only the heads are read
 
 _call_decoder = msgspec.msgpack.Decoder(Call)
 _agent_decoder: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
@@ -102,11 +105,14 @@ class Coordinator:
         self.peers = Peers(session)
         self.nights = Nights(storage, self.catalog, self.triage)
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
-        self._night_homes = NightHomes(session, _now_s)
+        self.packs = Packs(storage, self.catalog, self.frontend, self.nights.log_of)
+        self._night_duties = NightDuties(self, self._act)
         self._limits = limits
         self._tenures: dict[str, tuple[Tenure, asyncio.Task[None]]] = {}
         self._ending: set[str] = set()  # the jobs that are being ended without a search
         self._findings: set[Found] = set()  # of failing traces that are being given jobs
+        self._looked_at: object = None  # what `_take_jobs` last went by, and when
+        self._looked_s = -math.inf
         self._calls: list[Call] = []
         self._has_calls = asyncio.Event()
         self._outgoing: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
@@ -167,6 +173,7 @@ class Coordinator:
             else:
                 with _costing_only("the queue of jobs"):
                     self._take_jobs()
+                    self._night_duties.lease_workers()
                 await asyncio.sleep(self._tick_s)
 
     async def _keep_answering(self) -> None:
@@ -205,7 +212,7 @@ class Coordinator:
             bulletin = replace(
                 bulletin,
                 newest_write=self.catalog.newest_write,
-                nights_given_up=self._night_homes.given_up(),
+                nights_given_up=self._night_duties.homes.given_up(),
             )
             self._own_bulletin = msgspec.msgpack.encode(bulletin)
             self._publish(messages.BULLETINS, self._own_bulletin)
@@ -223,6 +230,7 @@ class Coordinator:
             return replace(bulletin, standing="reading" if is_reading else "waiting")
         for _, task in self._tenures.values():
             task.cancel()
+        self._night_duties.give_up_workers()
         return replace(bulletin, standing="resigned")
 
     async def _keep_nights_going(self) -> None:
@@ -231,16 +239,7 @@ class Coordinator:
             scheduler = self.dispatcher.scheduler
             with _costing_only("the nights' share of the workers"):
                 scheduler.night_share = self.nights.share_for_fuzzing(scheduler.workers)
-            for night in self.nights.to_tend:
-                present = self._night_homes.candidates(night, self.present())
-                workers = scheduler.workers
-                if self.is_current and present and home_of(night, present) == self.session:
-                    await self._spawn(self._tend(night, workers // max(len(self.nights.open), 1)))
-
-    async def _tend(self, night: str, workers: int) -> None:
-        with self._night_homes.attempt(night):
-            await self.triage.refresh()
-            await self.nights.tend(night, workers, self.storage.ledger.unix_s())
+            await self._night_duties.tend()
 
     def _look_for_losses(self, now_s: float) -> None:
         """Tells the dispatcher if a coordinator has just gone, or a store is newly in trouble."""
@@ -261,12 +260,17 @@ class Coordinator:
         if not self.peers.has_settled(now_s):
             return
         present = self.peers.present(now_s)
+        # A look goes through every job that is held, so with many it waits for something to change.
+        facts = self.catalog.read_up_to, present, len(self._tenures)
+        if facts == self._looked_at and now_s - self._looked_s < len(held) * LOOK_S_FOR_EACH_JOB:
+            return
+        self._looked_at, self._looked_s = facts, now_s
         owners = {job.owner for job in held.values() if job.owner is not None}
         gone = {owner for owner in owners if self.peers.is_gone(owner, now_s)}
         orphans = {job.job: job.lane for job in held.values() if job.owner in gone}
         workers, now_unix_s = self.dispatcher.scheduler.workers, self.storage.ledger.unix_s()
         at_work = self.backlog.held.values()
-        admitted = admit(at_work, self.backlog, workers)
+        admitted = admit(at_work, self.backlog, workers, self.team_weights)
         samples, left_out = self.backlog.sample(at_work, now_unix_s)
         for job in samples[: room_for_samples(at_work, workers)]:
             admitted[job.job] = "sample"
@@ -285,7 +289,7 @@ class Coordinator:
         for job in islice(to_end, MAX_CLAIMS_AT_ONCE):
             if job.job not in self._ending and job.job not in self._tenures:
                 self._ending.add(job.job)
-                self._spawn(self._end_without_search(job))
+                self.spawn(self._end_without_search(job))
 
     async def _end_without_search(self, job: Job) -> None:
         like, now_unix_s = self.backlog.explanation_of(job), self.storage.ledger.unix_s()
@@ -303,7 +307,7 @@ class Coordinator:
         """
         for job in self.catalog.held.values():
             if job.kind == "minimize" and job.job in self._tenures:
-                line = self.backlog.lines.get(job.group, ())
+                line = self.backlog.lines.get(line_of(job), ())
                 is_in_the_way = not job.may_be_duplicate and any(it not in admitted for it in line)
                 is_needless = self.backlog.is_not_worth_more(job)
                 self._tenures[job.job][0].set_aside_if(job, is_in_the_way, is_needless)
@@ -317,13 +321,13 @@ class Coordinator:
         async def keep() -> None:
             await tenure.keep(lane, limits)
             for trace in tenure.clean_traces:
-                self._spawn(self.frontend.take_clean_run(job_id, trace))
+                self.spawn(self.frontend.take_clean_run(job_id, trace))
 
-        task = self._spawn(keep())
+        task = self.spawn(keep())
         self._tenures[job_id] = (tenure, task)
         task.add_done_callback(lambda _: self._tenures.pop(job_id))
 
-    def _spawn(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def spawn(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Starts a background task whose errors are only logged, since the main loops will retry
         it.
         """
@@ -352,7 +356,7 @@ class Coordinator:
             self._other_read_s = _now_s()
         if bulletin.session != self.session:
             self.dispatcher.scheduler.hear(bulletin, _now_s())
-            self._night_homes.hear(bulletin.session, bulletin.nights_given_up)
+            self._night_duties.homes.hear(bulletin.session, bulletin.nights_given_up)
             if bulletin.has_seen_a_loss:
                 self.dispatcher.urgency.note_loss(_now_s(), is_hearsay=True)
             self.dispatcher.place_idle(_now_s())
@@ -373,9 +377,13 @@ class Coordinator:
                         self._has_calls.set()
         elif not self._may_speak_for(machine, message.worker):
             return
-        elif message not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
+        elif message not in self._findings and self._has_room_for(message):
             self._findings.add(message)
-            self._spawn(self._take_finding(message))
+            self.spawn(self._take_finding(message))
+
+    def _has_room_for(self, found: Found) -> bool:
+        alike = sum(each.is_pack == found.is_pack for each in self._findings)
+        return alike < (MAX_PACKS_AT_ONCE if found.is_pack else MAX_FINDINGS_AT_ONCE)
 
     def _may_speak_for(self, machine: str, worker: str) -> bool:
         may = machine not in self.roster.revoked and messages.machine_of(worker) == machine
@@ -384,17 +392,25 @@ class Coordinator:
         return may
 
     async def _take_finding(self, found: Found) -> None:
-        """Gives a worker's failing trace a job. The worker asks again if it gets no answer."""
+        """Takes a worker's failing trace or pack. The worker asks again if it gets no answer."""
         machine = "" if self.census.trusts_one_machine else messages.machine_of(found.worker)
         try:
             if not found.is_uploaded:
                 await self.frontend.note_turned_away(found.campaign, found.trace)
                 return
-            receipt = await self.frontend.take_finding(found.campaign, found.trace, machine)
+            receipt = Receipt(found.trace, None)
+            if found.is_pack:
+                await self.packs.take(
+                    found.campaign, found.trace, messages.machine_of(found.worker)
+                )
+                self.nights.note_late_work(found.campaign)
+            else:
+                receipt = await self.frontend.take_finding(found.campaign, found.trace, machine)
         except (NoSuchBlobError, BadInputError) as error:
             self._send(found.worker, Taken(Receipt(found.trace, None), str(error)))
         else:
-            self._send(found.worker, Taken(receipt))
+            wants_packs = self.packs.are_wanted_for(found.campaign)
+            self._send(found.worker, Taken(receipt, wants_packs=wants_packs))
         finally:
             self._findings.discard(found)
 

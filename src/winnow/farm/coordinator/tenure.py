@@ -21,7 +21,7 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from winnow.farm.coordinator.admission import is_first_of_group
 from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN
@@ -197,7 +197,7 @@ class Tenure:
                 return entries
         version = EMPTY
         while True:
-            page = await _insist(partial(self._ledger.read, log, version, PAGE), f"reading {log}")
+            page = await insist(partial(self._ledger.read, log, version, PAGE), f"reading {log}")
             version = page.version
             for position, data in enumerate(page.entries, 1):
                 entry = history.decode(data).entry
@@ -269,13 +269,13 @@ class Tenure:
         job_id = self._job.job
         update = partial(self._catalog.update, job_id, change)
         try:
-            await _insist(update, f"the status of job {job_id}")
+            await insist(update, f"the status of job {job_id}")
         except BadInputError as error:  # the same status would be refused at every try
             await self._show(JobProgress("failed", str(error)), 0.0, True)
             raise ConflictError(f"job {job_id} has failed") from error
 
 
-async def _insist(request: Callable[[], Awaitable[Result]], what: str) -> Result:
+async def insist(request: Callable[[], Awaitable[Result]], what: str) -> Result:
     """Repeats a request until the stores answer it, and logs each new reason why they do not."""
     complaint = ""
     while True:
@@ -303,8 +303,7 @@ def advance(job: Job, progress: JobProgress, worker_s: float, unix_s: float) -> 
         state = "done" if progress.state == "not-certified" else progress.state
         progress = JobProgress(state, progress.reason, replays=progress.replays)
     progress = replace(progress, replays=max(progress.replays or 0, job.replays))
-    known = {name: value for name, value in asdict(progress).items() if value is not None}
-    job = replace(job, **known, worker_s=round(max(worker_s, job.worker_s), 1))
+    job = replace(progress.applied_to(job), worker_s=round(max(worker_s, job.worker_s), 1))
     if job.state != "queued" and job.started_unix_s is None:
         job = replace(job, started_unix_s=unix_s)
     return job if job.is_open else replace(job, ended_unix_s=unix_s)

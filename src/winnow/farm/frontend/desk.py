@@ -7,16 +7,18 @@ must have checked with `Storage.require_writable` that the stores can take it.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from winnow.diagnosis.record import FIRST_GUESS, first_guess_in
+from winnow.diagnosis.record import FIRST_GUESS
 from winnow.farm import jobs
 from winnow.farm.jobs import CampaignPlan, Job, NotFoundError, Receipt, job_id_for, night_id_for
+from winnow.farm.packs.checking import require_fuzzed_by
+from winnow.farm.packs.file import looks_of
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog, append_settled
@@ -24,13 +26,11 @@ from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.storage.access import interface as store
 from winnow.farm.storage.access.slim_traces import whole_trace
-from winnow.farm.teams import DEFAULT_TEAM, USUAL_COMMISSION, Commission, within
+from winnow.farm.teams import DEFAULT_TEAM, USUAL_COMMISSION, Commission
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.farm.vetting import vet
-from winnow.minimize.certificate import CERTIFICATE
 from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
-from winnow.replay.plan import PLAN
 from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
@@ -78,6 +78,7 @@ class Frontend:
         # What workers send has a slot of its own, so that it cannot keep users' traces out.
         self._users_slots = asyncio.Semaphore(EXAMINE_AT_ONCE)
         self._workers_slot = asyncio.Semaphore(1)
+        self._latest_plans: tuple[list[str], list[CampaignPlan]] = [], []  # with their blobs
 
     async def submit(
         self,
@@ -157,7 +158,7 @@ class Frontend:
 
     async def take_finding(self, campaign: str, trace: str, guessed_by: str = "") -> Receipt:
         """Creates the job that minimizes a failing trace, which a worker found in the fuzzing job
-        `campaign`. On one machine that may be a night itself, for its trial run.
+        `campaign`. That may be a night itself.
 
         The worker has already saved the trace on the stores. `guessed_by` names its machine, unless
         the farm takes one machine's word for the trace and its diagnosis.
@@ -170,26 +171,37 @@ class Frontend:
 
     async def _take_finding(self, campaign: str, trace: str, guessed_by: str) -> Receipt:
         data, cover, build = await self._fetch_a_workers(trace)
-        job_id, by = jobs.finding_id_for(trace), f"campaign {campaign}"
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
-        job = _minimization(cover, trace, build, job_id, by, self._farm_time(), _commission_of(run))
         if guessed_by:
             await self._require_made_by(run, cover, build)
-        job = replace(
-            job,
-            may_be_duplicate=True,
-            guessed_by=guessed_by,
-            part_of=(run.job if run.night else run.part_of) if run else None,
-            # The date in the trace is by a worker's clock. The farm knows when it gave the task.
-            recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
-        )
-        await self._register(data, cover, trace, by, job.team)
+        job = replace(self._finding(run, campaign, cover, trace, build), guessed_by=guessed_by)
+        await self._register(data, cover, trace, job.submitted_by, job.team)
         with _partly_done():
             await self._catalog.create(job)
             if run and not run.is_open:
                 await self._catalog.update(campaign, lambda ended: ended.with_late_failure(job))
         return Receipt(trace, job.job)
+
+    async def take_unpacked(self, night_id: str, data: bytes, change: Callable[[Job], Job]) -> None:
+        """Saves a trace of a night's pack by itself, and gives it a job, which `change` alters."""
+        cover, trace, build = await _examine(data, self._workers_slot)
+        night = self._catalog.get(night_id)
+        await self._require_made_by(night, cover, build)
+        job = change(self._finding(night, night_id, cover, trace, build))
+        await self.registry.put(data)
+        await self._register(data, cover, trace, job.submitted_by, job.team)
+        await self._catalog.create(job)
+
+    def _finding(self, run: Job | None, run_id: str, cover: Cover, trace: str, build: Build) -> Job:
+        job_id, by = jobs.finding_id_for(trace), f"campaign {run_id}"
+        return replace(
+            _minimization(cover, trace, build, job_id, by, self._farm_time(), _commission_of(run)),
+            may_be_duplicate=True,
+            part_of=(run.job if run.night else run.part_of) if run else None,
+            # The date in the trace is by a worker's clock. The farm knows when it gave the task.
+            recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
+        )
 
     async def note_turned_away(self, campaign: str, trace: str) -> None:
         """Keeps later clean runs from hiding a failure whose trace has to wait on its worker.
@@ -200,10 +212,14 @@ class Frontend:
 
         def change(job: Job) -> Job:
             # A night would count a shift twice if that changed after its end.
-            if not (job.campaign and job.is_open) or trace in job.turned_away:
+            if not ((job.campaign or job.night) and job.is_open) or trace in job.turned_away:
                 return job
-            latest = (*job.turned_away, trace)[-_MOST_TURNED_AWAY:]
-            return replace(job, has_turned_away=True, turned_away=latest)
+            missing = [
+                it for it in job.turned_away if not self._catalog.get(jobs.finding_id_for(it))
+            ]
+            if len(missing) >= _MOST_TURNED_AWAY:
+                return job
+            return replace(job, has_turned_away=True, turned_away=(*missing, trace))
 
         if self._catalog.get(campaign):
             with suppress(store.StoreError):
@@ -237,23 +253,15 @@ class Frontend:
         return data, cover, build
 
     async def _require_made_by(self, run: Job | None, cover: Cover, build: Build) -> None:
-        """Refuses a worker's failing trace unless the campaign `run` could have made it.
-
-        A trace names the programs that its replays run. One machine could otherwise have the others
-        certify a program of its own, which would then run wherever the result is replayed. So it
-        could by a host's name, which commands are given, or by attaching a plan for its replays.
-        """
-        if run is None or run.campaign is None or run.build is None:
+        """Refuses a worker's failing trace unless the fuzzing job `run` could have made it."""
+        blobs = [*run.night.plans.values()] if run and run.night else []
+        blobs += [run.campaign.plan] if run and run.campaign else []
+        if run is None or run.build is None or not blobs:
             raise BadInputError("the farm has no campaign that could have found it")
-        header = cover.header
-        if header.made_by != "fuzz" or cover.attachments.keys() & {PLAN, CERTIFICATE}:
-            raise BadInputError("no fuzzer made it")
-        plan = _plan_decoder.decode(await self._storage.blobs.get(run.campaign.plan))
-        # No digest covers the fuzzer's commands.
-        are_offered = {*header.target.fuzz_commands} <= {*plan.target.fuzz_commands}
-        are_offered &= {seed.name for seed in header.seeds} <= {*plan.target.drawn_seeds}
-        if not are_offered or (build.digest, header.topology) != (run.build.digest, plan.topology):
-            raise BadInputError(f"it is not a run of what job {run.job} fuzzes")
+        if self._latest_plans[0] != blobs:
+            packed = [await self._storage.blobs.get(each) for each in blobs]
+            self._latest_plans = blobs, [*map(_plan_decoder.decode, packed)]
+        require_fuzzed_by(self._latest_plans[1], cover, build.digest == run.build.digest)
 
     async def start_campaign(
         self,
@@ -507,29 +515,19 @@ def _minimization(
     now_unix_s: float,
     commission: Commission,
 ) -> Job:
-    violation, target = cover.summary.violation, cover.header.target.filed_under
-    if violation is None:
-        raise BadInputError(
-            "the trace has no violation, so there is nothing to minimize "
-            "(--no-minimize only saves it)"
-        )
+    looks = looks_of(cover)
     recorded_unix_s = cover.header.started_unix_s
     is_credible = recorded_unix_s <= now_unix_s + CLOCKS_AGREE_S
     return Job(
         job=job_id,
         kind="minimize",
-        target=target[:MAX_NAME_LENGTH],
+        target=cover.header.target.filed_under[:MAX_NAME_LENGTH],
         build=build,
         recorded_unix_s=min(recorded_unix_s, now_unix_s) if is_credible else jobs.UNDATED,
-        group=jobs.group_of(within(commission.team, target), violation),
-        invariant=violation.invariant[:MAX_NAME_LENGTH],
-        symptom=violation.witnesses[0].text[:MAX_NAME_LENGTH],
-        first_guess=first_guess_in(cover.attachments),
+        **looks.as_fields(commission.team),
         trace=trace,
         cores=cover.header.target.cores,
         original_inputs=cover.summary.inputs,
-        recording_doubt=jobs.doubt_about(cover.summary),
-        was_frozen=bool(cover.summary.frozen_s and cover.summary.doubt),
         submitted_by=by,
         submitted_unix_s=now_unix_s,
         team=commission.team,

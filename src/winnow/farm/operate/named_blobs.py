@@ -16,12 +16,13 @@ import zstandard
 from msgspec import Struct
 
 from winnow.farm.jobs import OPEN_STATES
+from winnow.farm.records import night_log
 from winnow.farm.storage.access.calls import Write
 from winnow.farm.storage.access.interface import EMPTY, Append
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.trace.hashing import is_blob_id
 
-NAMING_LOGS = ("trace.*", "bundle.*", "job.*", "search.*", "triage")
+NAMING_LOGS = ("trace.*", "bundle.*", "job.*", "search.*", "night.*", "triage")
 # Each entry of this log has a blob that an operator has given up, and the version of the ledger
 # that had last named it. One that is named again later has been saved again, and counts as ever.
 GIVEN_UP_LOG = "given-up"
@@ -46,6 +47,7 @@ class _NightBlobs(Struct):
     plans: dict[str, str]
     book: str
     booked_up_to: int = 0
+    shifts_booked: int = 0
 
 
 class _JobBlobs(Struct):
@@ -88,7 +90,8 @@ class NamedBlobs:
 
     def __init__(self) -> None:
         self.newest_format = 0
-        self.archives: set[str] = set()  # the histories of ended jobs, which name more blobs
+        # The histories of ended jobs and the volumes of nights' logs, which name more blobs.
+        self.archives: set[str] = set()
         self._for_good: dict[str, int] = {}  # with the version that last named each
         self._of_open_jobs: dict[str, str | None] = {}  # the trace of each
         self._saved: dict[str, int] = {}  # with the version of each trace's mark
@@ -97,6 +100,9 @@ class NamedBlobs:
         self._given_up_version = EMPTY
         self._nights: dict[str, _NightBlobs] = {}
         self._lessons: dict[str, dict[str, int]] = {}  # of open nights, with their versions
+        self._volumes: dict[str, tuple[night_log.Volume, ...]] = {}  # these two by night
+        self._recent: dict[str, list[night_log.Entry]] = {}
+        self._packs_in: dict[str, set[str]] = {}  # by volume
         self._read_up_to = EMPTY
         self._version = EMPTY  # of the append that is being taken in
 
@@ -106,15 +112,28 @@ class NamedBlobs:
         for job, lessons in self._lessons.items():
             booked_up_to = self._nights[job].booked_up_to
             blobs |= {lesson for lesson, version in lessons.items() if version > booked_up_to}
+            archived = max((each.end for each in self._volumes.get(job, ())), default=0)
+            booked = max(self._nights[job].shifts_booked - archived, 0)
+            for entry in self._recent.get(job, [])[booked:]:
+                shifts = entry.ended if isinstance(entry, night_log.Worked) else ()
+                blobs |= {shift.lesson for shift in shifts if shift.lesson}
         return _ids_among(blobs)
 
     def all(self) -> set[str]:
         traces = {*self._saved, *self._of_open_jobs.values()} - self._deleted
-        return self._for_good.keys() | _ids_among(traces) | self.fleeting()
+        of_nights = self._packs(are_kept=True).union(
+            self._packs_in, *map(_packs_among, self._recent.values())
+        )
+        return self._for_good.keys() | _ids_among(traces) | self.fleeting() | of_nights
+
+    def _packs(self, *, are_kept: bool) -> set[str]:
+        volumes = (each for of_night in self._volumes.values() for each in of_night)
+        chosen = (each.blob for each in volumes if (each.packs == "kept") == are_kept)
+        return set[str]().union(*map(self._packs_in.__getitem__, chosen))
 
     def deleted(self) -> set[str]:
-        """The traces that the retention has deleted, and that nothing else names."""
-        return self._deleted - self.all()
+        """The traces and packs that the retention has deleted, and that nothing else names."""
+        return (self._deleted | self._packs(are_kept=False)) - self.all()
 
     def marked_at(self, trace: str) -> int:
         """The version of the mark that calls this trace saved, if there is one."""
@@ -163,7 +182,10 @@ class NamedBlobs:
         self.take_archive(path.name, blobs_in_archive(path.read_bytes()))
 
     def take_archive(self, archive: str, blobs: Iterable[str]) -> None:
-        self._keep(blobs, self.named_at(archive))
+        if archive in self._packs_in:
+            self._packs_in[archive] = set(blobs)
+        else:
+            self._keep(blobs, self.named_at(archive))
 
     def _keep(self, names: Iterable[str | None], version: int) -> None:
         for blob in _ids_among(names):
@@ -179,12 +201,23 @@ class NamedBlobs:
             self._take_job(msgspec.json.decode(entry, type=_JobBlobs))
         elif kind == "search":
             self._take_history(entry)
+        elif kind == "night":
+            self._take_of_night(name, night_log.decoder.decode(entry))
         elif kind == "triage":
             stored = msgspec.json.decode(entry, type=_TriageEntry).decision.stored
             self._keep([stored.blob if stored else None], self._version)
         elif log == GIVEN_UP_LOG:
             blob, version = msgspec.json.decode(entry, type=tuple[str, int])
             self._given_up[blob] = version
+
+    def _take_of_night(self, night: str, entry: night_log.Entry | night_log.Volumes) -> None:
+        if not isinstance(entry, night_log.Volumes):
+            self._recent.setdefault(night, []).append(entry)
+            return
+        self._volumes[night], self._recent[night] = entry.volumes, []
+        for volume in entry.volumes:
+            self.archives.add(volume.blob)
+            self._packs_in.setdefault(volume.blob, set())
 
     def _take_mark(self, trace: str, mark: _TraceMark) -> None:
         if mark.type == "Saved":
@@ -220,13 +253,19 @@ class NamedBlobs:
 
 
 def blobs_in_archive(packed: bytes) -> set[str]:
-    """The blobs that a history names, which was itself moved to a blob."""
+    """The blobs that a history or a night's log names, which was itself moved to a blob."""
+    if packed.startswith(night_log.VOLUME_MAGIC):
+        return _packs_among(night_log.entries_in(packed))
     names = []
     for stamped in msgspec.msgpack.decode(zstandard.decompress(packed), type=list[bytes]):
         with contextlib.suppress(msgspec.DecodeError, RecursionError):
             _, entry = _history_decoder.decode(stamped)
             names += [entry.blob, entry.explanation]
     return _ids_among(names)
+
+
+def _packs_among(entries: Iterable[night_log.Entry]) -> set[str]:
+    return {each.key for each in entries if isinstance(each, night_log.PackSaved)}
 
 
 def _ids_among(names: Iterable[str | None]) -> set[str]:

@@ -15,6 +15,7 @@ the failures of its own build, since those of another say nothing about this one
 
 import asyncio
 import fcntl
+import math
 import os
 import sqlite3
 import sys
@@ -78,6 +79,7 @@ class OneProcessNight:
         self._on_failure = on_failure
         # The name never changes, so this coordinator takes up an earlier night's jobs at once.
         self.coordinator = Coordinator("local", self._storage, 0.0, Limits(), True)
+        self.coordinator.packs.failures_before_packs = math.inf  # each gets a file in the folder
         # Those of this build that were found tonight, or that an earlier night left unreported.
         self.failures: dict[str, Job] = {}
         self.first_failure: bytes | None = None  # the trace of a run that came before the workers'

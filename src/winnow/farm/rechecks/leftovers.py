@@ -105,8 +105,11 @@ def sort_leftovers(
     results = {job: client.status(job).result or "" for job in roads.values()}
     set_apart(results, _REPLAYS_OF_A_ROAD, "road")
 
+    if may_split and any(each.is_packed for each in failures):
+        client.unpack_duplicates(bug.bug)
     left = client.bug(bug.bug)
-    others = {it.job: client.status(it.job) for it in left.failures if it.job != left.bug.job}
+    with_jobs = (each.job for each in left.failures if not each.is_packed)
+    others = {job: client.status(job) for job in with_jobs if job != left.bug.job}
     traces = {job.job: job.trace or "" for job in others.values()}
     # The retention may have deleted an original, but it keeps every result.
     kept = {job.job: job.result for job in others.values() if job.result}

@@ -50,6 +50,7 @@ CREATE TABLE holdings (digest TEXT, team TEXT, PRIMARY KEY (digest, team)) WITHO
 CREATE INDEX by_age ON jobs (first);
 CREATE INDEX by_state ON jobs (state, first, team);
 CREATE INDEX by_group ON jobs (job_group, first);
+CREATE INDEX campaigns_by_age ON jobs (first) WHERE kind = 'campaign';
 CREATE INDEX by_trace ON jobs (trace);
 CREATE INDEX by_submitter ON jobs (submitted_by);
 CREATE INDEX by_night ON jobs (part_of, last);
@@ -61,6 +62,9 @@ WHERE excluded.last > last
 """
 
 _OF_TEAM = "team = coalesce(?, team)"  # None stands for every team
+
+# Only the latest value of these fields of a record matters to any reader.
+_PROGRESS = ("replays", "worker_s", "night")
 
 _decoder = msgspec.json.Decoder(Job)
 
@@ -109,6 +113,8 @@ def _tell(listeners: list[Callable[[Job], None]], job: Job) -> None:
 class Catalog:
     def __init__(self, ledger: Ledger) -> None:
         self.held: dict[str, Job] = {}  # the jobs that some coordinator holds
+        # Records that are in no ledger, each of which stands for a class of packed failures.
+        self.stand_ins: dict[str, Job] = {}
         self.on_claim: Callable[[str], None] = lambda owner: None  # a coordinator has taken a job
         # These are called with every record, in the ledger's order, once we have read it.
         self.on_read: list[Callable[[Job], None]] = []
@@ -132,7 +138,7 @@ class Catalog:
 
     def get(self, job_id: str) -> Job | None:
         record, _ = self._look_up(job_id)
-        return None if record is None else _decoder.decode(record)
+        return self.stand_ins.get(job_id) if record is None else _decoder.decode(record)
 
     def lacks_field(self, job_id: str, name: str) -> bool:
         """Whether the job's record is from a release that did not have this field yet."""
@@ -182,6 +188,9 @@ class Catalog:
         """The fuzzing jobs that are still open, or ended at or after `since_unix_s`, the newest
         first.
         """
+        for night in self.nights():
+            if night.is_open or (night.ended_unix_s or 0) >= since_unix_s:
+                yield night
         query = "SELECT record FROM jobs WHERE kind = 'campaign' ORDER BY first DESC"
         for (record,) in self._database.execute(query):
             run = _decoder.decode(record)
@@ -206,6 +215,13 @@ class Catalog:
     def ids_in(self, night: str, kind: str) -> list[str]:
         query = "SELECT job FROM jobs WHERE part_of = ? AND kind = ?"
         return [job for (job,) in self._database.execute(query, [night, kind])]
+
+    def count_failures_in(self, night: Job) -> int:
+        """How many failing traces the farm has taken for a night, one by one or in packs."""
+        query = """SELECT count(DISTINCT trace) FROM jobs
+            WHERE part_of = ? AND kind = 'minimize' AND +submitted_by GLOB 'campaign *[^)]'"""
+        alone = int(self._database.execute(query, [night.job]).fetchone()[0])
+        return alone + (night.night.packed if night.night else 0)
 
     def count_found_by(self, campaign: str) -> int:
         """How many failing traces the fuzzing job `campaign` has uploaded."""
@@ -252,6 +268,8 @@ class Catalog:
         If another coordinator writes first, `change` is called again on the newer record. If it
         returns the record unchanged, nothing is written.
         """
+        if job_id in self.stand_ins:
+            return self.stand_ins[job_id]
         while True:
             record, version = self._look_up(job_id)
             assert record is not None
@@ -259,7 +277,7 @@ class Catalog:
             changed = change(job)
             if changed == job:
                 return job
-            is_count = replace(changed, replays=job.replays, worker_s=job.worker_s) == job
+            is_count = replace(changed, **{name: getattr(job, name) for name in _PROGRESS}) == job
             changed = replace(changed, version=job.version + 1)
             if await self._write(job_id, _rewritten(record, job, changed), version, is_count):
                 return changed
@@ -268,7 +286,7 @@ class Catalog:
         """Saves a job's new record if the job is still at version `after`, and returns whether it
         was.
 
-        A record that only changes the count of replays replaces earlier such records, to save room.
+        A record that only tells of progress replaces earlier such records, to save room.
         All others are kept, since failures are sorted into bugs in the order in which their jobs
         changed.
         """

@@ -147,6 +147,18 @@ class TraceRegistry:
             await self._save_cursor()
         return deleted
 
+    async def delete_for_good(self, blob: str) -> None:
+        """Deletes a blob that has no marks since nobody can submit it again, such as a pack.
+
+        The caller must have recorded the deletion in the ledger.
+        """
+        bases, doomed = await self._storage.bases(), {0}
+        with contextlib.suppress(UnavailableError):
+            held = await self._storage.blobs.generations(blob)
+            doomed.update(each for each in held if each - each % GENERATIONS_OF_A_BASE in bases)
+        for generation in sorted({*doomed, bases[-1]}):
+            await self._storage.blobs.delete(blob, generation)
+
     async def _read_cursor(self) -> None:
         page = await self._storage.ledger.read(CURSOR_LOG, self._cursor_version)
         self._cursor_version = page.version

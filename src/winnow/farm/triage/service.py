@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.record import digest
 from winnow.farm import ids
 from winnow.farm.jobs import NotFoundError
+from winnow.farm.packs.counts import PackedFailures
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.readable import UNREADABLE, encode_readable
 from winnow.farm.records.shared_read import SharedRead
@@ -43,7 +44,7 @@ class _Log:
 
     def __init__(self, ledger: Ledger, catalog: Catalog) -> None:
         self.sorters: dict[str, Sorter] = defaultdict(Sorter)
-        catalog.on_read.append(lambda job: self.sorters[job.team].take_job(job))
+        self.packed = PackedFailures(ledger, catalog, self.sorters.__getitem__)
         self.version = EMPTY
         self.by_key: dict[tuple[str, str], Decision] = {}  # by the team and the request's key
         self.reads = SharedRead(self._read)
@@ -82,6 +83,7 @@ class Triage:
         self._ledger = ledger
         self._catalog = catalog
         self._log = _Log(ledger, catalog)
+        self.packed = self._log.packed
 
     @property
     def sorter(self) -> Sorter:
@@ -100,6 +102,7 @@ class Triage:
         been told.
         """
         await asyncio.gather(self._log.reads.join(), self._catalog.refresh())
+        await self.packed.refresh()
 
     async def merge(self, bug: str, into: str, key: str, by: str) -> Bug:
         def decide() -> Decision | None:

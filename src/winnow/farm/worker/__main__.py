@@ -20,9 +20,10 @@ from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import Storage
 from winnow.farm.tasks import keep_running
 from winnow.farm.worker.agent import Agent
-from winnow.farm.worker.disk import Outbox, gather_folders_of_cores, watch_disk
+from winnow.farm.worker.disk import gather_folders_of_cores, watch_disk
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import Commons, SandboxedPerformer
 from winnow.farm.worker.reach import WatchedBlobs
 from winnow.farm.worker.sandbox import Sandbox, end_stranded_sandboxes, sandbox_for
@@ -70,7 +71,7 @@ async def work(
     folder = sandbox.folder
     agent = Agent(new_session(name, machine), storage.bus, random.Random())
     blobs = WatchedBlobs(storage.blobs)
-    outbox = Outbox(folder / "outbox", blobs, agent.offer, agent.tell_of)
+    outbox = Outbox(folder / "outbox", blobs, agent.offer, agent.tell_of, agent.offer_pack)
     commons = Commons(folder, blobs, {worker_session(agent.session, it): it for it in cores})
     performers: dict[Worker, SandboxedPerformer] = {}
     for core in tuple(cores) or (None,):

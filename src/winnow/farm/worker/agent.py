@@ -79,12 +79,19 @@ class Agent:
 
         Gives None if no coordinator answers.
         """
+        return await self._offer(Found(self.session, campaign, trace))
+
+    async def offer_pack(self, night: str, pack: str) -> Taken | None:
+        """The same for a pack of failing traces, which get no jobs."""
+        return await self._offer(Found(self.session, night, pack, is_pack=True))
+
+    async def _offer(self, found: Found) -> Taken | None:
         if (coordinator := self._any_coordinator()) is None:
             return None
-        answer = self._findings[trace] = asyncio.get_running_loop().create_future()
-        await self._send(coordinator, Found(self.session, campaign, trace))
+        answer = self._findings[found.trace] = asyncio.get_running_loop().create_future()
+        await self._send(coordinator, found)
         await asyncio.wait([answer], timeout=FINDING_PATIENCE_S)
-        self._findings.pop(trace, None)
+        self._findings.pop(found.trace, None)
         return answer.result() if answer.done() else None
 
     async def tell_of(self, campaign: str, trace: str) -> None:

@@ -21,6 +21,7 @@ from typing import BinaryIO
 import msgspec
 from msgspec.structs import replace
 
+from winnow.farm.packs.checking import check_pack
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.auditing import (
     check_clean_run,
@@ -124,6 +125,8 @@ class Child:
                 return _with_explanation(assemble(certificate, logs))
             case child_requests.CheckFile(audit, packed_plan, file) if audit.clean:
                 check_clean_run(packed_plan, audit.clean, file)
+            case child_requests.CheckFile(audit, _, file, logs=plans) if audit.is_pack:
+                check_pack(file, plans.values(), check_first_guess)
             case child_requests.CheckFile(audit, _, file) if audit.first_guess:
                 check_first_guess(audit.first_guess, file)
             case child_requests.CheckFile(audit, _, file) if audit.replayed:

@@ -28,8 +28,9 @@ from winnow.farm.worker.child_requests import (
 )
 from winnow.farm.worker.children import Children
 from winnow.farm.worker.control import CannotStartError, Controls
-from winnow.farm.worker.disk import BlobCache, Outbox
+from winnow.farm.worker.disk import BlobCache
 from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.outbox import Outbox
 from winnow.night.book import pack
 from winnow.night.counts import ShiftCounts
 from winnow.trace.errors import BadInputError
@@ -107,6 +108,8 @@ class Fuzzing:
             if not self._has_runs_to_tell:
                 return Failed(str(error), "task", is_failed_start=True, trace=self._answer.log)
             self._answer = replace(self._answer, is_cut_short=True)
+        if self._handing_in:  # this may have been the night's last shift
+            self._worker.outbox.hurry(self._task.job)
         return replace(self._answer, outcomes=self.outcomes)
 
     async def _make_runs(self) -> None:

@@ -46,11 +46,12 @@ from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
 from winnow.farm.worker.children import Children
 from winnow.farm.worker.control import Controls
 from winnow.farm.worker.cores import Cores
-from winnow.farm.worker.disk import BlobCache, Outbox, ReplayTimesLog
+from winnow.farm.worker.disk import BlobCache, ReplayTimesLog
 from winnow.farm.worker.fuzzing import Equipment, Fuzzing
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.parking import Parking
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.fixes.comparable import comparable_build

@@ -20,7 +20,7 @@ from itertools import product
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm import messages
@@ -145,6 +145,10 @@ class JobProgress(Struct, frozen=True):
     verdict: JobVerdict | None = None
     has_turned_away: bool | None = None
     blame: Accusers | None = None
+
+    def applied_to(self, job: Job) -> Job:
+        known = {name: value for name, value in asdict(self).items() if value is not None}
+        return replace(job, **known)
 
 
 class JobRun(ABC):

@@ -1,9 +1,9 @@
 """Sees one fuzzing job through, and guards against a worker that only pretends to fuzz.
 
 The job is either one fuzzing run, or one *shift*: a stretch of run after run on one worker, as part
-of a night of fuzzing. Only a lost run is replaced by another. The worker has already put any other
-run that could not be judged to a control run (worker/control.py), so the job can no longer pass. If
-such a run blames the build, the job goes on to other machines, which must confirm that (blame.py).
+of a night (night_run.py). Only a lost run is replaced by another. The worker has already put any
+other run that could not be judged to a control run (worker/control.py), so the job can no longer
+pass. If such a run blames the build, other machines must confirm that (blame.py).
 
 A failure needs no check, since its trace is replayed elsewhere. But "no violation" would be one
 worker's word, and a worker that does no work is always free, so it would get every fuzzing job.
@@ -82,7 +82,7 @@ class CampaignRun(JobRun):
         self._catalog = catalog
         self._farm_time = farm_time
         night = self._night()
-        self._is_one_run = not (night and night.night and night.night.most_campaigns is None)
+        self._is_one_run = not (night and night.night and night.night.is_timed)
         self._account = RunAccount(job)
         self._maker: Place | None = None
         self._blame = job.blame

@@ -13,10 +13,33 @@ from winnow.farm.jobs import Job
 from winnow.farm.messages import Audit, Audited, Failed, Outcome, Place, Task, Work
 
 # Enough for one sick machine to be left out, and for others to be tried.
-_MOST_FAILED_TRIES = 12
+MOST_FAILED_TRIES = 12
 
 
-class GuessRun(JobRun):
+class CheckingRun(JobRun):
+    """A run whose only tasks are checks of files."""
+
+    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
+        return self._audits.barred_from_all(()) | self.health.benched, self.health.benched
+
+    def _progress(self) -> JobProgress:
+        return JobProgress(self.job.state)
+
+    def _wants(self) -> tuple[int, int]:
+        return len(self._audits.waiting) * self._may_try("trace"), 0
+
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
+        audit = self._audits.hand_out(place)
+        return (audit, CHORE_LIMIT_S) if audit else None
+
+    def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
+        return False
+
+    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
+        """It has no task but the check, which `Audits` takes back."""
+
+
+class GuessRun(CheckingRun):
     """Checks a failure's first diagnosis. It keeps no log, and leaves the job's state as it is."""
 
     def __init__(self, job: Job, census: Census) -> None:
@@ -30,15 +53,12 @@ class GuessRun(JobRun):
 
     @property
     def is_over(self) -> bool:
-        is_given_up = self.failure is not None or self._failed_tries >= _MOST_FAILED_TRIES
+        is_given_up = self.failure is not None or self._failed_tries >= MOST_FAILED_TRIES
         return self._verdict is not None or is_given_up
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         self._failed_tries += isinstance(outcome, Failed)
         super().finish(task, outcome, began_s, now_s)
-
-    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
-        return self._audits.barred_from_all(()) | self.health.benched, self.health.benched
 
     def progress(self) -> JobProgress:
         """A check that cannot be made fails no job. The failure is then searched."""
@@ -48,21 +68,5 @@ class GuessRun(JobRun):
             return JobProgress(self.job.state, guessed_by="")
         return JobProgress(self.job.state, may_be_duplicate=False)
 
-    def _progress(self) -> JobProgress:
-        return JobProgress(self.job.state)
-
-    def _wants(self) -> tuple[int, int]:
-        return len(self._audits.waiting) * self._may_try("trace"), 0
-
-    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
-        audit = self._audits.hand_out(place)
-        return (audit, CHORE_LIMIT_S) if audit else None
-
     def _take_audit(self, checked: Unchecked, verdict: Audited) -> None:
         self._verdict = verdict
-
-    def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
-        return False
-
-    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
-        """It has no task but the check, which `Audits` takes back."""

@@ -4,8 +4,10 @@ from typing import Annotated
 
 from fastapi import Depends, Query
 
-from winnow.farm.frontend.api.common import Bugs, Farm, Id, Key, Own, Submitter
+from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, Key, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
+from winnow.farm.frontend.api.shapes import DuplicatePage, Unpacked
+from winnow.farm.packs import duplicates
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugEdit, BugFilter, FixCheck, MergeRequest, SplitRequest
 from winnow.farm.triage.service import RECENT_S
@@ -37,6 +39,27 @@ async def show_bug(bugs: Bugs, bug: Id) -> records.BugDetail:
     """Show a bug and its failures. The id of a merged bug gives the bug that it was merged into."""
     found = bugs.bug(bug)
     return records.BugDetail(found, bugs.sorter.failures(found.bug))
+
+
+@router.get("/{bug}/duplicates")
+async def list_duplicates(
+    farm: Farm,
+    bugs: Bugs,
+    bug: Id,
+    after: IdFilter = None,
+    limit: Annotated[int, Query(ge=1, le=10_000)] = 1000,
+) -> DuplicatePage:
+    """The ids of the bug's traces that lie in packs. Each can be fetched at /v1/traces/ID."""
+    found = await duplicates.list_duplicates(
+        farm.coordinator, bugs, bugs.bug(bug).bug, after, limit
+    )
+    return DuplicatePage(found, next=found[-1] if len(found) == limit else None)
+
+
+@router.post("/{bug}/unpack")
+async def unpack(farm: Farm, bugs: Bugs, _: Submitter, bug: Id) -> Unpacked:
+    """Give a few more of the bug's packed duplicates jobs, so that a fix can be checked on them."""
+    return Unpacked(await duplicates.unpack_duplicates(farm.coordinator, bugs, bugs.bug(bug).bug))
 
 
 @router.post("/{bug}/merge")

@@ -1,5 +1,6 @@
 """The routes about jobs, their files, and the state of the farm."""
 
+import re
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -12,6 +13,7 @@ from winnow.farm.frontend.api import shapes
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.team_view import TeamView
+from winnow.farm.ids import PACKED_ID
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
 from winnow.farm.messages import new_session
 from winnow.farm.records.history import JobHistory
@@ -106,6 +108,15 @@ async def name_file(bugs: Bugs, short: Id) -> shapes.FileName:
 @router.get("/traces/{trace}")
 async def download(farm: Farm, own: Own, trace: Id) -> StreamingResponse:
     """A trace, a result or the log of a replay, byte for byte as it was saved."""
+    if packed := re.fullmatch(PACKED_ID, trace):
+        await farm.prove(own.job(packed["night"]))
+        try:
+            data = await farm.coordinator.packs.trace(trace)
+        except NoSuchBlobError:
+            text = f"trace {trace} was saved, but no store has its pack now"
+            raise shapes.ApiError("refused", text) from None
+        headers = {"Content-Length": str(len(data)), "ETag": f'"{trace}"'}
+        return StreamingResponse([data], 200, headers, "application/octet-stream")
     if not is_blob_id(trace):
         raise NotFoundError(f"there is no trace {trace} (a trace's id has 64 hexadecimal digits)")
     await own.require_file(trace)

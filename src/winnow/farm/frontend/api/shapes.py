@@ -95,7 +95,7 @@ class NightReport(Struct, frozen=True):
     outcomes: OutcomeTally = field(default_factory=OutcomeTally)  # all its runs, by reason
     spent_s: float = 0.0  # the workers' time that went to fuzzing
     judged_s: float = 0.0  # the part of that which went to runs that were judged
-    faults: tuple[str, ...] = ()  # a few campaigns whose trace shows the build at fault
+    faults: tuple[str, ...] = ()  # a few traces that show the build at fault
     verdict: JobVerdict | None = None  # None while it is open
 
     @property
@@ -117,6 +117,15 @@ class AttemptList(Struct, frozen=True):
 
 class FileName(Struct, frozen=True):
     trace: str
+
+
+class DuplicatePage(Struct, frozen=True):
+    traces: list[str]
+    next: str | None  # pass it as `after` for the next page
+
+
+class Unpacked(Struct, frozen=True):
+    jobs: int  # that were made. Repeat the request until this is 0
 
 
 class JobPage(Struct, frozen=True):

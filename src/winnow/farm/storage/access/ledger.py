@@ -42,7 +42,7 @@ from winnow.farm.storage.access.monitor import StoreMonitor
 # Every append carries its writer's format. Adding a field with a default needs no new one. Raise it
 # for any change that an older coordinator would misread: that one then stops at the first such
 # record, and the upgraded ones take over its jobs.
-RECORD_FORMAT = 2
+RECORD_FORMAT = 3
 
 APPEND_S = 4.0
 READ_S = 3.0

@@ -1,0 +1,167 @@
+"""Hands out a night's shifts to the workers of one coordinator, and adds up their runs. No I/O.
+
+A shift is one worker's stretch of fuzzing. It follows a campaign's rules (campaign_run.py): one
+that is lost goes to another worker, and one that blames the build goes to other machines. But it is
+no job, and lives only in this coordinator's memory. What must outlast the coordinator is in
+`account` and `ended`, which night_lease.py writes to the night's log.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from winnow.farm.coordinator.audits import Unchecked
+from winnow.farm.coordinator.census import Census
+from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun
+from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
+from winnow.farm.jobs import CAMPAIGNS, Campaign, Job, LeaseAccount
+from winnow.farm.messages import Audited, Fuzzed, Outcome, Place, Task, Work
+from winnow.farm.night_accounts import account_of, summed
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.night_log import EndedShift
+from winnow.trace.outcome import OutcomeTally
+
+# A free worker is offered to so many of the shifts that have lost theirs, before it gets a new one.
+_OFFERED_TO = 16
+
+
+@dataclass(eq=False)
+class _Shift:
+    run: CampaignRun
+    started_unix_s: float
+    task_began_s: float = 0.0
+
+
+class NightRun(JobRun):
+    def __init__(
+        self,
+        night: Job,
+        name: str,
+        first_seed: int,
+        catalog: Catalog,
+        census: Census,
+        farm_time: Callable[[], float],
+    ) -> None:
+        super().__init__(night.part(job=name, kind="campaign", group=CAMPAIGNS), census)
+        assert night.night is not None
+        self.night = night.night  # its latest record
+        self.slots = 0  # how many shifts it may have at once
+        self.ended: list[EndedShift] = []
+        self.clean_traces: list[str] = []
+        self.has_bad_news = False  # a run may speak against the build, and that is not yet saved
+        self._first_seed = first_seed
+        self._catalog = catalog
+        self._farm_time = farm_time
+        self._closed = LeaseAccount()  # of the shifts that have ended
+        self._at_work: dict[str, _Shift] = {}  # by the id of its task
+        self._waiting: dict[_Shift, None] = {}  # those that have had a task, and need another
+        self._begun = 0
+
+    @property
+    def is_over(self) -> bool:
+        return self.failure is not None
+
+    @property
+    def shifts(self) -> int:
+        return len(self._at_work) + len(self._waiting)
+
+    def account(self) -> LeaseAccount:
+        under_way = (self._record_of(each) for each in (*self._at_work.values(), *self._waiting))
+        return replace(summed([self._closed, *map(account_of, under_way)]), shifts=self.shifts)
+
+    def wants(self) -> tuple[int, int]:
+        return self._wants()  # each shift pauses by itself if its workers keep vanishing
+
+    def _wants(self) -> tuple[int, int]:
+        return max(self.slots - self.shifts, 0) + sum(it.run.wants()[0] for it in self._waiting), 0
+
+    def next_task(self, speculative: bool, place: Place) -> Task | None:
+        for shift in [each for each in self._waiting if each.run.wants()[0]][:_OFFERED_TO]:
+            del self._waiting[shift]
+            if task := self._start(shift, place):
+                return task
+        return self._start(self._new_shift(), place) if self.shifts < self.slots else None
+
+    def _new_shift(self) -> _Shift:
+        night, number = self.night, self._begun
+        self._begun += 1
+        topology = night.topologies_in_turn[number % len(night.topologies_in_turn)]
+        seed = self._first_seed + number
+        campaign = Campaign(night.plans[topology], seed, night.events, topology)
+        job = replace(self.job, job=f"{self.job.job}-{number}", campaign=campaign)
+        run = CampaignRun(job, self._catalog, self._census, self._farm_time)
+        run.tell_time(self._now_s)
+        return _Shift(run, self._farm_time())
+
+    def _start(self, shift: _Shift, place: Place) -> Task | None:
+        task = shift.run.next_task(False, place)
+        if task is None:
+            self._waiting[shift] = None
+            return None
+        self._at_work[task.id], shift.task_began_s = shift, self._now_s
+        self.tasks, self.has_begun = len(self._at_work), True
+        return replace(task, job=self.job.part_of or "")
+
+    def take_report(self, task: Task, runs: OutcomeTally, now_s: float) -> bool:
+        if self._at_work[task.id].run.take_report(task, runs, now_s):
+            self.has_bad_news |= bool(runs.count("violated", "unknown"))
+        return False
+
+    def note_vanished(self, task: Task, reason: str) -> None:
+        self._at_work[task.id].run.note_vanished(task, reason)
+
+    def note_hang(self, task: Task, began_s: float, now_s: float) -> None:
+        self._at_work[task.id].run.note_hang(task, began_s, now_s)
+
+    def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
+        if isinstance(outcome, Fuzzed):  # the night waits for its failing traces, and no shift does
+            outcome = replace(outcome, is_undelivered=False)
+        shift, self._now_s = self._at_work[task.id], now_s
+        shift.task_began_s = began_s
+        shift.run.finish(task, outcome, began_s, now_s)
+        self._take_back(task)
+
+    def lose(self, task: Task, reason: str, was_tried: bool = False) -> None:
+        self._at_work[task.id].run.lose(task, reason, was_tried)
+        self._take_back(task)
+
+    def tell_time(self, now_s: float) -> None:
+        super().tell_time(now_s)
+        for shift in self._waiting:
+            shift.run.tell_time(now_s)
+
+    def _take_back(self, task: Task) -> None:
+        shift = self._at_work.pop(task.id)
+        self.tasks = len(self._at_work)
+        shift.run.worker_s += self._now_s - shift.task_began_s
+        if not shift.run.is_over:
+            self._waiting[shift] = None
+            return
+        record = replace(self._record_of(shift), ended_unix_s=self._farm_time())
+        self._closed = summed([self._closed, account_of(record)])
+        self.ended.append(EndedShift.of(record, name=task.job))
+        self.clean_traces += shift.run.clean_traces
+
+    def _record_of(self, shift: _Shift) -> Job:
+        """The record that this shift would have if it were a job."""
+        run = shift.run
+        job = run.progress().applied_to(run.job)
+        return replace(job, worker_s=run.worker_s, started_unix_s=shift.started_unix_s)
+
+    def _progress(self) -> JobProgress:
+        return JobProgress("running")
+
+    # Its shifts do these four, so they are never called.
+
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
+        raise NotImplementedError
+
+    def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
+        raise NotImplementedError
+
+    def _take_audit(self, checked: Unchecked, verdict: Audited) -> None:
+        raise NotImplementedError
+
+    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
+        raise NotImplementedError

@@ -1,0 +1,120 @@
+"""A night's *lease* on the workers of one coordinator: it keeps them fuzzing, and reports on them.
+
+Every coordinator holds a lease for each night that is limited only by time. It needs nobody's
+leave for that, so the loss of a coordinator costs only the runs that its own workers were making.
+
+A lease reports to the night's log before it starts its first shift, and once more after its last
+has ended. So the night, which waits until every lease that it knows of is closed, misses none.
+"""
+
+import asyncio
+import math
+import uuid
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from winnow.diagnosis.record import digest
+from winnow.farm.coordinator.job_runs.night_run import NightRun
+from winnow.farm.coordinator.tenure import insist
+from winnow.farm.jobs import Job, LeaseAccount
+from winnow.farm.night_accounts import COORDINATOR_LOST, cut_off, summed
+from winnow.farm.records.night_log import EndedShift, Worked
+
+if TYPE_CHECKING:
+    from winnow.farm.coordinator.node import Coordinator
+
+LOOK_EVERY_S = 0.5
+# Ended shifts are reported after the first of these times, and clean runs after the second.
+REPORT_AFTER_S = (2.0, 30.0)
+_MOST_SHIFTS_IN_A_REPORT = 100
+
+
+class NightLease:
+    def __init__(self, farm: "Coordinator", night: Job, act: Callable[[], None]) -> None:
+        """`act` sends the dispatcher's new orders to the workers."""
+        assert night.night is not None
+        self._farm = farm
+        self._night_id = night.job
+        self._act = act
+        self._log = farm.nights.log_of(night.job)
+        self._run: NightRun | None = None
+        # What this session had before its present run. A night on one machine reuses its session.
+        earlier = night.night.leases.get(farm.session, LeaseAccount())
+        self._earlier = self._reported = cut_off(earlier, COORDINATOR_LOST)
+        self._ended: list[EndedShift] = []
+        self._reported_s = -math.inf
+
+    async def keep(self) -> None:
+        """Runs until the night has ended."""
+        try:
+            while (job := self._farm.catalog.get(self._night_id)) and job.is_open:
+                await self._look(job)
+                await asyncio.sleep(LOOK_EVERY_S)
+        finally:
+            self.give_up_workers()
+        if not self._reported.is_closed:  # it was cancelled, or could wait no longer
+            await self._report(is_closed=True)
+            self._farm.nights.note_late_work(self._night_id)
+
+    def give_up_workers(self) -> None:
+        """Stops every shift, as a coordinator must that cannot save what they report."""
+        if run := self._run:
+            self._earlier = cut_off(summed([self._earlier, run.account()]), COORDINATOR_LOST)
+            self._take_what_has_ended(run)
+            self._run = None
+            self._farm.dispatcher.drop(run)
+            self._act()
+
+    async def _look(self, job: Job) -> None:
+        farm, night = self._farm, job.night
+        assert night is not None
+        is_fuzzing = job.state == "running" and night.is_fuzzing(farm.storage.ledger.unix_s())
+        if self._run and self._run.is_over:
+            self.give_up_workers()
+        if is_fuzzing and (self._reported.is_closed or self._run is None):
+            await self._report(is_closed=False)
+            self._run = self._run or self._adopt(job)
+        if run := self._run:
+            # The scheduler decides how many of the farm's workers it gets.
+            run.night, run.slots = night, (farm.dispatcher.scheduler.workers + 1) * is_fuzzing
+            self._take_what_has_ended(run)
+        is_closed = not is_fuzzing and not (run and run.shifts)
+        is_closed &= len(self._ended) <= _MOST_SHIFTS_IN_A_REPORT
+        waited_s = asyncio.get_running_loop().time() - self._reported_s
+        has_changed = self._ended or (run.shifts if run else 0) != self._reported.shifts
+        is_due = waited_s >= REPORT_AFTER_S[0 if has_changed else 1] and not is_closed
+        is_pressing = len(self._ended) >= _MOST_SHIFTS_IN_A_REPORT or (run and run.has_bad_news)
+        if is_due or is_pressing or is_closed != self._reported.is_closed:
+            await self._report(is_closed=is_closed)
+
+    def _adopt(self, job: Job) -> NightRun:
+        assert job.night is not None
+        farm, farm_time = self._farm, self._farm.storage.ledger.unix_s
+        own_word = digest(farm.session, self._log.length)
+        name, seed = f"{job.job}-shifts-{own_word}", job.night.seed
+        if self._log.length > 1:  # only the night's first lease may count from the seed as given
+            seed ^= int(own_word, 16)
+        run = NightRun(job, name, seed, farm.catalog, farm.census, farm_time)
+        farm.dispatcher.adopt(run, asyncio.get_running_loop().time(), False, is_taken_over=False)
+        return run
+
+    def _take_what_has_ended(self, run: NightRun) -> None:
+        self._ended += run.ended
+        for trace in run.clean_traces:
+            self._farm.spawn(self._farm.frontend.take_clean_run(self._night_id, trace))
+        run.ended, run.clean_traces = [], []
+
+    async def _report(self, *, is_closed: bool) -> None:
+        """Adds a report to the night's log, however long that takes."""
+        accounts = [self._earlier]
+        if self._run:
+            self._run.has_bad_news = False
+            accounts.append(self._run.account())
+        account = replace(summed(accounts), is_closed=is_closed)
+        ended = tuple(self._ended[:_MOST_SHIFTS_IN_A_REPORT])
+        del self._ended[: len(ended)]
+        report, tries = Worked(uuid.uuid4().hex, self._farm.session, account, ended), iter([True])
+        await insist(lambda: self._log.add(report, is_first_try=next(tries, False)), "a night")
+        self._reported, self._reported_s = account, asyncio.get_running_loop().time()

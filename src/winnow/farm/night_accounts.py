@@ -1,0 +1,86 @@
+"""Adds up the work of a night's workers: their runs, their time, and what went wrong. No I/O."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from winnow.farm.blame import joined
+from winnow.farm.jobs import Job, LeaseAccount, Span
+from winnow.farm.messages import complaint_in
+from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
+
+COORDINATOR_LOST = RunOutcome(Reason.WORKER_LOST, "its coordinator was replaced")
+NIGHT_ENDED = RunOutcome(Reason.CANCELLED, "the night ended before it did")
+MOST_EXAMPLES = 5
+# An account must stay small, so it forgets its shortest spans of work beyond these. That can only
+# make a night seem to have been idle for longer.
+_MOST_SPANS = 200
+_SHORTEST_PAUSE_S = 1.0
+
+
+def account_of(job: Job) -> LeaseAccount:
+    """What one shift, or one run that was a job of its own, adds to its night's account."""
+    outcomes = job.outcomes or OutcomeTally()
+    # A failed shift whose runs say why it failed needs no complaint of its own.
+    has_a_run_to_blame = complaint_in(outcomes) if job.outcomes else job.unjudged_runs
+    shows_a_fault = Reason.BUILD_AT_FAULT in outcomes.runs and not job.invariant
+    return LeaseAccount(
+        outcomes=outcomes,
+        spent_s=max(job.worker_s, job.judged_s),
+        judged_s=job.judged_s,
+        blame=job.blame,
+        spans=tuple(spans_of([job] if job.state == "done" or job.judged_s else [])),
+        setbacks={job.reason: 1} if job.state == "failed" and not has_a_run_to_blame else {},
+        faults=(job.trace,) if job.trace and shows_a_fault else (),
+    )
+
+
+def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
+    outcomes, setbacks = OutcomeTally(), Counter[str]()
+    for each in accounts:
+        outcomes.absorb(each.outcomes)
+        setbacks.update(each.setbacks)
+    spans = merged(span for each in accounts for span in each.spans)
+    longest = sorted(spans, key=lambda span: span[0] - span[1])[:_MOST_SPANS]
+    return LeaseAccount(
+        outcomes=outcomes,
+        spent_s=round(sum(each.spent_s for each in accounts), 1),
+        judged_s=round(sum(each.judged_s for each in accounts), 1),
+        blame=joined(each.blame for each in accounts),
+        spans=tuple(sorted(longest)),
+        setbacks=dict(setbacks.most_common(MOST_EXAMPLES)),
+        faults=tuple(trace for each in accounts for trace in each.faults)[:MOST_EXAMPLES],
+        shifts=sum(each.shifts for each in accounts),
+    )
+
+
+def cut_off(account: LeaseAccount, why: RunOutcome) -> LeaseAccount:
+    """The account once its shifts can report no more. Each has lost the run that it was making."""
+    lost = OutcomeTally()
+    lost.add(why, account.shifts)
+    return replace(summed([account, LeaseAccount(outcomes=lost)]), shifts=0, is_closed=True)
+
+
+def spans_of(jobs: Iterable[Job]) -> Iterable[Span]:
+    """When workers were at work on these jobs.
+
+    A record has only the sum of its workers' time. That is taken to lie just before the job's end,
+    or just after its start if it is still open.
+    """
+    for job in jobs:
+        if job.started_unix_s is not None:
+            worked_s = max(job.worker_s, job.judged_s)
+            until_unix_s = job.ended_unix_s or job.started_unix_s + worked_s
+            yield max(until_unix_s - worked_s, job.submitted_unix_s), until_unix_s
+
+
+def merged(spans: Iterable[Span]) -> list[Span]:
+    """The same stretches of time in order, with no two that overlap or nearly touch."""
+    apart: list[Span] = []
+    for began_unix_s, ended_unix_s in sorted(spans):
+        if apart and began_unix_s <= apart[-1][1] + _SHORTEST_PAUSE_S:
+            apart[-1] = apart[-1][0], max(apart[-1][1], ended_unix_s)
+        else:
+            apart.append((began_unix_s, ended_unix_s))
+    return apart

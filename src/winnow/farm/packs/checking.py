@@ -1,0 +1,49 @@
+"""Checks that failing traces are what the machine that found them says they are. No I/O."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+import msgspec
+
+from winnow.diagnosis.record import Diagnosis
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.packs.file import looks_of, traces_in
+from winnow.minimize.certificate import CERTIFICATE
+from winnow.replay.plan import PLAN
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import Cover, parse_cover
+from winnow.trace.hashing import blob_id
+from winnow.trace.targets.build import build_of
+
+
+def require_fuzzed_by(plans: Sequence[CampaignPlan], cover: Cover, is_their_build: bool) -> None:
+    """Refuses a worker's failing trace unless fuzzing by one of these plans could have made it.
+
+    A trace names the programs that its replays run. One machine could otherwise have the others
+    certify a program of its own, which would then run wherever the result is replayed. So it
+    could by a host's name, which commands are given, or by attaching a plan for its replays.
+    """
+    header, target = cover.header, plans[0].target
+    if header.made_by != "fuzz" or cover.attachments.keys() & {PLAN, CERTIFICATE}:
+        raise BadInputError("no fuzzer made it")
+    # No digest covers the fuzzer's commands.
+    are_offered = {*header.target.fuzz_commands} <= {*target.fuzz_commands}
+    are_offered &= {seed.name for seed in header.seeds} <= {*target.drawn_seeds}
+    if not (are_offered and is_their_build and header.topology in [it.topology for it in plans]):
+        raise BadInputError("it is not a run of what its job fuzzes")
+
+
+def check_pack(
+    data: bytes, packed_plans: Iterable[bytes], check_guess: Callable[[Diagnosis, bytes], None]
+) -> None:
+    """Raises BadInputError unless every trace bears out what the pack's head says of it."""
+    plans = [msgspec.msgpack.decode(each, type=CampaignPlan) for each in packed_plans]
+    target = plans[0].target
+    for packed, trace in traces_in(data):
+        cover = parse_cover(trace)
+        if (blob_id(trace), looks_of(cover)) != (packed.trace, packed.looks):
+            raise BadInputError("one of its traces is not what its head says")
+        own = cover.header.target
+        is_their_build = own == target or build_of(own).digest == build_of(target).digest
+        require_fuzzed_by(plans, cover, is_their_build)
+        if packed.looks.first_guess:
+            check_guess(packed.looks.first_guess, trace)

@@ -1,0 +1,199 @@
+"""The log of a night, to which every coordinator adds the packs and the shifts of its workers.
+
+Entries are numbered in the order in which they were added. Those that the night has counted are
+moved out of the ledger into blobs, called *volumes*, by one append that replaces all earlier ones:
+
+    entry 0, entry 1, ... entry 1,003    becomes    Volumes(0 to 999), entry 1,000, ... entry 1,003
+
+So an ended night leaves about a hundred bytes in the ledger for each thousand entries.
+"""
+
+import asyncio
+import bisect
+import logging
+from contextlib import suppress
+from functools import partial
+from typing import Literal
+
+import msgspec
+import zstandard
+from msgspec import Struct
+from msgspec.structs import replace
+
+from winnow.farm.jobs import Job, LeaseAccount
+from winnow.farm.records.shared_read import SharedRead
+from winnow.farm.storage.access.interface import (
+    EMPTY,
+    ConflictError,
+    DamagedError,
+    NoSuchBlobError,
+    Storage,
+)
+from winnow.trace.outcome import OutcomeTally
+
+logger = logging.getLogger(__name__)
+
+ENTRIES_IN_A_VOLUME = 1000
+VOLUME_MAGIC = b"winnow volume 1\n"
+
+
+class PackSaved(Struct, frozen=True, tag=True):
+    key: str  # the pack's blob
+    machine: str  # that has made it
+    unix_s: float
+    failures: tuple[tuple[bytes, bytes], ...]  # the class of each, and the start of its trace's id
+
+
+class EndedShift(Struct, frozen=True, omit_defaults=True):
+    topology: str
+    outcomes: OutcomeTally | None
+    judged_s: float
+    lesson: str | None = None  # the blob of what it has learned
+    name: str = ""  # by which that blob must call itself
+    why_failed: str = ""
+
+    @classmethod
+    def of(cls, job: Job, name: str) -> "EndedShift":
+        """What the night's totals need of a shift's record, or of that of a run which was a job."""
+        assert job.campaign is not None
+        why_failed = job.reason if job.state == "failed" else ""
+        return cls(job.campaign.topology, job.outcomes, job.judged_s, job.lesson, name, why_failed)
+
+
+class Worked(Struct, frozen=True, tag=True):
+    """A coordinator's report on the shifts of its workers."""
+
+    key: str
+    session: str
+    account: LeaseAccount  # which replaces that of the session's earlier reports
+    ended: tuple[EndedShift, ...] = ()  # since its last report
+
+
+class Volume(Struct, frozen=True, omit_defaults=True):
+    blob: str
+    end: int  # the number of the first entry after it
+    unix_s: float  # when it was made
+    packs: Literal["kept", "deleting", "deleted"] = "kept"
+
+
+class Volumes(Struct, frozen=True, tag=True):
+    volumes: tuple[Volume, ...]
+
+
+Entry = PackSaved | Worked
+
+decoder: msgspec.msgpack.Decoder[Entry | Volumes] = msgspec.msgpack.Decoder(Entry | Volumes)
+
+
+def entries_in(volume: bytes) -> list[Entry]:
+    data = zstandard.decompress(volume.removeprefix(VOLUME_MAGIC))
+    return msgspec.msgpack.decode(data, type=list[Entry])
+
+
+class NightLog:
+    def __init__(self, storage: Storage, night: str) -> None:
+        self.volumes: tuple[Volume, ...] = ()
+        self._storage = storage
+        self._name = f"night.{night}"
+        self._version = EMPTY
+        self._recent: list[Entry] = []  # those that are in no volume
+        self._keys: set[int] = set()  # the hashes of the keys of the first `_known` entries
+        self._known = 0
+        self._reads = SharedRead(self._read)
+        self._writing = asyncio.Lock()
+        self._unsaved: dict[bool, dict[str, Entry]] = {False: {}, True: {}}
+        self._saves = {each: SharedRead(partial(self._save, each)) for each in self._unsaved}
+
+    @property
+    def archived(self) -> int:
+        """How many of its entries are in volumes."""
+        return self.volumes[-1].end if self.volumes else 0
+
+    @property
+    def length(self) -> int:
+        return self.archived + len(self._recent)
+
+    async def refresh(self) -> None:
+        await self._reads.join()
+
+    async def add(self, entry: Entry, *, is_first_try: bool = False) -> None:
+        """Adds an entry, unless the log has one with its key. Concurrent callers share a write.
+
+        A first try needs no volume, and so works at a coordinator that reaches no blobs.
+        """
+        self._unsaved[is_first_try][entry.key] = entry
+        await self._saves[is_first_try].join()
+
+    async def entries_from(self, first: int) -> tuple[dict[int, Entry], int]:
+        """Some entries from that number on, by their numbers, and the number after them.
+
+        If a volume has been lost, its entries are passed over.
+        """
+        at = bisect.bisect_right(self.volumes, first, key=lambda volume: volume.end)
+        start = self.volumes[at - 1].end if at else 0
+        entries, end = self._recent, self.length
+        if at < len(self.volumes):
+            entries, end = [], self.volumes[at].end
+            try:
+                entries = entries_in(await self._storage.blobs.get(self.volumes[at].blob))
+            except (NoSuchBlobError, DamagedError) as error:
+                logger.error("a part of the log %s is lost: %s", self._name, error)
+        return dict(enumerate(entries[first - start :], first)), max(end, first)
+
+    async def archive(self) -> None:
+        """Moves the entries that are in the ledger into a volume."""
+        start, entries = self.archived, self._recent[:]
+        if not entries:
+            return
+        data = VOLUME_MAGIC + zstandard.compress(msgspec.msgpack.encode(entries))
+        blob = await self._storage.blobs.put(data)
+        volume = Volume(blob, start + len(entries), self._storage.ledger.unix_s())
+        async with self._writing:
+            await self.refresh()
+            while self.archived == start:
+                await self._restate((*self.volumes, volume))
+
+    async def mark_packs(self, at: int, fate: Literal["deleting", "deleted"]) -> None:
+        """Records what the retention is doing with the packs of the volume at that place."""
+        async with self._writing:
+            while self.volumes[at].packs not in (fate, "deleted"):
+                marked = replace(self.volumes[at], packs=fate)
+                await self._restate((*self.volumes[:at], marked, *self.volumes[at + 1 :]))
+
+    async def _restate(self, volumes: tuple[Volume, ...]) -> None:
+        kept = self._recent[volumes[-1].end - self.archived :]
+        await self._append([Volumes(volumes), *kept], keep_up_to=EMPTY)
+
+    async def _save(self, is_first_try: bool) -> None:
+        batch, self._unsaved[is_first_try] = self._unsaved[is_first_try], {}
+        async with self._writing:
+            await self.refresh()
+            while True:
+                while not is_first_try and self._known < self.archived:
+                    entries, self._known = await self.entries_from(self._known)
+                    self._keys.update(hash(each.key) for each in entries.values())
+                for each in self._recent:
+                    batch.pop(each.key, None)
+                new: list[Entry | Volumes] = [
+                    batch[it] for it in batch if hash(it) not in self._keys
+                ]
+                if not new or await self._append(new):
+                    return
+
+    async def _append(self, entries: list[Entry | Volumes], keep_up_to: int | None = None) -> bool:
+        """Returns False if another coordinator has written first. The log is then read again."""
+        encoded, has_landed = [*map(msgspec.msgpack.encode, entries)], False
+        with suppress(ConflictError):
+            await self._storage.ledger.append(self._name, encoded, self._version, None, keep_up_to)
+            has_landed = True
+        await self.refresh()
+        return has_landed
+
+    async def _read(self) -> None:
+        page = await self._storage.ledger.read(self._name, self._version)
+        for entry in map(decoder.decode, page.entries):
+            if isinstance(entry, Volumes):
+                self.volumes, self._recent = entry.volumes, []
+            else:
+                self._recent.append(entry)
+        self._version = page.version
