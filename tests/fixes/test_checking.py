@@ -86,21 +86,22 @@ def test_more_confidence_takes_more_replays_and_fewer_cannot_be_asked_for() -> N
     assert [each.counts.clean for each in reports] == [4, 7, 10]
 
 
-@pytest.mark.parametrize(("seconds", "replays"), [(1, 1), (60, 0)])
-def test_a_longer_ending_is_tried_only_where_the_one_before_was_quick(
-    seconds: float, replays: int
+@pytest.mark.parametrize(("unwaited_s", "named"), [(0, "7,500"), (7100, "400"), (7490, "60")])
+def test_the_verdict_names_only_as_much_of_the_longest_ending_as_was_waited(
+    unwaited_s: float, named: str
 ) -> None:
     result = PairedReplays("result", RECORDED)
-    ending = PairedReplays("ending", RECORDED, result)
-    longer = PairedReplays("longer ending", RECORDED, result, kind="longer-ending")
+    ending = PairedReplays("ending", RECORDED, result, ending_s=60)
+    longer = PairedReplays("longer", RECORDED, result, kind="longer-ending", ending_s=7500)
     check = BugCheck([result, ending, longer], Assurance())
     while wanted := check.wanted():
         for trial, is_old in wanted:
-            attempt = Attempt("reproduced" if is_old else "missed", "", seconds=seconds)
+            tally = Tally(unwaited_s=unwaited_s * (trial is longer))
+            attempt = Attempt("reproduced" if is_old else "missed", "", tally=tally)
             (trial.old if is_old else trial.new).append(attempt)
     report = check.report()
-    assert (report.verdict, len(longer.new), longer.old) == ("fixed", replays, [])
-    assert ("longer ending" in report.reason) == bool(replays)
+    assert (report.verdict, len(longer.new), longer.old) == ("fixed", 1, [])
+    assert f"survives is the result with {named} s more at its end" in report.reason
 
 
 def test_a_bug_that_is_still_there_costs_one_replay() -> None:

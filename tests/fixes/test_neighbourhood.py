@@ -128,5 +128,5 @@ def test_an_election_spoils_no_neighbour_that_may_have_brought_it_about() -> Non
     cues = (Cue(Line("link-up", a=1, b=2), 0), Cue(held), Cue(SETTLE, is_last=True))
     plan = ReplayPlan(cues, (), Habits(0.01, 2.0, True, False), None, has_steady_master=True)
     steady = [words for words, each in neighbours_of(plan).items() if each.plan.has_steady_master]
-    endings = ("60", "300", "1,500", "7,500")
+    endings = ("60", "7,500")
     assert steady == [f"with {seconds} s more at its end" for seconds in endings]

@@ -29,13 +29,16 @@ replays them only when something has gone wrong on the new one:
 
 - Many delays between the inputs, close to each other, look for a race whose window has moved.
   They are closer still if the old build's window is narrow.
-- Ever longer endings look for a timer that fires later. Each is tried if the one before it was
-  quick, which it is when the controller is idle and the clock skips that time.
+- A very long ending looks for a timer that fires later. It lasts for as long as the clock can skip
+  in some real seconds.
+
+A *hurried* check has workers to spare, and so asks for replays before it knows that it needs them.
+It judges by the same rules, and takes two rounds for a dependable result.
 """
 
 import math
 from collections.abc import Iterable, Iterator
-from itertools import chain, islice, pairwise
+from itertools import islice
 
 from msgspec import Struct
 
@@ -51,12 +54,13 @@ DEFAULT_CONFIDENCE = 0.99
 # comes once in so many replays. That is one less than the above, since it may also stop earlier.
 _RAREST_ONE_IN = PATIENCE - 1
 # A neighbour that only searches gets one in so many of the replays that it takes to see the bug.
-# Four of the delays fall in the window of most races, and the longer endings are dear.
+# Four of the delays fall in the window of most races, and the longest ending is dear.
 _SEARCHERS_SHARE = 4
-# A longer ending is tried if each replay of the one before it took fewer real seconds than this.
-_QUICK_S = 12
-# It is given up once the machine has spoilt replays of it that took this long in all.
+# The longest ending is given up once the machine has spoilt this many seconds of its replays.
 _WASTED_S = 40
+# A hurried check asks for this many times the pairs that the old build's rate so far would need.
+_SPARE = 1.5
+_DEPENDABLE = 0.9  # the rate that a result is taken to have until the old build has replayed it
 
 
 class Assurance(Struct, frozen=True):
@@ -87,26 +91,25 @@ class BugCheck:
     Run the replays that `wanted()` asks for until it asks for none, and then call `report()`.
     """
 
-    def __init__(self, trials: Iterable[PairedReplays | None], assurance: Assurance) -> None:
+    def __init__(
+        self, trials: Iterable[PairedReplays], assurance: Assurance, is_hurried: bool = False
+    ) -> None:
         """Each of `trials` collects the replays of one trace of the bug, the minimized trace first.
 
-        The others are read only if the new build does not fail on that one. Those after a None are
-        read only once it has passed all before, so they may depend on those outcomes.
+        Unless the check is hurried, the others are read only if the new build passes that one.
         """
         self._untaken = iter(trials)
         self._trials: list[PairedReplays] = []
         self._obstacle = ""
         self._assurance = assurance
-        self._take(1)
+        self._is_hurried = is_hurried
+        self._take(None if is_hurried else 1)
 
-    def _take(self, most: int | None = None) -> bool:
-        """Reads the trials up to the next None, and says whether there were any."""
-        before = len(self._trials)
+    def _take(self, most: int | None = None) -> None:
         try:
-            self._trials += islice(iter(lambda: next(self._untaken, None), None), most)
+            self._trials += islice(self._untaken, most)
         except BadInputError as error:  # a trace cannot be read, or not be compared with the build
             self._obstacle = str(error)
-        return len(self._trials) > before
 
     @property
     def _result(self) -> PairedReplays:
@@ -127,15 +130,16 @@ class BugCheck:
             return []
         result, old = self._result, self._result.of_old
         if not result.new:
-            return [(result, False)]  # a bug that is still there mostly needs no more
-        is_hopeless = is_futile(result.chances_in(old), count(old).reproduced)
-        if not is_hopeless and (wanted := result.replays_to_have(self._times(result))):
-            return wanted
-        if not self._others and any(each.has_run for each in result.new):
+            return self._opening()
+        if any(each.has_run for each in result.new):
             self._take()
-        wishes = {each: each.replays_to_have(self._times(each)) for each in self._others}
+        is_hopeless = is_futile(result.chances_in(old), count(old).reproduced)
+        wanted = [] if is_hopeless else self._wishes(result)
+        if wanted and not (self._is_hurried and hits_among(old) and count(result.of_new).clean):
+            return wanted
+        wishes = {result: wanted} | {each: self._wishes(each) for each in self._others}
         settled = (each for each in self._others if each.new and not wishes[each])
-        if self._doubt_about_result() or any(map(self._doubt_about, settled)):
+        if (not wanted and self._doubt_about_result()) or any(map(self._doubt_about, settled)):
             # It can no longer pass. One replay of each other trace may still show the bug itself.
             for each in self._others:
                 if each.hits:
@@ -144,9 +148,32 @@ class BugCheck:
                     wishes[each] = [(each, False)] * (self._assurance.hits_needed - len(each.new))
                 else:
                     wishes[each] = [] if each.new else wishes[each][:1]
-        elif not any(wishes.values()) and self._take():
-            return self.wanted()
         return [order for orders in wishes.values() for order in orders]
+
+    def _opening(self) -> list[tuple[PairedReplays, bool]]:
+        """A bug that is still there mostly needs only one replay. A hurried check also makes all
+        those that decide which others it will need.
+        """
+        if not self._is_hurried:
+            return [(self._result, False)]
+        deciding = dict.fromkeys(filter(None, (each.unless_seen_in for each in self._others)))
+        on_old = [(each, True) for each in deciding] * self._assurance.replays_to_see(_DEPENDABLE)
+        return self._wishes(self._result) + on_old
+
+    def _wishes(self, trial: PairedReplays) -> list[tuple[PairedReplays, bool]]:
+        times = self._times(trial)
+        wishes, old = trial.replays_to_have(times), count(trial.of_old)
+        if not (wishes and self._is_hurried and trial.is_measured and old.clean):
+            return wishes
+        lacking = self._assurance.hits_needed - old.reproduced
+        likely = old.conclusive + _SPARE * lacking * old.conclusive / max(old.reproduced, 1)
+        likely = min(likely, self._assurance.replays_to_see(1 / PATIENCE))
+        return trial.replays_to_have(max(times, math.ceil(likely)))
+
+    @property
+    def replays_left(self) -> int:
+        """How many more replays it will take if the build passes, as far as that is known."""
+        return sum(len(self._wishes(each)) for each in self._trials)
 
     @property
     def may_need_another_judge(self) -> bool:
@@ -202,10 +229,9 @@ class BugCheck:
             if trial is not self._result:
                 pairs = min(pairs, assurance.replays_to_see(1 / PATIENCE))
             return max(pairs, assurance.least_clean)
+        if (other := trial.unless_seen_in) and not self._has_old_build_passed(other):
+            return 0
         if trial.kind == "longer-ending":
-            shorter = self._trials[self._trials.index(trial) - 1]
-            if not _has_survived(shorter) or max(each.seconds for each in shorter.new) > _QUICK_S:
-                return 0
             # On a crowded machine it may never count. The verdict then names a shorter ending.
             spoilt = (each for each in trial.new if each.outcome == "inconclusive")
             if sum(each.seconds for each in spoilt if not each.is_unknown) > _WASTED_S:
@@ -216,8 +242,11 @@ class BugCheck:
             known.append(own)
         # Half a miss is added, since a few hits in a row do not show that it never misses.
         rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in known]
-        times = assurance.replays_to_see(max(min(rates), 1 / PATIENCE)) if rates else 1
+        times = assurance.replays_to_see(max(min(rates, default=_DEPENDABLE), 1 / PATIENCE))
         return times if trial.kind == "paired" else math.ceil(times / _SEARCHERS_SHARE)
+
+    def _has_old_build_passed(self, trial: PairedReplays) -> bool:
+        return not hits_among(trial.of_old) and (trial, True) not in self._wishes(trial)
 
     def _judge(self) -> tuple[Verdict, str]:
         if hit := self._hit():
@@ -235,10 +264,11 @@ class BugCheck:
         grounds = (
             f"not reproduced in {counted(new, 'replay')} of the {self._result.name}, where the old "
             f"build failed in {old.reproduced} of {old.conclusive}, nor in "
-            f"{counted(telling, 'related run')} in which that fails "
-            f"({100 * self._assurance.confidence:g}% confidence)"
+            f"{counted(telling, 'related run')} in which the old build fails"
         )
-        return "fixed", "; ".join([grounds, *self._limits()])
+        checks = round(1 / (1 - self._assurance.confidence))
+        odds = f"a build with the bug unchanged passes less than once in {checks:,} checks"
+        return "fixed", "; ".join([grounds, odds, *self._limits()])
 
     def _limits(self) -> Iterator[str]:
         """Says what a verdict of "fixed" does not cover."""
@@ -246,8 +276,8 @@ class BugCheck:
         measured = [each for each in self._trials if each.is_measured]
         rate = self._assurance.rate_seen_in(min(each.chances_in(each.of_new) for each in measured))
         yield (
-            f"a bug that now comes in under {math.ceil(100 * rate)}% of replays, or needs more "
-            "inputs, may be left"
+            f"a bug that has only become rarer (under {math.ceil(100 * rate)}% of replays), or "
+            "needs more inputs, may be left"
         )
         needed = self._assurance.hits_needed
         if rare := [each.name for each in measured if count(each.of_old).reproduced < needed]:
@@ -255,12 +285,11 @@ class BugCheck:
                 f"so may one that always came less than once in {_RAREST_ONE_IN} replays of the "
                 f"{' or the '.join(rare)}"
             )
-        if delays := sum(each.kind == "one-of-many-delays" for each in self._others):
+        if delays := sum(each.kind == "one-of-many-delays" for each in self._others if each.new):
             yield f"so may a race that lies between the {delays} delays tried, or beyond a second"
-        # The first of the endings comes just before the longer ones.
-        pairs = (pair for pair in pairwise(self._others) if pair[1].kind == "longer-ending")
-        if survived := [*filter(_has_survived, chain.from_iterable(pairs))]:
-            yield f"the longest run that it survives is the {survived[-1].name}"
+        if longest_s := max(map(_ending_survived_s, self._trials)):
+            longest = f"{self._result.name} with {longest_s:,.0f} s more at its end"
+            yield f"so may a later timer, since the longest run that it survives is the {longest}"
         every = count([attempt for each in self._trials for attempt in each.of_new])
         if every.inconclusive:
             yield f"{counted(every.inconclusive, 'replay')} of it could not be judged"
@@ -317,7 +346,8 @@ class BugCheck:
         return ""
 
 
-def _has_survived(trial: PairedReplays) -> bool:
-    """Whether the new build got to the end of some replay of this trace without the bug."""
+def _ending_survived_s(trial: PairedReplays) -> float:
+    """By how much the new build has outlasted the result in this trace, without the bug."""
     missed = (each for each in trial.of_new if each.outcome == "missed")
-    return any(each.is_played_out or not each.violation for each in missed)
+    ended = (each for each in missed if each.is_played_out or not each.violation)
+    return max((trial.ending_s - each.tally.unwaited_s for each in ended), default=0.0)

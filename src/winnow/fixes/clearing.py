@@ -6,17 +6,20 @@ runs out, every bug has been tried, and all about equally.
 
 import math
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from itertools import chain, tee
+from typing import NamedTuple
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from winnow.fixes.checking import Assurance, BugCheck
 from winnow.fixes.comparable import comparable_build
-from winnow.fixes.counts import count
 from winnow.fixes.judging import control_for, judged_by, runs_for, under_each_judge, worst_of
 from winnow.fixes.neighbourhood import (
+    ENDING_REAL_S,
+    HURRIED_ENDING_REAL_S,
     WIDEST_STEP_S,
     Neighbour,
     finer_delays,
@@ -34,7 +37,14 @@ from winnow.trace.targets.target import Target
 
 # A round has this many replays for each that can run at once. With fewer, the quick ones would
 # wait for the slow ones. With more, many would be made after the hit that settles the matter.
+# A later round may be as large as all before it, since a hit has become unlikely by then.
 _ROUND_IN_SLOTS = 4
+
+
+class Pace(NamedTuple):
+    is_hurried: bool = False  # see checking.py
+    # Before each round, it is told how many replays are still to come if the build passes.
+    announce: Callable[[int], None] = lambda _left: None
 
 
 def check_bugs(
@@ -43,6 +53,7 @@ def check_bugs(
     site: ReplaySite,
     assurance: Assurance,
     budget_s: float = math.inf,
+    pace: Pace = Pace(),  # noqa: B008 (frozen)
 ) -> dict[str, FixReport]:
     """Checks `build` for each of the bugs. After `budget_s` it begins no further round of replays.
 
@@ -54,7 +65,8 @@ def check_bugs(
     """
     deadline_s = time.monotonic() + budget_s
     copies = {bug: tee(traces) for bug, traces in bugs.items()}
-    checks = _compare({bug: copies[bug][0] for bug in bugs}, build, site, assurance, deadline_s)
+    compare = partial(_compare, site=site, assurance=assurance, deadline_s=deadline_s, pace=pace)
+    checks = compare({bug: copies[bug][0] for bug in bugs}, build)
     reports = {bug: check.report() for bug, check in checks.items()}
     if build.judge:
         return {bug: replace(report, judge="named") for bug, report in reports.items()}
@@ -64,7 +76,7 @@ def check_bugs(
             result = next(traces := copies[bug][1])
             if under_each_judge(result.cover.header.target, build)[1:]:
                 unfit[bug] = chain([result], traces)
-    for bug, check in _compare(unfit, judged_by(build, build), site, assurance, deadline_s).items():
+    for bug, check in compare(unfit, judged_by(build, build)).items():
         report = check.report()
         reason = f"under the new build's own judge, {report.reason}"
         if report.verdict == "inconclusive":
@@ -84,15 +96,13 @@ def _compare(
     site: ReplaySite,
     assurance: Assurance,
     deadline_s: float,
+    pace: Pace,
 ) -> dict[str, BugCheck]:
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
 
-    def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays | None]:
-        for each in _with_neighbours(iter(traces)):
-            if each is None:
-                yield None
-                continue
-            trace, trial = each
+    def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
+        ending_real_s = HURRIED_ENDING_REAL_S if pace.is_hurried else ENDING_REAL_S
+        for trace, trial in _with_neighbours(iter(traces), ending_real_s):
             if trial.result is None:
                 recorded = trace.cover.header.target
                 trial.check = comparable_build(recorded, build).check  # which may refuse it
@@ -103,10 +113,15 @@ def _compare(
             orders[trial, False] = ReplayOrder(trace, build)
             yield trial
 
-    checks = {bug: BugCheck(trials_of(traces), assurance) for bug, traces in bugs.items()}
-    while wishes := [*filter(None, (each.wanted() for each in checks.values()))]:
-        share = math.ceil(_ROUND_IN_SLOTS * site.at_once / len(wishes))
-        wanted = [*chain.from_iterable(each[:share] for each in wishes)]
+    checks = {bug: BugCheck(trials_of(bugs[bug]), assurance, pace.is_hurried) for bug in bugs}
+    so_far = 0
+    while wishes := {each: wish for each in checks.values() if (wish := each.wanted())}:
+        pace.announce(sum(each.replays_left for each in wishes))
+        # With a deadline the rounds stay small, since it is looked at only between them.
+        size = max(_ROUND_IN_SLOTS * site.at_once, so_far if deadline_s == math.inf else 0)
+        share = math.ceil(size / len(wishes))
+        wanted = [*chain.from_iterable(each[:share] for each in wishes.values())]
+        so_far += len(wanted)
         made = runs_for(site, [orders[each] for each in wanted])
         for (trial, is_old), runs in zip(wanted, made, strict=True):
             (trial.old if is_old else trial.new).append(worst_of(runs, trial.violation)[1])
@@ -117,9 +132,13 @@ def _compare(
 
 
 def check_build(
-    traces: Iterable[FailingTrace], build: Target, site: ReplaySite, assurance: Assurance
+    traces: Iterable[FailingTrace],
+    build: Target,
+    site: ReplaySite,
+    assurance: Assurance,
+    pace: Pace = Pace(),  # noqa: B008 (frozen)
 ) -> FixReport:
-    return check_bugs({"bug": traces}, build, site, assurance)["bug"]
+    return check_bugs({"bug": traces}, build, site, assurance, pace=pace)["bug"]
 
 
 def plan_to_vary(result: Trace) -> ReplayPlan:
@@ -137,11 +156,10 @@ def plan_to_vary(result: Trace) -> ReplayPlan:
 
 
 def _with_neighbours(
-    traces: Iterator[FailingTrace],
-) -> Iterator[tuple[Replayable, PairedReplays] | None]:
+    traces: Iterator[FailingTrace], ending_real_s: float
+) -> Iterator[tuple[Replayable, PairedReplays]]:
     """Yields the traces that a fix must pass: the bug's minimized trace, copies of it with slightly
-    different timing, and then the bug's other traces. After a None it is asked for more only once
-    all before have been replayed.
+    different timing, and then the bug's other traces.
 
     Each copy is a whole trace file with another replay plan in it, so a farm replays it like any
     trace.
@@ -153,16 +171,17 @@ def _with_neighbours(
     own_plan = plan_to_vary(trace)
 
     def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
-        for words, (plan, kind) in neighbours.items():
+        for words, (plan, kind, ending_s) in neighbours.items():
             name = f"{result.name} {words}"
             varied = replace(trace, attachments={PLAN: msgpack.encode(plan)})
             has_other_seeds = plan.seeds != own_plan.seeds
             replays = PairedReplays(
-                name, result.violation, of_result, has_other_seeds, kind, result.is_minimal
+                name, result.violation, of_result, has_other_seeds, kind, ending_s
             )
+            replays.is_minimal = result.is_minimal
             yield VariedTrace(name, varied), replays
 
-    yield from copies(neighbours_of(own_plan))
+    yield from copies(neighbours_of(own_plan, ending_real_s))
     for each in traces:
         replays = PairedReplays(
             each.name,
@@ -175,6 +194,6 @@ def _with_neighbours(
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.
     for probe, replays in copies(with_delays(own_plan, [WIDEST_STEP_S], "paired")):
         yield probe, replays
-        yield None
-        if not count(replays.of_old).reproduced:
-            yield from copies(with_delays(own_plan, finer_delays(), "one-of-many-delays"))
+        for trace, finer in copies(with_delays(own_plan, finer_delays(), "one-of-many-delays")):
+            finer.unless_seen_in = replays
+            yield trace, finer

@@ -30,9 +30,10 @@ from winnow.trace.scenarios.lines import Line, Ordering
 
 # The long ending lasts this many times the longer of `grace` and the result's own longest wait.
 _ENDING_FACTOR = 30
-# Longer endings follow, each so many times the last, for as long as skipping makes them cheap.
-_LONGER_BY = 5
-_LONGEST_ENDING_S = 3700.0  # the last is at least this, which outlasts a timer of an hour
+# The longest ending outlasts a timer of an hour, if the idle time can be skipped quickly enough.
+_LONGEST_ENDING_S = 7500.0
+# The real seconds that it gets, and those that it gets when everything else runs beside it.
+ENDING_REAL_S, HURRIED_ENDING_REAL_S = 30.0, 15.0
 _STRETCHES = (0.25, 2, 4, 16)
 # From 5 ms to a second. One of them falls in any window that opens at t and lasts for a tenth of t.
 _DELAYS_S = tuple(round(0.005 * 1.1**step, 4) for step in range(57))
@@ -53,37 +54,37 @@ class Neighbour(NamedTuple):
 
     plan: ReplayPlan
     kind: NeighbourKind = "paired"
+    ending_s: float = 0.0  # how much longer it waits at its end
 
 
-def neighbours_of(plan: ReplayPlan) -> dict[str, Neighbour]:
+def neighbours_of(plan: ReplayPlan, ending_real_s: float = ENDING_REAL_S) -> dict[str, Neighbour]:
     """Returns variants of a minimized trace's replay plan, with other waits, orders or random
     seeds.
 
     A fix must pass them all. Each is keyed by words that describe it, such as "with its waits 4
-    times as long". Those with a longer ending come first, from the shortest to the longest.
+    times as long". The longest ending is cut short after `ending_real_s` of real time.
     """
     lines, grace_s = [cue.line for cue in plan.cues], plan.habits.grace_s
     ending_s = min(_ENDING_FACTOR * max(grace_s, *map(_wait_of, lines)), _MOST_WAITING_S)
-    neighbours = {}
-    endings_s = [ending_s]
-    while endings_s[-1] < _LONGEST_ENDING_S:
-        endings_s.append(_LONGER_BY * endings_s[-1])
-    for each_s in endings_s:
-        ending = replace(lines[-1], wait_s=lines[-1].wait_s + each_s)
-        neighbours[f"with {each_s:,.0f} s more at its end"] = Neighbour(
-            _playing(plan, [*lines[:-1], ending]),
-            "paired" if each_s == ending_s else "longer-ending",
-        )
+    neighbours = _with_ending(plan, ending_s, "paired")
     if _is_short(plan):
         seen = [lines]
         for words, scenario in (*_other_waits(plan), *_other_orders(plan.cues)):
             if scenario not in seen and sum(map(_wait_of, scenario)) <= _MOST_WAITING_S:
                 seen.append(scenario)
                 neighbours[words] = Neighbour(_playing(plan, scenario))
+    limited = replace(plan, ending_real_s=ending_real_s / plan.repeat)
+    neighbours |= _with_ending(limited, _LONGEST_ENDING_S, "longer-ending")
     neighbours |= with_delays(plan, _DELAYS_S, "one-of-many-delays")
     if plan.seeds:  # the others are drawn afresh in every replay anyway
         neighbours["with other random seeds"] = Neighbour(replace(_playing(plan, lines), seeds=()))
     return neighbours
+
+
+def _with_ending(plan: ReplayPlan, ending_s: float, kind: NeighbourKind) -> dict[str, Neighbour]:
+    *lines, last = (cue.line for cue in plan.cues)
+    longer = _playing(plan, [*lines, replace(last, wait_s=last.wait_s + ending_s)])
+    return {f"with {ending_s:,.0f} s more at its end": Neighbour(longer, kind, ending_s)}
 
 
 def with_delays(

@@ -40,6 +40,9 @@ class PairedReplays:
     # It lacks the seeds that make the result dependable, so the result's rate says nothing of it.
     has_other_seeds: bool = False
     kind: NeighbourKind = "paired"
+    ending_s: float = 0.0  # how much longer than the result it waits at its end
+    # It is needed only if the old build passes that other neighbour.
+    unless_seen_in: "PairedReplays | None" = None
     is_minimal: bool = False  # it is a certified result, or the neighbour of one
     is_original: bool = False  # the result was cut from it, and it may have ended in two bugs
     source: Source = Source()  # noqa: RUF009 (frozen)

@@ -152,6 +152,7 @@ class Tally(Struct, frozen=True):
     orderings_met: tuple[str, ...] = ()  # the first that met their events, each as "LINE.PLACE"
     delivered: int = 0  # the most frames between hosts that the tables delivered at any settle
     failed_inputs: tuple[int, ...] = ()  # the numbers of the first whose commands failed
+    unwaited_s: float = 0.0  # what was left of the last wait, if the plan had it cut short
 
 
 class Phases(Struct, frozen=True):

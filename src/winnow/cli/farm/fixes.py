@@ -27,6 +27,9 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+_WORKERS_TO_HURRY = 14  # the pairs of a dependable result can then all run at once
+_TELL_EVERY_S = 3.0
+
 BugArgument = Annotated[
     str, typer.Argument(metavar="BUG", help="A result's file, or the id of a bug on the farm.")
 ]
@@ -81,9 +84,9 @@ def fixed(
     of those still fail, they become a bug of their own.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES
-    from winnow.fixes.clearing import as_judged_in, check_build
+    from winnow.fixes.clearing import Pace, as_judged_in, check_build
     from winnow.fixes.comparable import comparable_build
-    from winnow.fixes.replaying import original_of
+    from winnow.fixes.replaying import LocalReplays, original_of
     from winnow.trace.file import read_trace_bytes
 
     began_s = time.monotonic()
@@ -102,24 +105,42 @@ def fixed(
     recorded, assurance = result_trace.cover.header.target, Assurance(confidence, times)
     for trace in traces.found:
         comparable_build(trace.cover.header.target, judged)  # refuses it before any replay
+    progress = _Progress()
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
-        site = FarmReplays(
-            with_workers(connect()),
-            tell=lambda ended, total: note(f"replays: {ended} ended, of {total} asked for so far"),
-        )
-        finding = check_build(traces, judged, site, assurance)
+        client = with_workers(connect())
+        pace = Pace(client.farm().workers >= _WORKERS_TO_HURRY, progress.expect)
+        site = FarmReplays(client, tell=progress.count)
+        finding = check_build(traces, judged, site, assurance, pace)
     else:
         options.install_aloud(comparable_build(recorded, judged))
         options.install_aloud(recorded)
-        finding = check_build(traces, judged, replays_here(jobs), assurance)
+        here = LocalReplays(jobs, lambda *_: progress.count(1))
+        finding = check_build(traces, judged, here, assurance, Pace(announce=progress.expect))
     seconds = time.monotonic() - began_s
     if bug_id is not None:
         finding = _tell_the_farm(bug_id, finding, target, as_judged_in(finding, judged))
     write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
     finish(_describe(finding), result, Status.of(verdict_on(finding)))
+
+
+class _Progress:
+    """Says now and then how far a check has come."""
+
+    def __init__(self) -> None:
+        self._ended = self._total = 0
+        self._began_s = self._told_s = time.monotonic()
+
+    def expect(self, left: int) -> None:
+        self._total = self._ended + left
+
+    def count(self, ended: int) -> None:
+        self._ended, now_s = self._ended + ended, time.monotonic()
+        if now_s >= self._told_s + _TELL_EVERY_S and self._total > 1:
+            self._told_s, total = now_s, max(self._total, self._ended)
+            note(f"{now_s - self._began_s:4.0f} s: {self._ended} of about {total} replays")
 
 
 def under(judge: Path | None, build: Target) -> Target:
@@ -195,13 +216,19 @@ def table_of_counts(rows: list[tuple[str, Counts]]) -> list[str]:
 
 
 def _describe(finding: FixReport) -> str:
+    """Leaves out each variation of the result in which both builds were always clean."""
+    compared = finding.comparisons
     rows = [
         (f"{each.trace}, {build} build", counts)
-        for each in finding.comparisons
+        for each in compared
+        if not each.trace.startswith(f"{compared[0].trace} with ")
+        or each.old.clean + each.new.clean < each.old.replays + each.new.replays
         for build, counts in (("old", each.old), ("new", each.new))
     ]
-    verdict = finding.verdict.replace("-", " ").capitalize()
-    return "\n".join([*table_of_counts(rows), "", f"{verdict}: {finding.reason}."])
+    grounds, *limits = finding.reason.split("; ", -1 if finding.verdict == "fixed" else 0)
+    verdict = f"{finding.verdict.replace('-', ' ').capitalize()}: {grounds}."
+    remarks = (f"- {each[:1].upper()}{each[1:]}." for each in limits)
+    return "\n".join([*table_of_counts(rows), "", verdict, *remarks])
 
 
 def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seconds: float) -> None:

@@ -1,10 +1,12 @@
 """Runs replays on a farm's workers, with one job for each pair of a trace and a build."""
 
 import math
+import threading
 import time
 import uuid
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -26,7 +28,8 @@ from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import Target
 
-LOOK_EVERY_S = 0.5
+LOOK_EVERY_S = 0.1
+_REQUESTS_AT_ONCE = 16  # each write waits for the stores' disks, and a check makes hundreds
 # Enough for a check to ask for all that it needs in one go. The farm shares its workers out.
 _AT_ONCE = 10_000
 # While only one machine has reproduced a bug, so many more replays are made, one job after another.
@@ -63,26 +66,29 @@ class FarmReplays:
         key: str | None = None,
         deadline_s: float = math.inf,
         stored: Sequence[StoredBuild] = (),
-        tell: Callable[[int, int], None] = lambda *_: None,
+        tell: Callable[[int], None] = lambda _ended: None,
     ) -> None:
         """Replays that have not ended by `deadline_s`, on the monotonic clock, are inconclusive.
 
-        `tell` gets the number of replays that have ended, and of those asked for so far.
+        Whenever a job has ended, `tell` gets the number of its replays.
         """
         self._client = client
         self._tell = tell
-        self._total = 0
         self._key = key or uuid.uuid4().hex
         self._deadline_s = deadline_s
         self._builds: dict[Build, StoredBuild] = {each.build: each for each in stored}
         self._blobs: dict[Replayable, str] = {}
+        self._sending_files = threading.Lock()
         self._cores = 1  # the same for every build, so that they are compared alike
         self._asked: Counter[ReplayRequest] = Counter()
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         builds = {id(each.build): each.build for each in orders}
         stored = {key: self._store(build) if build else None for key, build in builds.items()}
-        wanted = [(self._blob_of(each.trace), stored[id(each.build)]) for each in orders]
+        unsent = [*dict.fromkeys(each.trace for each in orders if each.trace not in self._blobs)]
+        with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as threads:
+            self._blobs.update(zip(unsent, threads.map(self._send, unsent), strict=True))
+        wanted = [(self._blobs[each.trace], stored[id(each.build)]) for each in orders]
         times = Counter(wanted)
         requests = [ReplayRequest(blob, count, build) for (blob, build), count in times.items()]
         answers = dict(zip(times, self._run_jobs(requests), strict=True))
@@ -183,32 +189,31 @@ class FarmReplays:
             self._builds[build] = self._client.store_build(target, "replays")
         return self._builds[build]
 
-    def _blob_of(self, trace: Replayable) -> str:
-        if trace not in self._blobs:
-            self._blobs[trace] = trace.blob or self._send(trace)
-        return self._blobs[trace]
-
     def _send(self, trace: Replayable) -> str:
-        data = trace.data
-        if isinstance(trace, VariedTrace) and (part := files_named_by(data)):
-            self._client.send_once(part, lambda: trace.named_files)
+        if trace.blob:
+            return trace.blob
+        with self._sending_files:  # they can be large, and all neighbours name the same ones
+            data = trace.data
+            if isinstance(trace, VariedTrace) and (part := files_named_by(data)):
+                self._client.send_once(part, lambda: trace.named_files)
         return self._client.submit(data, minimize=False).trace
 
     def _run_jobs(self, requests: list[ReplayRequest]) -> list[list[Attempt]]:
         if time.monotonic() > self._deadline_s:
             return [[_not_made("there was no time left")] * each.times for each in requests]
-        jobs: list[Job] = []
-        ended, self._total = self._total, self._total + sum(each.times for each in requests)
-        with self._cancelled_by_ctrl_c(jobs):
-            jobs += map(self._start, requests)
-            for at, job in enumerate(jobs):
-                self._tell(ended, self._total)
-                jobs[at] = self._ended(job)
-                ended += requests[at].times
-        return [
-            self._with_second_witness(job, request)
-            for job, request in zip(jobs, requests, strict=True)
-        ]
+        jobs: dict[int, Job] = {}
+        answers: dict[int, list[Attempt]] = {}
+
+        def start(at: int) -> None:
+            jobs[at] = self._start(requests[at])
+
+        with self._cancelled_by_ctrl_c(jobs.values()):
+            with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as threads:
+                list(threads.map(start, range(len(requests))))
+            for at, job in self._as_they_end(jobs):
+                answers[at] = self._with_second_witness(job, requests[at])
+                self._tell(requests[at].times)
+        return [answers[at] for at in range(len(requests))]
 
     def _with_second_witness(self, job: Job, request: ReplayRequest) -> list[Attempt]:
         """Gives a job's replays, with its hits marked if other machines cannot bear them out.
@@ -245,18 +250,26 @@ class FarmReplays:
         return self._client.start_replays(request, uuid.uuid5(uuid.NAMESPACE_OID, name).hex)
 
     def _ended(self, job: Job) -> Job:
-        """Waits for the job's end, through any outage of the farm. At the deadline it cancels
-        it."""
-        while job.is_open:
-            if time.monotonic() > self._deadline_s:
-                return self._client.cancel(job.job)
-            time.sleep(LOOK_EVERY_S if job.state == "running" else LOOK_EVERY_S / 5)
+        return next(self._as_they_end({0: job}))[1]
+
+    def _as_they_end(self, jobs: Mapping[int, Job]) -> Iterator[tuple[int, Job]]:
+        """Waits for the jobs, through any outage of the farm. At the deadline it cancels them."""
+        waiting = deque(jobs.items())
+        while waiting:
+            key, job = waiting.popleft()
             try:
-                job = self._client.status(job.job)
+                job = self._client.status(job.job) if job.is_open else job
             except FarmError as error:
                 if isinstance(error, TokenError):
                     raise
-        return job
+            if not job.is_open:
+                yield key, job
+            elif time.monotonic() > self._deadline_s:
+                yield key, self._client.cancel(job.job)
+            else:
+                # One that has begun may be a long one, and those behind it may end first.
+                waiting.insert(len(waiting) if job.state == "running" else 0, (key, job))
+                time.sleep(LOOK_EVERY_S)
 
     def _attempts_of(self, job: Job, times: int) -> list[Attempt]:
         attempts = self._client.attempts(job.job)[:times]
