@@ -11,6 +11,7 @@
 #include <fnmatch.h>
 #include <limits.h>
 #include <linux/magic.h>
+#include <search.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/ptrace.h>
@@ -268,11 +269,22 @@ static bool is_an_open(const registers *call)
     return number == SYS_open || number == SYS_openat || number == SYS_OPENAT2;
 }
 
+/* A tree of the absolute paths, with no link in them, that have led to a file which shows no time.
+ * Replicas open the same files, and a JVM some thousands of times, so those get no second stop. */
+static void *timeless_paths;
+
+static bool is_known_as_timeless(struct thread *thread, registers *call)
+{
+    char path[256];
+    return read_text(thread, *argument(call, call->orig_rax != SYS_open), path, sizeof path) &&
+           tfind(path, &timeless_paths, compare_texts);
+}
+
 /* The thread has stopped at the start of a call. False if that opens no file. */
 bool begin_open(struct thread *thread, registers *call)
 {
-    if (is_an_open(call))
-        thread->has_result_to_see = may_skip && (*lead_ns || !*why_not_skipping);
+    if (is_an_open(call) && may_skip && (*lead_ns || !*why_not_skipping))
+        thread->has_result_to_see = !is_known_as_timeless(thread, call);
     return is_an_open(call);
 }
 
@@ -285,6 +297,8 @@ bool finish_open(struct thread *thread, registers *call)
     snprintf(file.link, sizeof file.link, "/proc/%d/fd/%d", thread->id, (int)call->rax);
     (void)!readlink(file.link, file.name, sizeof file.name - 1);
     const struct timed_file *known = look_up(&file);
+    if (!known && !tfind(file.name, &timeless_paths, compare_texts))
+        tsearch(strdup(file.name), &timeless_paths, compare_texts);
     if (known && !(known->show && known->show(&file) &&
                    (!*file.stand_in || begin_swap(thread, call, file.stand_in)))) {
         go_by_the_machine(thread->process, stays_behind);

@@ -46,7 +46,7 @@ static bool find_folder(struct thread *thread, int descriptor, char folder[PATH_
     return true;
 }
 
-static int compare_entries(const void *one, const void *other)
+int compare_texts(const void *one, const void *other)
 {
     return strcmp(one, other);
 }
@@ -62,9 +62,9 @@ static void list(struct thread *thread, registers *call, int path_argument)
         return;
     char use = is_for_writing(thread, call, path_argument) ? 'w' : 'r';
     int length = snprintf(entry, sizeof entry, "%c%s%s", use, folder, path);
-    if (tfind(entry, &listed, compare_entries))
+    if (tfind(entry, &listed, compare_texts))
         return;
-    tsearch(strdup(entry), &listed, compare_entries);
+    tsearch(strdup(entry), &listed, compare_texts);
     (void)!write(STDOUT_FILENO, entry, length + 1);
 }
 

@@ -237,6 +237,7 @@ void add_detour(struct thread *thread, registers *call, int buffer_argument);
 /* opened_files.c */
 extern const struct opening_call opening_calls[];
 extern const size_t opening_call_count;
+int compare_texts(const void *one, const void *other);
 void note_opened_file(struct thread *thread, registers *call);
 
 /* kernel_files.c */
