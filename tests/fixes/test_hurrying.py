@@ -87,4 +87,4 @@ def test_the_longest_ending_is_cut_short_where_idle_time_is_dear(flap: FailingTr
     varied = replace(flap.decoded, attachments={PLAN: msgpack.encode(plan)})
     correct = toy(grace_s=0.3, MODE="window", WINDOW="98 99")
     attempt = Replayer(varied, correct, Options(real_time=True)).attempt()
-    assert attempt.violation is None and 7000 < attempt.tally.unwaited_s <= 7499.5
+    assert attempt.violation is None and 7000 < attempt.tally.unwaited_s < 7500

@@ -50,6 +50,7 @@ class ReplayPlan(Struct, frozen=True):
     # A result's plan with other waits or another order, to test a fix. Its replay goes on past the
     # violations of other bugs, since the one that is sought may yet come.
     is_neighbour: bool = False
+    ending_real_s: float = 0.0  # unless it is 0, the last wait is cut short after so much real time
     seeds: tuple[Seed, ...] = ()  # those that are not drawn afresh
     variant: int = 0  # of the first round. The cues are those of variant 0
     repeat: int = 1

@@ -46,7 +46,7 @@ class ReplayPlayer(Player):
         self.has_had_enough: Callable[[], bool] = lambda: False  # if so, no further round begins
         self.casts: Casts = {}
         self.started_real_s = self.last_input_real_s = 0.0
-        self._began_to_wait_s = self._last_input_s = 0.0
+        self._began_to_wait_s = self._last_input_s = self._unwaited_s = 0.0
         self._disturbed_s: float | None = None
         self._last_master: int | None = None
         self._drift = ""
@@ -128,9 +128,22 @@ class ReplayPlayer(Player):
 
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
+        if cue.is_last and self._plan.ending_real_s:
+            self._wait_for_the_end(cue, self._testbed.poller.real_s + self._plan.ending_real_s)
+            return
         super()._wait_for(cue)
         while self._carries_on():
             super()._wait_for(cue)
+
+    def _wait_for_the_end(self, cue: Cue, latest_real_s: float) -> None:
+        testbed, due_s = self._testbed, self._testbed.now_s + cue.line.wait_s
+        while (not self._run.is_over or self._carries_on()) and not self._gate.is_due(
+            testbed.moment
+        ):
+            if testbed.poller.real_s >= latest_real_s:
+                self._unwaited_s = max(self._unwaited_s, round(due_s - testbed.now_s, 3))
+                return
+            self._pass_time(cue, self._gate.wake_at_s - testbed.now_s)
 
     def _pass_time(self, cue: Cue, longest_s: float) -> None:
         """Lets the run go on for a moment, while the next input waits for its turn.
@@ -259,6 +272,7 @@ class ReplayPlayer(Player):
             traps_sprung=tuple(catches[:MAX_LISTED_EDGES]),
             orderings_met=tuple(f"{line}.{place}" for line, place in met),
             delivered=self._most_delivered,
+            unwaited_s=self._unwaited_s,
             failed_inputs=tuple(self._run.summary().failed_inputs[:MAX_LISTED_EDGES]),
         )
 
