@@ -106,8 +106,13 @@ class BugCheck:
         self._take(None if is_hurried else 1)
 
     def _take(self, most: int | None = None) -> None:
+        """Reads further trials. It stops at one that may not be needed, since those come last."""
         try:
-            self._trials += islice(self._untaken, most)
+            if not self._trials or self._is_needed(self._trials[-1]):
+                for trial in islice(self._untaken, most):
+                    self._trials.append(trial)
+                    if not self._is_needed(trial):
+                        break
         except BadInputError as error:  # a trace cannot be read, or not be compared with the build
             self._obstacle = str(error)
 
@@ -229,7 +234,7 @@ class BugCheck:
             if trial is not self._result:
                 pairs = min(pairs, assurance.replays_to_see(1 / PATIENCE))
             return max(pairs, assurance.least_clean)
-        if (other := trial.unless_seen_in) and not self._has_old_build_passed(other):
+        if not self._is_needed(trial):
             return 0
         if trial.kind == "longer-ending":
             # On a crowded machine it may never count. The verdict then names a shorter ending.
@@ -245,8 +250,9 @@ class BugCheck:
         times = assurance.replays_to_see(max(min(rates, default=_DEPENDABLE), 1 / PATIENCE))
         return times if trial.kind == "paired" else math.ceil(times / _SEARCHERS_SHARE)
 
-    def _has_old_build_passed(self, trial: PairedReplays) -> bool:
-        return not hits_among(trial.of_old) and (trial, True) not in self._wishes(trial)
+    def _is_needed(self, trial: PairedReplays) -> bool:
+        other = trial.unless_seen_in
+        return not (other and (hits_among(other.of_old) or (other, True) in self._wishes(other)))
 
     def _judge(self) -> tuple[Verdict, str]:
         if hit := self._hit():

@@ -194,6 +194,6 @@ def _with_neighbours(
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.
     for probe, replays in copies(with_delays(own_plan, [WIDEST_STEP_S], "paired")):
         yield probe, replays
-        for trace, finer in copies(with_delays(own_plan, finer_delays(), "one-of-many-delays")):
+        for varied, finer in copies(with_delays(own_plan, finer_delays(), "one-of-many-delays")):
             finer.unless_seen_in = replays
-            yield trace, finer
+            yield varied, finer
