@@ -13,6 +13,8 @@
 #include <linux/futex.h>
 #include <string.h>
 
+#define FEW_THREADS 4 /* so many cost less to look at than their sockets do to watch */
+
 int64_t asleep_at_cpu_ns;
 bool may_have_signalled, may_wake_unseen;
 static pid_t suspect; /* the thread that was last known to be at work. Most often, it still is */
@@ -21,6 +23,7 @@ static pid_t suspect; /* the thread that was last known to be at work. Most ofte
 void note_awake(struct thread *thread)
 {
     suspect = thread->id;
+    thread->reading.is_certain = false;
     thread->group->asleep_at_cpu_ns = -1;
 }
 
@@ -42,29 +45,35 @@ static bool is_said_to_sleep(const struct thread *thread)
 }
 
 /* Reads as in "202 0x7f12c000 0x80 ...": a call and its arguments. False if the thread is running. */
-static bool read_call(const struct thread *thread, long *number, unsigned *second_argument)
+static bool read_call(const struct thread *thread, long *number, unsigned arguments[2])
 {
     FILE *file = open_proc(thread->id, "syscall");
-    bool is_in_a_call = file && fscanf(file, "%ld %*x %x", number, second_argument) == 2;
+    bool is_in_a_call = file && fscanf(file, "%ld %x %x", number, arguments, arguments + 1) == 3;
     if (file)
         fclose(file);
     return is_in_a_call;
 }
 
-static bool is_in_a_private_futex(const struct thread *thread)
+/* Finds out who can wake a thread that is asleep. */
+static void study_call(struct thread *thread)
 {
-    long number;
-    unsigned operation;
-    if (!read_call(thread, &number, &operation) || number != SYS_futex)
-        return false;
-    operation &= ~FUTEX_CLOCK_REALTIME;
-    return operation == FUTEX_WAIT_PRIVATE || operation == FUTEX_WAIT_BITSET_PRIVATE;
+    long number = -1;
+    unsigned arguments[2] = {0};
+    if (!read_call(thread, &number, arguments))
+        number = -1;
+    unsigned operation = arguments[1] & ~FUTEX_CLOCK_REALTIME;
+    thread->bed.is_private = number == SYS_futex && (operation == FUTEX_WAIT_PRIVATE ||
+                                                     operation == FUTEX_WAIT_BITSET_PRIVATE);
+    bool is_of_use =
+        thread->group->thread_count > FEW_THREADS && !has_socket_timeouts && !may_wake_unseen;
+    ino_t socket = is_of_use ? watch_socket_of(thread, number, arguments[0]) : 0;
+    thread->reading = (struct reading){socket, .may_be_so = socket};
 }
 
 /* `stat` says that a thread sleeps for all the while that it is clearing a dead child away. */
 static bool is_reaping(const struct thread *thread)
 {
-    return thread->waits_for_children && !read_call(thread, &(long){0}, &(unsigned){0});
+    return thread->waits_for_children && !read_call(thread, &(long){0}, (unsigned[2]){0});
 }
 
 /* `wchan` names the kernel's function in which a thread sleeps, its *bed*, for half the cost of
@@ -73,6 +82,7 @@ static bool is_reaping(const struct thread *thread)
 static bool look_at(struct thread *thread)
 {
     struct bed bed = {0};
+    thread->reading = (struct reading){.may_be_so = thread->reading.may_be_so};
     (void)!pread(thread->bed_file, bed.name, sizeof bed.name - 1, 0);
     bool is_in_its_bed = thread->bed.is_certain && !strcmp(bed.name, thread->bed.name);
     bool is_in_a_bed = *bed.name && *bed.name != '0';
@@ -80,9 +90,9 @@ static bool look_at(struct thread *thread)
         note_awake(thread);
         return false;
     }
-    if (!is_in_its_bed && is_in_a_bed && !thread->is_paused) {
-        bed.is_private = is_in_a_private_futex(thread);
+    if ((!is_in_its_bed || thread->reading.may_be_so) && is_in_a_bed && !thread->is_paused) {
         thread->bed = bed;
+        study_call(thread);
     } else if (!thread->bed.is_certain) {
         thread->bed = (struct bed){0};
     }
@@ -106,6 +116,8 @@ static bool are_asleep(bool those_that_have_run)
         bool has_run = thread->group->cpu_ns < 0 ||
                        thread->group->cpu_ns != thread->group->asleep_at_cpu_ns;
         bool is_parked = thread->is_parked && !(has_run || may_have_signalled || may_wake_unseen);
+        is_parked |= thread->reading.is_certain && !(may_have_signalled || may_wake_unseen) &&
+                     !has_socket_timeouts;
         if (has_run == those_that_have_run && !is_parked && !look_at(thread))
             return false;
     }
@@ -121,16 +133,20 @@ bool are_all_asleep(bool (*has_news)(void))
     if (likeliest && !look_at(likeliest))
         return false;
     suspect = 0;
+    stir_readers();
     int64_t before_ns = read_cpu_clocks();
-    if (!are_asleep(true) || !are_asleep(false) || read_cpu_clocks() != before_ns || has_news())
+    if (!are_asleep(true) || !are_asleep(false) || read_cpu_clocks() != before_ns ||
+        stir_readers() || has_news())
         return false;
     for (struct group *group = groups; group; group = group->next) {
         group->has_known_listeners &= group->asleep_at_cpu_ns == group->cpu_ns;
         group->asleep_at_cpu_ns = group->cpu_ns;
     }
     /* No thread has moved between the readings of its files. */
-    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
         thread->bed.is_certain = *thread->bed.name;
+        thread->reading.is_certain = thread->reading.socket;
+    }
     asleep_at_cpu_ns = before_ns;
     may_have_signalled = false;
     return true;

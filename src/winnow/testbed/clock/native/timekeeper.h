@@ -99,6 +99,10 @@ struct thread {
         char name[32];
         bool is_private, is_certain;
     } bed;
+    struct reading { /* whether it blocks in a read of a socket. See readers.c */
+        ino_t socket;
+        bool may_be_so, is_certain;
+    } reading;
     int stat_file, bed_file; /* its `stat` and `wchan` in /proc. To open costs more than to read */
     bool is_paused, waits_for_children;
     bool is_reaper; /* Winnow's own, which sleeps until its command ends or Winnow kills it */
@@ -195,6 +199,10 @@ extern bool may_have_signalled; /* some process may have got a signal since all 
 extern bool may_wake_unseen;    /* some process can be woken in a way that is not followed */
 void note_awake(struct thread *thread);
 bool are_all_asleep(bool (*has_news)(void));
+
+/* readers.c */
+ino_t watch_socket_of(const struct thread *thread, long call, int descriptor);
+bool stir_readers(void);
 
 /* filter.c */
 bool install_filter(void);
