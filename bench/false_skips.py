@@ -38,6 +38,13 @@ end, jobs = one if os.fork() else other, queue.Queue()
 threading.Thread(target=lambda: [end.send(each) for each in iter(jobs.get, 0)]).start()
 end is one and jobs.put(b"x")
 while True: jobs.put(end.recv(1))""",
+    "blocked readers": """server = socket.create_server(("127.0.0.1", 0))
+callers = [socket.create_connection(server.getsockname()) for _ in range(8)]
+def relay(end, onward):
+    while True: onward.send(end.recv(1))
+for at in range(8):
+    threading.Thread(target=relay, args=(server.accept()[0], callers[at - 1])).start()
+callers[0].send(b"x")""",
     "disk": """file = tempfile.TemporaryFile(buffering=0)
 while True: os.pwrite(file.fileno(), b"x", 0); os.fsync(file.fileno())""",
 }

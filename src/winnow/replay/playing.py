@@ -16,6 +16,7 @@ from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
 from winnow.testbed.settling.settle import is_violated
 from winnow.testbed.settling.strain import Strain
+from winnow.trace.crashes import read_crash
 from winnow.trace.events import Caught, Input, Record
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
@@ -26,6 +27,7 @@ from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
 
 _MOST_INPUTS_OF_A_RESULT = 32
+_LONGEST_EXIT_S = 1.0  # a JVM rests for 0.3 s as it exits
 _MOST_PASSED = 6  # each costs a whole `grace`
 # A correct build may break an invariant too if an input comes before it is ready, or misses it.
 _UNFIT_JUDGE = (
@@ -170,7 +172,19 @@ class ReplayPlayer(Player):
 
     def _settle(self, cue: Cue, line: Line) -> None:
         super()._settle(cue, self._with_its_wait(line) if cue.is_last else line)
+        if cue.is_last and not self._run.is_over and self._has_said_its_last_words():
+            self._testbed.run_until(lambda: False, _LONGEST_EXIT_S)
         self._note_delivery()
+
+    def _has_said_its_last_words(self) -> bool:
+        """Whether a process has logged the error of the recorded crash, and has yet to exit."""
+        sought = self._plan.violation
+        if not (sought and (words := sought.witnesses[0].last_words) and words.names):
+            return False
+        running = (it.process for it in self._testbed.supervisor.members if it.is_running)
+        logs = (list(each.log) for each in running if each and each.fresh_lines)
+        kind = sought.witnesses[0].kind
+        return any(read_crash(log, kind).last_words.names == words.names for log in logs)
 
     def _note_delivery(self) -> None:
         if not self._run.is_over:

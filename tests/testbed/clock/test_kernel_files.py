@@ -36,7 +36,7 @@ def test_a_swapped_file_keeps_its_number_and_flags_though_signals_come(bench: Be
 signal.signal(signal.SIGUSR1, lambda *_: None)
 signal.set_wakeup_fd(os.open(os.devnull, os.O_WRONLY | os.O_NONBLOCK))
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
-sender = subprocess.Popen(["sh", "-c", f"while kill -USR1 {os.getpid()}; do :; done"])
+sender = subprocess.Popen(["sh", "-c", f"for _ in $(seq 5000); do kill -USR1 {os.getpid()}; done"])
 os.close(lowest := os.dup(0))
 for flags in [0, os.O_CLOEXEC] * 200:
     uptime = ctypes.CDLL(None).open(b"/proc/uptime", flags)
@@ -45,7 +45,7 @@ for flags in [0, os.O_CLOEXEC] * 200:
     os.close(uptime)
 assert signal.pthread_sigmask(signal.SIG_BLOCK, []) == {signal.SIGUSR2}
 assert len(os.listdir("/proc/self/fd")) < 20
-sender.kill()
+sender.wait()
 """
     bench.python(_AFTER_A_SKIP + code)
     assert not bench.clock.obstacle
@@ -90,3 +90,16 @@ def test_a_run_proves_nothing_only_if_it_opened_a_time_that_stays_behind(
 ) -> None:
     bench.python(_AFTER_A_SKIP + code)
     assert bench.clock.has_misled == is_misled
+
+
+def test_sysinfo_gives_the_exact_uptime_however_often_it_is_called(bench: Bench) -> None:
+    code = """
+details, libc = (ctypes.c_long * 16)(), ctypes.CDLL(None)
+for _ in range(20):
+    time.sleep(1.37)
+    before_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+    assert libc.sysinfo(details) == 0 and details[4] > 0
+    assert before_s < details[0] <= time.clock_gettime(time.CLOCK_BOOTTIME) + 1
+assert libc.sysinfo(None) == -1
+"""
+    bench.python(_AFTER_A_SKIP + code)

@@ -97,3 +97,41 @@ there.put(0)"""
         bench.clock.pass_time(0.05, 0.0001, may_skip=True)  # so that it looks very often
         bench.poller.serve(bench.poller.wait(0))
     assert (process.exit_status, bench.poller.skipped_s) == (0, 0)
+
+
+# Each of the threads blocks in a read of a TCP connection, whose other end is in `callers`.
+_READERS = """import os, socket, threading
+server = socket.create_server(("127.0.0.1", 0), backlog=999)
+callers = [socket.create_connection(server.getsockname()) for _ in range(200)]
+called = [server.accept()[0] for _ in callers]
+for each in called[2:]:
+    threading.Thread(target=each.recv, args=(1,), daemon=True).start()
+"""
+
+
+@pytest.mark.parametrize("order", [(0, 0, 0, 0), (0, 1, 1, 0)], ids=["one socket", "two in turns"])
+def test_no_time_is_skipped_once_data_has_woken_a_reading_thread(
+    bench: Bench, order: tuple[int, ...]
+) -> None:
+    code = f"""
+def serve():
+    for at in {order}:
+        sent_s, until_s = float(called[at].recv(99)), time.thread_time() + 0.05
+        while time.thread_time() < until_s: pass
+        took_s.append(time.time() - sent_s)
+took_s = []
+threading.Thread(target=serve).start()
+for at in {order}:
+    time.sleep(20)
+    callers[at].send(b"%f" % time.time())
+time.sleep(20)
+print(len(took_s), sum(took_s))
+"""
+    served, took_s = bench.python(_READERS.replace("200", "12") + code).split()
+    assert served == "4" and float(took_s) <= bench.poller.real_s and bench.poller.skipped_s > 50
+
+
+def test_a_tick_costs_no_look_at_the_threads_that_block_in_a_read(bench: Bench) -> None:
+    bench.python(_READERS + "for _ in range(200): time.sleep(0.04)")
+    counters = Path(f"/proc/{bench.clock.pids[0]}/io").read_text()
+    assert int(counters.partition("syscr:")[2].split()[0]) < 200 * 200 / 2

@@ -19,6 +19,7 @@ from winnow.testbed.deployment import Deployment
 SHORTEST_S = 0.002
 _LONGEST_S, _LONGEST_TO_A_DEADLINE_S = 0.02, 0.25
 _SHARE_OF_THE_PAUSE, _REAL_SHARE_OF_THE_PAUSE = 1 / 8, 1 / 16
+_SHARE_OF_A_LONG_PAUSE = 1 / 256  # which counts after a minute, so that hours cost little too
 # The timekeeper ends this wait as soon as the controller falls asleep or opens a port.
 _WHILE_BUSY_S = 0.01
 _WHILE_DIALLING_S = 0.01  # a caller that was refused tries again within this time
@@ -47,7 +48,8 @@ class Strides:
             pause_s = deployment.quiet.pause_s
             length_s = max(_SHARE_OF_THE_PAUSE * pause_s, SHORTEST_S)
             may_be_long = length_s > _LONGEST_S and longest_s < inf and not self._is_polling()
-            length_s = min(length_s, _LONGEST_TO_A_DEADLINE_S if may_be_long else _LONGEST_S)
+            long_s = max(_LONGEST_TO_A_DEADLINE_S, _SHARE_OF_A_LONG_PAUSE * pause_s)
+            length_s = min(length_s, long_s if may_be_long else _LONGEST_S)
             real_s = min(max(_REAL_SHARE_OF_THE_PAUSE * pause_s, SHORTEST_S), _LONGEST_S)
         else:
             length_s = real_s = SHORTEST_S if self._reads_log_files else _WHILE_BUSY_S

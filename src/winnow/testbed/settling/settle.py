@@ -232,7 +232,15 @@ def look_for_deadlock(testbed: Testbed) -> Settled:
     patience_s += testbed.health.startup_left_s
     clock = GraceClock(testbed, 2 * patience_s)
     to_send = sum(port.probes_to_send for port in probed)
+    unsent, options = {port: port.probes_to_send for port in probed}, testbed.options
+    # A search's replay ignores the answer, and to probe every connection before every fault takes
+    # a quarter of a long replay on 1,600 switches. So the first batch stands for the rest.
+    is_sampled = to_send and not (options.watches_out_grace or options.probes or options.real_time)
     while (why := testbed.health.why_unread(probed)) and not testbed.crash:
+        if is_sampled and all(it.probes_to_send < unsent[it] for it in probed if unsent[it]):
+            testbed.stir()
+            testbed.run_until(lambda: testbed.is_still, testbed.quiet.patient_s)
+            break
         is_late, left = clock.elapsed_s() >= patience_s, sum(it.probes_to_send for it in probed)
         # The probes go in batches, each after the last was read. That may take many ticks.
         if left < to_send and (is_late or clock.is_exhausted()):

@@ -162,6 +162,7 @@ bool answer_clock_call(struct thread *thread, registers *call, long *result)
     case SYS_gettimeofday:
         return first && write_time(thread, first, TIMEVAL, unix_ns);
     case SYS_sysinfo:
+        add_detour(thread, call, 0);
         sysinfo(&machine);
         machine.uptime = (real_ns(CLOCK_BOOTTIME) + *lead_ns) / SECOND_NS + 1; /* it rounds up */
         return write_memory(thread, first, &machine, sizeof machine);

@@ -38,6 +38,7 @@ static void add(struct sock_filter instruction)
 }
 
 static const struct test any; /* it always holds */
+static const struct test is_on_no_detour = {LOW_HALF(5), ALL_BITS, IS_NOT, ON_A_DETOUR};
 
 static struct test equals(int argument, uint32_t value)
 {
@@ -70,7 +71,7 @@ static void stop_if(long number, struct test first, struct test second)
 static void stop_for_other_times(void)
 {
     for (size_t at = 0; at < file_call_count; at++)
-        stop_if(file_calls[at].number, (struct test){LOW_HALF(5), ALL_BITS, IS_NOT, ON_A_DETOUR}, any);
+        stop_if(file_calls[at].number, is_on_no_detour, any);
     stop_if(SYS_open, any, any);
     stop_if(SYS_openat, any, any);
     stop_if(SYS_OPENAT2, any, any);
@@ -115,8 +116,7 @@ static void write_program(void)
         SYS_setitimer,       SYS_getitimer,    SYS_timer_settime,  SYS_timer_gettime,
         SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
         SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
-        SYS_sysinfo,         SYS_seccomp,      SYS_adjtimex,       SYS_clock_adjtime,
-        SYS_listen,
+        SYS_listen,          SYS_seccomp,      SYS_adjtimex,       SYS_clock_adjtime,
     };
     /* The calls of a 32-bit program have other numbers. */
     uint32_t architecture = offsetof(struct seccomp_data, arch);
@@ -140,6 +140,7 @@ static void write_program(void)
     }
     for (size_t at = 0; at < COUNT_OF(always); at++)
         stop_if(always[at], any, any);
+    stop_if(SYS_sysinfo, is_on_no_detour, any);
     stop_for_wakings();
     if (may_skip)
         stop_for_other_times();

@@ -35,7 +35,7 @@ static bool is_outlived(const struct thread *thread)
 
 /* One that waits for a core or a disk is at work too. So is one that has stopped or ended, and
  * waits for us: on a busy machine, the signal that tells us so can be milliseconds late. */
-static bool is_said_to_sleep(const struct thread *thread)
+bool is_said_to_sleep(const struct thread *thread)
 {
     char stat[64] = "";
     (void)!pread(thread->stat_file, stat, sizeof stat - 1, 0);

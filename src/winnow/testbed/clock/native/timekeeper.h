@@ -197,6 +197,7 @@ bool serve_stops(pid_t first);
 extern int64_t asleep_at_cpu_ns;
 extern bool may_have_signalled; /* some process may have got a signal since all were last asleep */
 extern bool may_wake_unseen;    /* some process can be woken in a way that is not followed */
+bool is_said_to_sleep(const struct thread *thread);
 void note_awake(struct thread *thread);
 bool are_all_asleep(bool (*has_news)(void));
 

@@ -53,7 +53,7 @@ struct settings {
 /* On a machine with no fast clock, the kernel's vDSO makes a system call. The stand-in puts this in
  * the buffer first, so that the timekeeper does not add the lead to that call as well. When it makes
  * the call itself, this is a third argument, by which the filter knows to let the call pass. */
-#define ASKED_BY_THE_STAND_IN 0x57494e4e4f57L
+#define ASKED_BY_THE_STAND_IN 0x57494e4e4f57
 
 /* The clocks that count CPU time must not skip. Those of other processes have negative ids. */
 static inline int counts_cpu_time(clockid_t clock)
