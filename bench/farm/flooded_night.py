@@ -67,7 +67,7 @@ def _ledger_bytes(rig: Rig) -> dict[str, int]:
     """The size of one store's ledger, by the kind of log."""
     query = """SELECT substr(log, 1, instr(log || '.', '.') - 1), sum(length(record))
         FROM appends GROUP BY 1 ORDER BY 2 DESC"""
-    path = next(rig.farm.folder.rglob("ledger.sqlite"))
+    path = next(rig.farm.folder.rglob("ledger/*.sqlite"))
     with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database:
         return dict(database.execute(query))
 

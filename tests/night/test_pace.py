@@ -11,6 +11,14 @@ def test_a_night_in_which_new_bugs_never_stop_coming_still_fuzzes_most_of_the_ti
     assert fuzzed > 0.7
 
 
+def test_a_night_of_eight_hours_fuzzes_for_four_fifths_of_it_whatever_it_finds() -> None:
+    night_s, searched, fuzzed = 8 * 3600, 0.0, 0.0
+    for second in range(round(fuzzing_seconds(night_s))):
+        share = fuzzing_share(True, searched, second / night_s, 25 * second)
+        searched, fuzzed = searched + (1 - share) / night_s, fuzzed + share / night_s
+    assert fuzzed > 0.8
+
+
 def test_only_a_possible_new_bug_lowers_the_share_of_the_fuzzing() -> None:
     usual = fuzzing_share(False, 0, 0, NIGHT_S)
     assert fuzzing_share(True, 0, 0, NIGHT_S) < usual == fuzzing_share(True, 0.5, 0, NIGHT_S)

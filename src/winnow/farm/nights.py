@@ -47,6 +47,7 @@ from winnow.farm.night_books import Draft, book_of, name_of_book
 from winnow.farm.night_report import is_known_in, report_on
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
+from winnow.farm.records.job_archives import archive_jobs
 from winnow.farm.records.night_log import ENTRIES_IN_A_VOLUME, NightLog, Worked
 from winnow.farm.storage.access.interface import Storage, StoreError
 from winnow.farm.teams import USUAL_COMMISSION, Commission
@@ -71,6 +72,7 @@ LAST_CALL_S = 15.0
 # A night's home puts it away once it has ended. Each other coordinator makes sure of that this much
 # later, and takes one night a second, since after its start it has to look at them all.
 MAKE_SURE_AFTER_S = 60.0
+ARCHIVE_AFTER_S = 3600.0  # its spot checks, from its end
 LOGS_IN_MEMORY = 16  # besides those of open nights
 
 
@@ -140,6 +142,18 @@ class Nights:
         if self._late_work[job.job] == late_work:
             self._unfinished.pop(job.job, None)
 
+    async def archive_spot_checks(self) -> None:
+        """Archives the jobs of ended nights that have only repeated a known result."""
+        unlisted, due_unix_s = self._triage.packed.unlisted, self._storage.ledger.unix_s()
+        for night in filter(None, map(self._catalog.get, list(unlisted))):
+            if night.ended_unix_s and night.ended_unix_s < due_unix_s - ARCHIVE_AFTER_S:
+                jobs = filter(None, map(self._catalog.get, sorted(unlisted[night.job])))
+                # One whose end has yet to be read may prove to be news.
+                over = [it.job for it in jobs if not self._catalog.is_in_use(it.trace or "")]
+                await archive_jobs(self._storage, self._catalog, over)
+                if not any(map(self._catalog.get, unlisted[night.job])):
+                    del unlisted[night.job]
+
     def _take_job(self, job: Job) -> None:
         ended = None
         if job.night and job.is_open:
@@ -156,8 +170,14 @@ class Nights:
         if ended:
             self._late_work[ended] += 1
             self._unfinished.setdefault(ended, _now_s() + MAKE_SURE_AFTER_S + len(self._unfinished))
-        if job.part_of in self.open and job.kind == "minimize" and job.worker_s:
-            self._searches_s[job.part_of or ""][job.job] = job.worker_s
+        # In a checkpoint, a night's latest record comes after those of most of its jobs.
+        if (
+            (night := job.part_of)
+            and job.kind == "minimize"
+            and job.worker_s
+            and (night in self.open or not self._catalog.get(night))
+        ):
+            self._searches_s[night][job.job] = job.worker_s
         if job.part_of and (job.is_open or job.owner):
             self._open_parts.setdefault(job.part_of, {})[job.job] = job
         elif job.part_of in self._open_parts:

@@ -91,14 +91,15 @@ class Coverage(Struct, frozen=True, kw_only=True):
         if not self.runs:
             return ["No run came to a verdict, so nothing is known of the controller.", *doubts]
         places = ", ".join(f"{each.runs:,} on {each.topology}" for each in self.topologies)
+        places = places.removesuffix(" on none")
         pairs = sum(len(row.reached) for row in self.circumstances)
         possible = pairs + sum(len(row.never) for row in self.circumstances)
         lines = [
             f"Runs: {places}. They had {sum(self.faults.values()):,} faults and recoveries, in "
             f"{self.fuzzing_s / 3600:.2f} worker-hours of fuzzing.",
-            f"{self.situations:,} situations were reached, with {pairs:,} of {possible:,} pairs of "
-            f"a fault and a moment. {self.outlook} "
-            f"({self.new_in_last_quarter:,} in the last quarter).",
+            f"{self.situations:,} distinct behaviours were seen. {self.outlook} "
+            f"({self.new_in_last_quarter:,} in the last quarter). Of {possible:,} ways to time a "
+            f"fault, such as a link failing during an election, {pairs:,} were tried.",
             *doubts,
         ]
         more = f"; and {len(self.never) - 5:,} more" if len(self.never) > 5 else ""

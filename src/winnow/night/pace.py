@@ -9,7 +9,7 @@ _SHIFT_SHARE, _SHORTEST_SHIFT_S, _LONGEST_SHIFT_S = 0.25, 20.0, 300.0
 _SHIFTS_A_SECOND = 5
 _USUAL_FUZZING_SHARE, _LEAST_FUZZING_SHARE = 0.9, 0.5
 # The part of all the night's worker time that searches may have used, at its start and at its end.
-_FIRST_ALLOWANCE, _LAST_ALLOWANCE = 0.1, 0.18
+_FIRST_ALLOWANCE, _LAST_ALLOWANCE = 0.07, 0.15
 # Most bugs turn up in this much of the workers' time, so searches do not yet cut into it. On 25
 # workers that is the first 24 s.
 _OPENING_WORKER_S = 600.0

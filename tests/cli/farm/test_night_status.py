@@ -62,7 +62,7 @@ def test_a_night_whose_workers_all_die_after_its_first_run_is_not_called_clean(
 ) -> None:
     command = _command(toy_target(tmp_path / "sound"), "--hours", "0.006", "--events", "100")
     with subprocess.Popen([*command, "--count", "500"], stdout=PIPE) as night:
-        wait_until(lambda: any(job.night and job.night.runs for job in _jobs("night")), 120)
+        wait_until(lambda: any(not job.is_open for job in _jobs("campaign")), 120)
         _signal_workers(farm, signal.SIGKILL)
         said = json.loads(night.communicate()[0])
     assert night.returncode == 3 and said["complaints"]

@@ -172,9 +172,9 @@ def _progress_of(report: "NightReport") -> str:
     return (
         f"{left_min:,.0f} min to go: {counted(coverage.runs, 'run')}, "
         f"{counted(sum(coverage.faults.values()), 'fault')}, "
-        f"{counted(coverage.situations, 'situation')}; {counted(bugs, 'bug')}, "
+        f"{counted(coverage.situations, 'distinct behaviour')}; {counted(bugs, 'bug')}, "
         f"{counted(coverage.failures.get('duplicate', 0), 'duplicate')}, "
-        f"{report.unsettled:,} to settle."
+        f"{counted(report.unsettled, 'failure')} still to be sorted."
     )
 
 

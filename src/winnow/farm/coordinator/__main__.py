@@ -8,6 +8,7 @@ import os
 import socket
 import sys
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import uvicorn
@@ -19,6 +20,7 @@ from winnow.farm.frontend.api.app import make_app
 from winnow.farm.frontend.api.connections import GuardedProtocol
 from winnow.farm.messages import new_session
 from winnow.farm.records.archive import archive_ended_jobs
+from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.ledger import ReplicatedLedger
@@ -69,6 +71,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine
         )
         coordinator.configured_names = tuple(each.name for each in config.coordinators)
+        coordinator.catalog.load_checkpoint = partial(load_checkpoint, storage)
         coordinator.plan_in_threads()
         sys.setswitchinterval(SWITCH_THREADS_EVERY_S)
         pem = _write_identity(config.identity, folder) if config.identity else None
@@ -146,16 +149,18 @@ def _write_identity(identity: Identity, folder: Path) -> Path:
 
 
 async def _keep_archiving(coordinator: Coordinator) -> None:
-    """Moves the logs of ended jobs out of the farm's replicated log and into files, to keep it
-    small.
+    """Moves what has ended out of the ledger, to keep that small, and makes its checkpoints.
 
     Only the live coordinator whose name sorts first does this.
     """
+    checkpointer = Checkpointer(coordinator.storage)
     while True:
         await asyncio.sleep(ARCHIVE_EVERY_S)
         if coordinator.present()[:1] == [coordinator.session]:
             try:
                 await archive_ended_jobs(coordinator.storage)
+                await coordinator.nights.archive_spot_checks()
+                await checkpointer.catch_up()
             except StoreError as error:
                 logger.warning("the histories of ended jobs must wait: %s", error)
             except Exception:

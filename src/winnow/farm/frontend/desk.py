@@ -23,6 +23,7 @@ from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.encodings import holds_the_same
+from winnow.farm.records.job_archives import find_archived_job
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.storage.access import interface as store
 from winnow.farm.storage.access.slim_traces import whole_trace
@@ -438,7 +439,8 @@ class Frontend:
         """A job's latest record, freshly read from the stores. The start of its id is enough."""
         await self._catalog.refresh()
         job = self._catalog.find(job_id, team)
-        if job is None:
+        job = job or await find_archived_job(self._storage, job_id)
+        if job is None or team not in (None, job.team):
             raise NotFoundError(f"there is no job {job_id} (`winnow status` lists them)")
         return job
 
@@ -453,7 +455,8 @@ class Frontend:
                 job, state="cancelled", reason=reason, owner=None, ended_unix_s=self._farm_time()
             )
 
-        return await self._catalog.update((await self.status(job_id)).job, change)
+        found = await self.status(job_id)
+        return await self._catalog.update(found.job, change) if found.is_open else found
 
     async def history(self, job: Job) -> history.JobHistory:
         log = await read_history(self._storage, job.job)

@@ -16,7 +16,8 @@ import zstandard
 from msgspec import Struct
 
 from winnow.farm.jobs import OPEN_STATES
-from winnow.farm.records import night_log
+from winnow.farm.records import job_archives, night_log
+from winnow.farm.records.catalog import ARCHIVED
 from winnow.farm.storage.access.calls import Write
 from winnow.farm.storage.access.interface import EMPTY, Append
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
@@ -197,6 +198,11 @@ class NamedBlobs:
             self._take_mark(name, msgspec.json.decode(entry, type=_TraceMark))
         elif kind == "bundle":
             self._keep([name], self._version)
+        elif kind == "job" and entry.startswith(ARCHIVED):
+            archive = entry.removeprefix(ARCHIVED).decode()
+            self._keep([archive], self._version)
+            self.archives.add(archive)
+            self._of_open_jobs.pop(name, None)
         elif kind == "job":
             self._take_job(msgspec.json.decode(entry, type=_JobBlobs))
         elif kind == "search":
@@ -253,7 +259,12 @@ class NamedBlobs:
 
 
 def blobs_in_archive(packed: bytes) -> set[str]:
-    """The blobs that a history or a night's log names, which was itself moved to a blob."""
+    """The blobs that are named by records which were themselves moved to a blob."""
+    if packed.startswith(job_archives.MAGIC):
+        jobs = job_archives.jobs_in(packed)
+        return _ids_among(
+            it for job in jobs for it in (job.result, job.explanation, job.uncertified)
+        )
     if packed.startswith(night_log.VOLUME_MAGIC):
         return _packs_among(night_log.entries_in(packed))
     names = []

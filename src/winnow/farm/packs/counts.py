@@ -49,8 +49,7 @@ class PackCounts(Struct):
 class PackedClass:
     like: Job  # a record that stands for all its failures. It is in no ledger
     count: int
-    unpacked: int  # how many of those have jobs
-    listed: int  # and how many of those jobs the list of bugs has
+    listed: int  # how many of those the list of bugs has as jobs
 
 
 class _Sorter(Protocol):
@@ -88,15 +87,15 @@ class PackedFailures:
     ) -> None:
         """`sorter_of` gives the sorter of a team."""
         catalog.on_read.append(self._take_job)
+        self.unlisted: dict[str, set[str]] = defaultdict(set)  # the spot checks of each night
         self._ledger = ledger
         self._catalog = catalog
         self._sorter_of = sorter_of
         self._version = EMPTY
         self._reads = SharedRead(self._read)
         self._counts: dict[str, dict[str, int]] = defaultdict(dict)  # by night and class
-        self._unpacked: Counter[str] = Counter()  # these two by class
-        self._listed: Counter[str] = Counter()
-        self._is_listed: dict[str, bool] = {}  # by the job of each unpacked failure
+        self._listed: Counter[str] = Counter()  # by class
+        self._listed_jobs: set[str] = set()
         self._results: Counter[Hashable] = Counter()  # of the spot checks that are listed
         self._has_packs = False
 
@@ -108,17 +107,19 @@ class PackedFailures:
     def classes_of(self, night: str) -> list[PackedClass]:
         stand_ins = self._catalog.stand_ins
         return [
-            PackedClass(stand_ins[each], count, self._unpacked[each], self._listed[each])
+            PackedClass(stand_ins[each], count, self._listed[each])
             for each, count in self._counts.get(night, {}).items()
         ]
 
     def _take_job(self, job: Job) -> None:
         self._has_packs |= bool(job.night and job.night.has_packs)
-        if job.unpacked_from and not self._is_listed.get(job.job):
-            self._unpacked[job.unpacked_from] += job.job not in self._is_listed
-            self._is_listed[job.job] = not job.is_spot_check or self._is_news(job)
-            if not self._is_listed[job.job]:
+        if job.unpacked_from and job.job not in self._listed_jobs:
+            unlisted = self.unlisted[job.part_of or ""]
+            if job.is_spot_check and not self._is_news(job):
+                unlisted.add(job.job)
                 return
+            unlisted.discard(job.job)
+            self._listed_jobs.add(job.job)
             self._listed[job.unpacked_from] += 1
             self._tell_the_count(job.part_of or "", job.unpacked_from)
         self._sorter_of(job.team).take_job(job)

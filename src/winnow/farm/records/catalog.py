@@ -10,8 +10,9 @@ import asyncio
 import logging
 import sqlite3
 import uuid
-from collections.abc import Callable, Iterator
-from typing import Literal
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import suppress
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -23,11 +24,13 @@ from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_jo
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import (
     EMPTY,
+    Append,
     ConflictError,
     Ledger,
     StoreError,
     UnknownOutcomeError,
 )
+from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +40,8 @@ PAGE = 2000
 # need not go further back.
 LONGEST_RUN_S = 2 * 86_400
 MEMORY_KIB = 32 * 1024
+# How the last entry of a job's log begins if its record lies in a blob (job_archives.py).
+ARCHIVED = b"archived in "
 
 # `first` and `last` are the ledger's versions at which the job was created and last changed.
 # `holdings` has each file and build that a record of a team's job has ever named.
@@ -67,6 +72,20 @@ _OF_TEAM = "team = coalesce(?, team)"  # None stands for every team
 _PROGRESS = ("replays", "worker_s", "night")
 
 _decoder = msgspec.json.Decoder(Job)
+
+
+class JobRow(NamedTuple):
+    """A record of a job, with the ledger's versions at which the job was made and got it."""
+
+    job: str
+    first: int
+    last: int
+    record: bytes
+
+    @classmethod
+    def of(cls, append: Append) -> "JobRow":
+        job = append.log.removeprefix("job.")
+        return cls(job, append.version, append.version, append.entries[-1])
 
 
 async def append_settled(
@@ -118,6 +137,10 @@ class Catalog:
         self.on_claim: Callable[[str], None] = lambda owner: None  # a coordinator has taken a job
         # These are called with every record, in the ledger's order, once we have read it.
         self.on_read: list[Callable[[Job], None]] = []
+        # Gives the rows of a checkpoint and its version, which then spare the first read most work.
+        self.load_checkpoint: Callable[[], Awaitable[tuple[Iterable[list[JobRow]], int]]] | None = (
+            None
+        )
         self.good_builds = GoodBuilds()
         self.on_read.append(self.good_builds.take_job)
         self._ledger = ledger
@@ -260,7 +283,16 @@ class Catalog:
         while (existing := self.get(job.job)) is None:
             if await self._write(job.job, encode_readable(job), EMPTY):
                 return job
+            if self.get(job.job) is None:
+                raise BadInputError(f"job {job.job} has ended long ago, and is archived")
         return existing
+
+    async def point_to_archive(self, job: Job, blob: str) -> None:
+        """Replaces a job's log by a pointer to the blob with this record, if that is its latest."""
+        if self.get(job.job) == job:
+            log, after = f"job.{job.job}", self._look_up(job.job)[1]
+            with suppress(ConflictError):
+                await append_settled(self._ledger, log, ARCHIVED + blob.encode(), after, EMPTY)
 
     async def update(self, job_id: str, change: Callable[[Job], Job]) -> Job:
         """Replaces a job's record with what `change` makes of it, and returns the new record.
@@ -268,11 +300,10 @@ class Catalog:
         If another coordinator writes first, `change` is called again on the newer record. If it
         returns the record unchanged, nothing is written.
         """
-        if job_id in self.stand_ins:
-            return self.stand_ins[job_id]
         while True:
             record, version = self._look_up(job_id)
-            assert record is not None
+            if record is None:
+                raise BadInputError(f"job {job_id} has ended long ago, and is archived")
             job = _decoder.decode(record)
             changed = change(job)
             if changed == job:
@@ -307,15 +338,34 @@ class Catalog:
         return True
 
     async def _read(self) -> None:
+        if self.load_checkpoint:
+            pieces, version = await self.load_checkpoint()
+            for rows in pieces:
+                self._take_rows(rows)
+                await asyncio.sleep(0)
+            self.load_checkpoint, self.read_up_to = None, version
         while True:
             page = await self._ledger.read("job.*", self.read_up_to, PAGE)
-            for append in page.appends:
-                job, record = self._decode(append.log.removeprefix("job."), append.entries[-1])
-                self._take(job, record, append.version)
-                _tell(self.on_read, job)
+            self._take_rows(map(JobRow.of, page.appends))
             self.read_up_to = page.version
             if len(page.appends) < PAGE:
                 return
+
+    def _take_rows(self, rows: Iterable[JobRow]) -> None:
+        for row in rows:
+            if row.record.startswith(ARCHIVED):
+                self._forget(row.job)
+                continue
+            job, record = self._decode(row.job, row.record)
+            self._take(job, record, row.last, row.first)
+            _tell(self.on_read, job)
+
+    def _forget(self, job_id: str) -> None:
+        job = self.get(job_id)
+        self._database.execute("DELETE FROM jobs WHERE job = ?", [job_id])
+        self.held.pop(job_id, None)
+        if job and (job.is_open or job.owner):  # we were away for so long that we missed its end
+            _tell(self.on_read, replace(job, state="cancelled", owner=None))
 
     def _decode(self, job_id: str, record: bytes) -> tuple[Job, bytes]:
         """Gives a job and a readable record of it. One bad record must not stop the whole farm."""
@@ -331,10 +381,10 @@ class Catalog:
         row = self._database.execute(query, [job_id]).fetchone()
         return (None, EMPTY) if row is None else (row[0], row[1])
 
-    def _take(self, job: Job, record: bytes, version: int) -> None:
+    def _take(self, job: Job, record: bytes, version: int, first: int = EMPTY) -> None:
         """Caches a job's record, unless a newer one is cached already."""
         columns = job.state, job.kind, job.group, job.trace, job.part_of, job.submitted_by
-        row = [job.job, version, version, *columns, job.team, record]
+        row = [job.job, first or version, version, *columns, job.team, record]
         # The build of a job that only replays is as its client says, so it proves nothing.
         build = job.build.digest if job.build and job.kind != "replay" else None
         named = filter(None, (job.trace, job.result, job.uncertified, build))

@@ -1,0 +1,43 @@
+"""Moves the records of jobs that nobody is likely to ask for again out of the ledger.
+
+A flooded night makes thousands of spot checks that only repeat a known result (packs/counts.py).
+Their records go into one blob, and each one's log is replaced by a pointer to that. Such a job is
+in no list and no coordinator's memory, but its whole id still gives its status, history and result.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+import msgspec
+import zstandard
+
+from winnow.farm.jobs import Job
+from winnow.farm.records.catalog import ARCHIVED, Catalog
+from winnow.farm.storage.access.interface import Storage
+
+MAGIC = b"winnow jobs 1\n"
+_JOBS_IN_AN_ARCHIVE = 250
+_ID_DIGITS = 20
+
+
+async def archive_jobs(storage: Storage, catalog: Catalog, job_ids: Sequence[str]) -> None:
+    """Archives those of these jobs that have ended, and are not archived yet."""
+    ended = [job for job in map(catalog.get, job_ids) if job and not (job.is_open or job.owner)]
+    for start in range(0, len(ended), _JOBS_IN_AN_ARCHIVE):
+        jobs = ended[start : start + _JOBS_IN_AN_ARCHIVE]
+        blob = await storage.blobs.put(MAGIC + zstandard.compress(msgspec.json.encode(jobs)))
+        await asyncio.gather(*(catalog.point_to_archive(job, blob) for job in jobs))
+
+
+async def find_archived_job(storage: Storage, job_id: str) -> Job | None:
+    if len(job_id) != _ID_DIGITS or not (job_id.isascii() and job_id.isalnum()):
+        return None
+    entries = (await storage.ledger.read(f"job.{job_id}")).entries
+    if not (entries and entries[-1].startswith(ARCHIVED)):
+        return None
+    archive = await storage.blobs.get(entries[-1].removeprefix(ARCHIVED).decode())
+    return next((job for job in jobs_in(archive) if job.job == job_id), None)
+
+
+def jobs_in(archive: bytes) -> list[Job]:
+    return msgspec.json.decode(zstandard.decompress(archive.removeprefix(MAGIC)), type=list[Job])
