@@ -111,7 +111,7 @@ class Story:
         assert diagnosis
         rewrites = reversed(rewrites_of(trace, replace(diagnosis, disputed=disputed)))
         plans = {each.name: planner.plan(each.alone) for each in rewrites}
-        self.parts = {name: plan.part for name, plan in plans.items()}
+        self.plans = plans
         return {
             name: [cue.line for cue in plan.cues if cue.line != SETTLE]
             for name, plan in plans.items()
@@ -171,7 +171,7 @@ def test_a_lost_channel_whose_call_broke_becomes_a_reset_at_the_switchs_master()
     assert news == Line("channel-reset", switch=3, replica=0, id="channel-down")
     assert (reset.replica, reset.channel, reset.wait_s) == (0, "sql", MOMENT_S)
     assert reset.orderings[0].then == Selector(sender=0, channel="sql", sender_process="agent")
-    assert story.parts["lost-requests"] == Part(0, master_of=3)
+    assert story.plans["lost-requests"].part == Part(0, master_of=3)
 
 
 def test_a_switch_with_no_master_gets_no_fault_that_breaks_several_replicas_calls() -> None:
@@ -230,7 +230,7 @@ def test_a_leader_gives_up_the_reporting_switches_and_then_misses_the_announceme
     assert [(each.switch, each.replica) for each in aside] == [(1, 1), (3, 1)]
     lost = reset.orderings[0].then
     assert news == DOWN and lost and (lost.contains, lost.receiver) == ("changed", 1)
-    assert story.parts["deaf-leader"] == Part(1, logged="boss")
+    assert story.plans["deaf-leader"].part == Part(1, logged="boss")
 
 
 def test_a_restart_is_made_of_the_controller_alone_and_before_any_timer() -> None:
@@ -238,6 +238,21 @@ def test_a_restart_is_made_of_the_controller_alone_and_before_any_timer() -> Non
     kill, start = story.ending_in(*NO_MASTER)["quick-restart"]
     assert (kill.process, start.process, start.wait_s, start.id) == ("agent", "agent", 0, "back")
     assert start.orderings[0].is_of_timers
+
+
+def test_no_settle_lets_a_lease_end_between_the_kill_and_the_start_of_a_quick_restart() -> None:
+    story = with_shares().do(KILL, SETTLE, START)
+    kill, start = story.ending_in(*NO_MASTER)["quick-restart"]
+    assert [cue.line for cue in story.plans["quick-restart"].cues[:2]] == [kill, start]
+    assert (kill.do, start.id) == (KILL.do, "back")
+
+
+def test_a_request_that_was_made_twice_long_ago_is_forced_if_nothing_else_explains_the_harm() -> (
+    None
+):
+    story = with_shares().call(1, "put key").wait(0.5).call(1, "put key", connection=1)
+    assert set(story.do(SETTLE, DOWN).ending_in(*NO_MASTER)) == {"overtaken-by-a-retry"}
+    assert not story.grant(s3=2).grant(s3=1).ending_in(*NO_MASTER)
 
 
 def test_a_change_that_met_an_election_comes_inside_a_pause_of_the_leader() -> None:

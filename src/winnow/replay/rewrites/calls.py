@@ -112,20 +112,23 @@ def _for_a_mastership(recording: FailedRun, accident: _Break) -> Iterator[Rewrit
         replaces=accident.fault.pair,
         part=recording.as_master_of(switch, master),
     )
+
+    def make_way(others: list[int]) -> tuple[Extra, ...]:
+        """What a backup has got wrong shows only once these others have let it take over."""
+        return after(news.number, *_waiting(recording, [replace(own, replica=it) for it in others]))
+
     if news.failure:
         down, up = replace(own, do="channel-down"), replace(own, do="channel-up")
         lines = news.failure.rewritten(down), news.rewritten(up)
-        # What a backup has got wrong shows only once its rivals have made way for it.
-        way = _waiting(recording, [replace(own, replica=each) for each in rivals])
         for name, lost in (("lost-answers", answers), ("lost-requests", requests)):
-            extras = *before(news.number, SETTLE), *losing(lost, master), *after(news.number, *way)
+            extras = *before(news.number, SETTLE), *losing(lost, master), *make_way(rivals)
             yield form(name, extras=extras, lines=lines)
         return
     form = partial(form, lines=(news.rewritten(own),))
     yield form("lost-requests", extras=losing(requests, master))
     yield form("lost-answers", extras=losing(answers, master))
-    for rival in rivals:
-        yield form("deaf-rival", extras=losing(announcements, rival))
+    for rival in rivals[:1]:
+        yield form("deaf-rival", extras=(*losing(announcements, rival), *make_way(rivals[1:])))
 
 
 def _for_a_frame(recording: FailedRun, accident: _Break) -> Iterator[Rewrite]:
@@ -159,7 +162,9 @@ def _for_a_frame(recording: FailedRun, accident: _Break) -> Iterator[Rewrite]:
     # The callers give up by themselves, and only on the connections where they wait for an answer.
     given_up_s = min(accident.call.at_s - news.at_s + recording.moment_s, recording.grace_s / 4)
     if KINDS[fault.line.do].delays and given_up_s > 2 * recording.moment_s:
-        late = Line("settle", wait_s=round(given_up_s, 3), orderings=(Ordering(then=answers),))
+        late = Line(
+            "settle", wait_s=round(given_up_s, 3), orderings=(Ordering(then=announcements),)
+        )
         yield form("late-answers", *after(news.number, late))
 
 

@@ -13,12 +13,14 @@ from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.events import Trace
 
 
-def _of_calls(recording: FailedRun) -> list[Rewrite]:
+def _beside_a_store(recording: FailedRun) -> list[Rewrite]:
     """Each of these accidents can leave a switch with no master, through a bug of its own, and no
     diagnosis tells those apart. So only the most particular one that the recording has is forced.
     """
     rules = overtaken.by_its_own_retry, calls.broken_calls, overtaken.by_rivals
-    return next((forms for rule in rules if (forms := list(rule(recording)))), [])
+    of_calls = next((forms for rule in rules if (forms := list(rule(recording)))), [])
+    forms = [*of_calls, *outages.quick_restart(recording)]
+    return forms or [*overtaken.by_an_earlier_retry(recording)]
 
 
 # Those that need the most particular accident come first.
@@ -29,8 +31,7 @@ _RULES: tuple[Callable[[FailedRun], Iterable[Rewrite]], ...] = (
     unfinished.unfinished_operation,
     unfinished.unfinished_writing,
     unfinished.unfinished_warmup,
-    _of_calls,
-    outages.quick_restart,
+    _beside_a_store,
     overtaken.by_the_next_change,
     outages.long_outage,
     outages.lone_leader,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Extra
 from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
-from winnow.replay.rewrites.rewrite import Rewrite, after
+from winnow.replay.rewrites.rewrite import Rewrite, after, before
 from winnow.trace.events import StateChange
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import ALL_PROCESSES, SETTLE, Line, Ordering, Selector
@@ -30,15 +30,17 @@ def quick_restart(recording: FailedRun) -> Iterator[Rewrite]:
             greeting = Selector(direction="to-switch", replica=line.replica)
             timers = Selector(timers=ALL_PROCESSES)
             in_time = Edge("election", step.number, None, greeting, timers, recording.moment_s)
-            # A store that restarts with it would have to catch up first.
+            # A store that restarts with it would have to catch up first, and a settle between the
+            # kill and the start would wait for the leases.
+            steps = [each for each in (step.failure, step) if each and each.burst == step.burst]
+            alone = Line("controller-crash", replica=line.replica, process=recording.controller)
             lines = tuple(
-                each.rewritten(
-                    Line(each.line.do, replica=line.replica, process=recording.controller)
-                )
-                for each in (step.failure, step)
-                if each and each.line.process != recording.controller
+                each.rewritten(replace(alone, do=each.line.do))
+                for each in steps
+                if each.line.process != recording.controller
             )
-            plain = Rewrite("quick-restart", step.pair, (), (in_time,), lines)
+            kill = before(step.number, alone) if step.failure not in (None, *steps) else ()
+            plain = Rewrite("quick-restart", numbers_of(steps), kill, (in_time,), lines, step.pair)
             part = recording.as_master_of(recording.hurt_switch, line.replica)
             yield replace(plain, is_at_one_replica=True, part=part)
             return

@@ -8,9 +8,12 @@ which two the next input had to fall. So there is a form for each kind of call t
 """
 
 import re
-from collections import defaultdict
+from bisect import bisect
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import islice, pairwise
+from itertools import pairwise
+from statistics import median
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,43 +24,63 @@ from winnow.trace.events import Fate, Message
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
 
 _MOST_KINDS = 4
+_COPIES = 5  # a store may skip a request whose caller has hung up, so two are often too few
 _LOSSES_OF_A_CHANNEL = ("channel-down", "channel-reset")
 _TEXT = re.compile(rb"[!-~]{6,80}")
 
 
 def by_its_own_retry(recording: FailedRun) -> Iterator[Rewrite]:
-    """Has the store get one kind of request twice as the hurt switch reboots, if the last news of
-    that switch led to a request which its caller gave up, and made again.
+    """Has the store get one kind of request several times as the hurt switch reboots, if the last
+    news of that switch led to a request which its caller gave up, and made again.
     """
-    about = (it for it in reversed(recording.steps) if recording.is_about_the_harm(it))
-    news = next(about, None) if recording.has_lost_its_master else None
-    if news is None:
-        return
-    for kind, patience_s in islice(_retries(recording, news), 1):
+    for news in [*filter(recording.is_about_the_harm, recording.steps)][-1:]:
+        until_s = news.at_s + recording.moment_s + recording.UNDER_WAY_S
+        retries = [each for each in _retries(recording) if news.at_s <= each.first_s <= until_s]
+        yield from _with_retries(recording, news, retries)
+
+
+def by_an_earlier_retry(recording: FailedRun) -> Iterator[Rewrite]:
+    """Does the same if a replica has made any request twice, and has not been master since."""
+    retries = [it for it in _retries(recording) if not recording.is_cleared(it.replica, it.first_s)]
+    return _with_retries(recording, recording.steps[-1], retries)
+
+
+class _Retry(NamedTuple):
+    first_s: float  # when the request was first made
+    replica: int
+    kind: Selector
+    patience_s: float  # until it was made again
+
+
+def _with_retries(
+    recording: FailedRun, news: PastInput, retries: list[_Retry]
+) -> Iterator[Rewrite]:
+    for kind, _ in Counter(each.kind for each in retries).most_common(1):
         down = Line("switch-down", switch=recording.hurt_switch)
-        wait_s = round(patience_s + 2 * recording.moment_s, 3)
+        patience_s = median(each.patience_s for each in retries if each.kind == kind)
+        wait_s = round(min(_COPIES * patience_s, 0.75 * recording.grace_s), 3)
         end = Line("settle", wait_s=wait_s, orderings=(Ordering(then=kind),))
         extras = after(news.number, SETTLE, replace(down, do="switch-up"), end)
         yield Rewrite("overtaken-by-a-retry", (news.number,), extras, (), (news.rewritten(down),))
 
 
-def _retries(recording: FailedRun, news: PastInput) -> Iterator[tuple[Selector, float]]:
-    """Yields the kind of each request that repeats an unanswered one, and how much later it is."""
+def _retries(recording: FailedRun) -> Iterator[_Retry]:
+    """Yields the requests that got no answer in time, if the harm is a switch with no master."""
     answered_us: dict[int, list[int]] = defaultdict(list)  # by connection
-    for each in recording.messages(news.position):
+    for each in recording.messages():
         if each.route and each.route.is_reply:
             answered_us[each.route.connection].append(each.time_us)
-    firsts: dict[tuple[int, bytes], Message] = {}
-    for request in _requests(recording, news, news.at_s + recording.grace_s / 2):
-        first = firsts.setdefault((request.source, request.data), request)
+    latest: dict[tuple[int, bytes], Message] = {}
+    for request in recording.requests if recording.has_lost_its_master else ():
+        first = latest.get((request.source, request.data), request)
+        latest[request.source, request.data] = request
         form, gap_us = recording.fingerprinter.form_of(request), request.time_us - first.time_us
         answers_us = answered_us[first.route.connection] if first.route else []
-        was_answered = any(0 <= at_us - first.time_us < gap_us / 2 for at_us in answers_us)
-        is_routine = was_answered or recording.fingerprinter.is_like_chatter(form.kind)
-        # A greeting is repeated with each try to connect, and has nothing to do with the news.
-        is_routine |= first.time_us / 1e6 > news.at_s + recording.moment_s + recording.UNDER_WAY_S
-        if not is_routine and first.fate is not Fate.LOST and gap_us > 1e6 * recording.moment_s:
-            yield form.content, gap_us / 1e6
+        since, until = (bisect(answers_us, first.time_us + us) for us in (0, gap_us / 2))
+        is_routine = since < until or recording.fingerprinter.is_like_chatter(form.kind)
+        is_a_timeout = recording.moment_s < gap_us / 1e6 < recording.grace_s / 4
+        if is_a_timeout and not is_routine and first.fate is not Fate.LOST:
+            yield _Retry(first.time_us / 1e6, ~first.source, form.content, gap_us / 1e6)
 
 
 def by_rivals(recording: FailedRun) -> Iterator[Rewrite]:
@@ -92,7 +115,7 @@ def by_the_next_change(recording: FailedRun) -> Iterator[Rewrite]:
     """
     changes = [each for each in recording.recent if each.is_change]
     for news, earlier in pairwise(changes):
-        is_close = news.at_s - earlier.at_s < recording.UNDER_WAY_S
+        is_close = news.burst == earlier.burst and news.at_s - earlier.at_s < recording.UNDER_WAY_S
         if news.number != recording.diagnosis.news_input or not is_close:
             continue
         requests = _kinds_of_request(recording, earlier, news)

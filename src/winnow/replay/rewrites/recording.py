@@ -40,11 +40,7 @@ class PastInput:
     failure: "PastInput | None" = None  # the one that this input undoes
     recovery: "PastInput | None" = None
     is_at_master: bool = False
-    took_s: float = 0.0  # to run its command
-
-    @property
-    def done_s(self) -> float:
-        return self.at_s + self.took_s
+    burst: int = 0  # how many settles came before it
 
     @property
     def is_change(self) -> bool:
@@ -108,6 +104,7 @@ class FailedRun:
     def _read(self) -> None:
         traps: dict[int, Input] = {}
         in_force: list[PastInput] = []
+        settles = 0
         for position, record in enumerate(self.trace.records):
             if type(record) is Message:
                 continue
@@ -115,6 +112,7 @@ class FailedRun:
             if type(record) is StateChange:
                 self.states.append(record)
             elif type(record) is Settle:
+                settles += 1
                 self.has_masters |= record.master is not None
                 for hold in [each for each in in_force if each.caught]:
                     hold.until_s = record.began_us / 1e6
@@ -134,8 +132,8 @@ class FailedRun:
                 step.is_at_master = (
                     record.master is not None and record.line.replica == record.master
                 )
-                step.took_s = record.took_us / 1e6
             if step:
+                step.burst = settles
                 self._take(step, in_force)
 
     def _take(self, step: PastInput, in_force: list[PastInput]) -> None:
