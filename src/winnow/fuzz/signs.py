@@ -15,7 +15,7 @@ from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of, full_type_of
 from winnow.trace.events import Message, StateChange
 from winnow.trace.scenarios.lines import Direction, Selector
-from winnow.trace.scenarios.shapes import body_of, is_text, words_of
+from winnow.trace.scenarios.shapes import body_of, is_of_the_transport, is_text, name_in, words_of
 from winnow.trace.targets.processes import PEER_PORT
 
 Sign = str
@@ -70,9 +70,8 @@ def is_message(sign: Sign) -> bool:
 def _peer_sign(message: Message) -> Sign | None:
     channel = message.route.channel if message.route else PEER_PORT
     if message.label:
-        # A frame that belongs to no call, such as a PING, is a keepalive.
-        is_of_a_call = " " in message.label
-        return f"peers on {channel}: {message.label}" if is_of_a_call else None
+        is_of_a_call = not is_of_the_transport(message.label)
+        return f"peers on {channel}: {name_in(message.label)}" if is_of_a_call else None
     words = [word.decode() for word in _first_words(body_of(message.data))]
     if channel == PEER_PORT:
         return " ".join(["peers", *words])

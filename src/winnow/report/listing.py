@@ -22,6 +22,7 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.scenarios.lines import Selector
+from winnow.trace.scenarios.shapes import name_in
 from winnow.trace.targets.processes import CONTROLLER
 from winnow.trace.words import describe_line, describe_node
 
@@ -154,6 +155,8 @@ def _process_at(node: Node, process: str) -> str:
 def content_of(message: Message) -> str:
     if message.source >= 0 or message.dest >= 0:
         return describe_message(message.data)
+    if message.label != name_in(message.label):
+        return message.label  # which has its decoded fields
     shown = message.data[:_SHOWN_PEER_BYTES].rstrip(b"\r\n")
     text = "".join(chr(byte) if 32 <= byte < 127 else f"\\x{byte:02x}" for byte in shown)
     text = f"[{message.label}] {text}" if message.label else text

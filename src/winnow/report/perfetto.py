@@ -24,6 +24,7 @@ from winnow.trace.events import (
     StateChange,
     Trace,
 )
+from winnow.trace.scenarios.shapes import name_in
 from winnow.trace.targets.layout import machine_count
 from winnow.trace.words import describe_line, describe_node, describe_violation
 
@@ -129,4 +130,4 @@ class _Tracks:
 
 
 def _name(message: Message) -> str:
-    return classify(message)[1] or message.label or "peer message"
+    return classify(message)[1] or name_in(message.label) or "peer message"

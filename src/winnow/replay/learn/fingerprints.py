@@ -23,11 +23,13 @@ from winnow.protocols.southbound import full_type_of
 from winnow.replay.learn.kinds import Dialect, kind_of, stream_of
 from winnow.trace.events import Connection, Input, Message, Node, Record, StateChange
 from winnow.trace.scenarios.lines import Selector
-from winnow.trace.scenarios.shapes import body_of, words_of
+from winnow.trace.scenarios.shapes import body_of, is_of_the_transport, words_of
 from winnow.trace.targets.processes import PEER_PORT
 
 # A message that looks like a heartbeat counts as a reaction to work only if it follows this soon.
 AT_ONCE_S = 0.01
+# The form of all frames that only carry a protocol, such as those of HTTP/2. Nothing waits for one.
+_TRANSPORT = "transport"
 _MAX_CACHED = 20_000
 
 
@@ -63,7 +65,7 @@ class Fingerprinter:
         self.profile = profile
         self._forms: dict[object, Form] = {}
         self._periodic_kinds = {
-            name.partition("/")[0] for name in profile.periodic | profile.probes
+            name.partition("/")[0] for name in profile.periodic | profile.probes | {_TRANSPORT}
         }
 
     def form_of(self, event: Message | StateChange) -> Form:
@@ -100,6 +102,8 @@ class Fingerprinter:
             if route.channel != PEER_PORT:
                 name = f"{name or 'message'} on {route.channel}"
         name = name or "message"
+        if is_of_the_transport(event.label):
+            return Form(_TRANSPORT, _TRANSPORT, content)
         if not dialect.is_readable:
             return Form(f"{name}/unreadable", f"peer {name}", content)
         words, size = words_of(body_of(event.data))
@@ -187,6 +191,8 @@ class ChatterFilter:
         is_chatter = form.name in self._chatter
         if not isinstance(event, Message):
             return is_chatter
+        if form.name == _TRANSPORT:
+            return True
         way = ends_of(event)
         back = way[::-1]
         if event.source >= 0:

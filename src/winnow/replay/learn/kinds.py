@@ -24,7 +24,14 @@ from msgspec import DecodeError, Struct, json
 
 from winnow.trace.events import Message
 from winnow.trace.scenarios.lines import Selector
-from winnow.trace.scenarios.shapes import body_at, body_of, chunk_head_bytes, is_text, words_of
+from winnow.trace.scenarios.shapes import (
+    body_at,
+    body_of,
+    chunk_head_bytes,
+    is_text,
+    name_in,
+    words_of,
+)
 
 _MOST_KINDS = 32
 _HEAD_BYTES = 24  # a binary message's tag is among these
@@ -71,22 +78,20 @@ def stream_of(message: Message) -> str:
 
     A client's requests and a server's answers thus get different keys, since their headers differ.
     """
-    route = message.route
-    return f"{route.channel} {route.sender} {message.label}" if route else message.label
+    route, label = message.route, name_in(message.label)
+    return f"{route.channel} {route.sender} {label}" if route else label
 
 
 def kind_of(message: Message, dialect: Dialect) -> MessageKind:
     """Reads the type of a message between processes. Its name is empty if none can be found."""
-    body = body_of(message.data)
+    body, label = body_of(message.data), name_in(message.label)
     if dialect.byte_tag and (found := _read_tag(dialect.byte_tag, body)):
         offset, tag = found
-        name = f"{message.label} 0x{int.from_bytes(tag):02x}".lstrip()
+        name = f"{label} 0x{int.from_bytes(tag):02x}".lstrip()
         offset += body_at(message.data) - chunk_head_bytes(message.data)
-        return MessageKind(
-            name, Selector(contains=message.label or None, hex=tag.hex(), offset=offset)
-        )
-    if message.label:
-        return MessageKind(message.label, Selector(contains=message.label))
+        return MessageKind(name, Selector(contains=label or None, hex=tag.hex(), offset=offset))
+    if label:
+        return MessageKind(label, Selector(contains=label))
     name = _names_in(_parsed(message)).get(dialect.json_tag, "") if dialect.json_tag else ""
     if not name and dialect.is_readable:
         telling = (word for word in words_of(body)[0] if word not in dialect.common_words)

@@ -21,6 +21,7 @@ from winnow.trace.events import Caught, Input, Message, Settle, StateChange, Tra
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, touched_by
 from winnow.trace.scenarios.lines import Line, Part, ReplicaName
 from winnow.trace.scenarios.rounds import ends
+from winnow.trace.scenarios.shapes import is_of_the_transport
 from winnow.trace.targets.layout import Layout
 
 _KILLS = ("controller-crash", "controller-wipe")
@@ -258,7 +259,8 @@ class FailedRun:
         )
 
     def messages(self, since: int = 0) -> Iterator[Message]:
-        return (each for each in self.trace.records[since:] if type(each) is Message)
+        sent = (each for each in self.trace.records[since:] if type(each) is Message)
+        return (each for each in sent if not is_of_the_transport(each.label))
 
     def allows(self, line: Line) -> bool:
         """Whether the target claims to survive this fault, so that the fuzzer could have chosen it.

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from winnow.fabric.openflow.describe import describe_message
 from winnow.report.why.cookies import Cookies
 from winnow.trace.events import Input, Message, Trace
+from winnow.trace.scenarios.shapes import name_in
 from winnow.trace.words import describe_line
 
 HIDDEN = "\N{MIDDLE DOT}"
@@ -110,6 +111,8 @@ def whole_text_of(message: Message) -> str:
 
     Of a binary message it gives the readable words, or else the bytes in hex if there are few.
     """
+    if message.label != name_in(message.label):
+        return message.label[:LONGEST_TEXT]  # which has its decoded fields
     data = message.data[: 2 * LONGEST_TEXT]
     if int.from_bytes(data[:4]) == len(message.data) - 4:
         data = data[4:]

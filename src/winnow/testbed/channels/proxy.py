@@ -13,6 +13,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache, partial
 
+from msgspec import structs
+
 from winnow.testbed.channels.addresses import Endpoint, ProcessId
 from winnow.testbed.channels.conditions import affects
 from winnow.testbed.channels.hang_ups import HangUp
@@ -23,6 +25,7 @@ from winnow.testbed.exchange import Exchange
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, keys_of
 
 _MAX_RELAYS = 2000
@@ -204,6 +207,9 @@ class Proxy:
         if not exchange.records:  # then its bytes are passed on as they come, encrypted or not
             endpoint = replace(endpoint, spec=ChannelSpec())
             openers = (partial(Wire, self._poller, is_urgent=True),) * 2
+        elif endpoint.spec.descriptors:
+            path = expand(endpoint.spec.descriptors, self.machines[0].main.placeholders)
+            endpoint = replace(endpoint, spec=structs.replace(endpoint.spec, descriptors=path))
         number = next(self.wiring.numbers) if exchange.records else 0
         ends, on_need = (caller, endpoint, call.connection), self._in_need.setdefault
         relay = Relay(number, *ends, openers, exchange, dial, may_wait, on_need)

@@ -7,8 +7,8 @@ them, and the bytes that remain:
     split(b"put a\\nput")      ->  [Piece(b"put a\\n")], b"put"
     split(b"put" + b" b\\n")   ->  [Piece(b"put b\\n")], b""
 
-It never changes, drops or reorders a byte. If the stream is not what it expects, it raises
-FramingError, and the rest of that connection is passed on as it comes.
+It never changes, drops or reorders a byte of a message. If the stream is not what it expects, it
+raises FramingError, and the rest of that connection is passed on as it comes.
 
 docs/changing.md says how to add a framing.
 """
@@ -17,6 +17,7 @@ import json
 import re
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
 from winnow.trace.targets.processes import ChannelSpec, Framing
@@ -83,10 +84,14 @@ def _http1(_: ChannelSpec) -> tuple[Splitter, Splitter]:
     return http1_splitters()
 
 
-def _http2(_: ChannelSpec) -> tuple[Splitter, Splitter]:
+def _http2(spec: ChannelSpec) -> tuple[Splitter, Splitter]:
     from winnow.testbed.framing.http2 import http2_splitters
 
-    return http2_splitters()
+    if not spec.descriptors:
+        return http2_splitters()
+    from winnow.testbed.framing.descriptors import describer_for
+
+    return http2_splitters(describer_for(Path(spec.descriptors)))
 
 
 def _both_ways(split: Splitter) -> tuple[Splitter, Splitter]:

@@ -11,7 +11,7 @@ from msgspec.structs import astuple, replace
 from winnow.protocols.southbound import subtype_of, type_of
 from winnow.trace.events import Message, MessageRoute, Node, Record, StateChange
 from winnow.trace.scenarios.lines import Line, Ordering, ReplicaName, Selector
-from winnow.trace.scenarios.shapes import chunk_head_bytes
+from winnow.trace.scenarios.shapes import chunk_head_bytes, is_of_the_transport
 
 Renaming = Callable[[ReplicaName], ReplicaName]
 
@@ -51,6 +51,9 @@ def selects_message(
 
 def _has_content(selector: Selector, data: bytes, label: str) -> bool:
     text = selector.contains
+    # A frame of the transport must be named, or be an early part of a message that has the text.
+    if is_of_the_transport(label) and not (text and label in (text, "DATA")):
+        return False
     if not (text is None or text.encode() in data or text in label):
         return False
     if selector.hex is None:

@@ -16,6 +16,16 @@ _VALUES = frozenset((b"true", b"false", b"null", b"True", b"False", b"None"))
 _BINARY_WORD = re.compile(rb"[a-z_]{4,}|[A-Z_]{4,}")
 
 
+def name_in(label: str) -> str:
+    """A message's label without the decoded fields that may follow it in braces."""
+    return label.partition(" {")[0]
+
+
+def is_of_the_transport(label: str) -> bool:
+    """Whether this label is that of a frame, such as a PING, which is no message of any call."""
+    return bool(label) and " " not in label
+
+
 def chunk_head_bytes(data: bytes) -> int:
     """If the data is one chunk of a chunked HTTP body, returns the size of the line at its start
     that gives its length. Otherwise it returns 0.

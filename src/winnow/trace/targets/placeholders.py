@@ -33,7 +33,7 @@ PLACEHOLDERS = (
 
 # The keys of a target file whose values may hold placeholders.
 _FILLED_IN = {"command", "commands", "undo", "arguments", "prepare", "install", "logs", "env"}
-_FILLED_IN |= {"lists", "tls", "members"}
+_FILLED_IN |= {"lists", "tls", "members", "descriptors"}
 
 _BRACED = re.compile(r"\{(?P<literal>\{[A-Za-z][\w-]*\})\}|\{(?P<name>[A-Za-z][\w-]*)\}")
 

@@ -65,6 +65,10 @@ def _check_channel(channel: ChannelSpec, keys: Keys) -> None:
     length = (channel.offset, channel.width, channel.byte_order, channel.uncounted)
     if channel.framing != "length" and length != (0, 4, "big", None):
         raise FlawError(keys, 'only `framing = "length"` has an offset, a width and so on')
+    if channel.descriptors and channel.framing != "http2":
+        raise FlawError(keys, '`descriptors` are for gRPC (add `framing = "http2"`)')
+    if channel.descriptors and not channel.descriptors.startswith("{here}/"):
+        raise FlawError(keys, "`descriptors` must travel with a trace (begin it with {here}/)")
 
 
 def _check_fixed_ports(target: Target, layout: Layout) -> None:

@@ -67,6 +67,7 @@ class ChannelSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     # and the journal has no entry on it.
     tls: bool | TlsKeys = False
     port: _Port = 0  # its number on every machine. By default Winnow chooses one for each
+    descriptors: str = ""  # a FileDescriptorSet, by which gRPC messages are decoded
 
     @property
     def is_lossy(self) -> bool:
