@@ -21,6 +21,7 @@ from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after, before
 from winnow.trace.events import Fate, Message
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
 
 _MOST_KINDS = 4
@@ -140,7 +141,7 @@ def last_request(recording: FailedRun) -> Iterator[Rewrite]:
     own = (
         each for each in recording.recent if crashed is not None and each.line.replica == crashed
     )
-    start = next((it for it in own if it.line.do in ("controller-start", "controller-wipe")), None)
+    start = next((it for it in own if KINDS[it.line.do].starts_process), None)
     news = next((each for each in recording.recent if each.is_change), None)
     if not (start and news and start.number < news.number):
         return

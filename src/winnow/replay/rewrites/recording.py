@@ -18,13 +18,11 @@ from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.learn.leadership import hurt_switch, is_shared, reigns_over
 from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import Caught, Input, Message, Settle, StateChange, Trace
-from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, touched_by
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, plain_kind_of, touched_by
 from winnow.trace.scenarios.lines import Line, Part, ReplicaName
 from winnow.trace.scenarios.rounds import ends
 from winnow.trace.scenarios.shapes import is_of_the_transport
 from winnow.trace.targets.layout import Layout
-
-_KILLS = ("controller-crash", "controller-wipe")
 
 
 @dataclass(eq=False)
@@ -189,7 +187,9 @@ class FailedRun:
         if not self.has_lost_its_master:
             return False
         kills = (it.line for it in self.steps if it.at_s > at_s and it.line.replica == replica)
-        was_killed = any(it.do in _KILLS and it.process in (None, self.controller) for it in kills)
+        was_killed = any(
+            KINDS[it.do].ends_process and it.process in (None, self.controller) for it in kills
+        )
         since = {master for began_s, master in self.reigns if began_s > at_s + self.moment_s}
         return was_killed or replica in since
 
@@ -233,7 +233,7 @@ class FailedRun:
     def down_at_the_end(self) -> list[PastInput]:
         """The inputs that took links and switches down for good."""
         lasting = (each for each in self.steps if each.until_s == math.inf)
-        return [it for it in lasting if it.line.do in ("link-down", "switch-down")]
+        return [it for it in lasting if plain_kind_of(it.line) in ("link-down", "switch-down")]
 
     def is_about_the_harm(self, step: PastInput) -> bool:
         """Whether this input acted on the link, switch or host that is hurt."""

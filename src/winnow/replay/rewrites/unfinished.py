@@ -18,6 +18,7 @@ from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import Message
+from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 
 _MOST_FORMS = 2
@@ -86,7 +87,9 @@ def unfinished_writing(recording: FailedRun) -> Iterator[Rewrite]:
 
     What it would have sent next is held, and the kill waits for that.
     """
-    kill = next((it for it in recording.recent if it.line.do == "controller-crash"), None)
+    kill = next(
+        (it for it in recording.recent if plain_kind_of(it.line) == "controller-crash"), None
+    )
     if not (kill and recording.witness.path):
         return
     switch, replica = recording.witness.path[-1].switch, kill.line.replica
@@ -110,7 +113,9 @@ def unfinished_warmup(recording: FailedRun) -> Iterator[Rewrite]:
     """Kills a restarted replica as soon as it has made its first writes, if the recording's was
     killed before its timers had set the network up.
     """
-    kill = next((it for it in recording.recent if it.line.do == "controller-crash"), None)
+    kill = next(
+        (it for it in recording.recent if plain_kind_of(it.line) == "controller-crash"), None
+    )
     if kill is None:
         return
     since_s, replica = kill.at_s - recording.target.check.warmup_s, kill.line.replica

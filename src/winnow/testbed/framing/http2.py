@@ -46,11 +46,11 @@ Describe = Callable[[str, bool, bytes], str]
 
 
 def http2_splitters(describe: Describe | None = None) -> tuple[Splitter, Splitter]:
-    calls: dict[int, _Call] = {}  # those that are open, by the id of their stream
+    calls: dict[int, _OpenCall] = {}  # those that are open, by the id of their stream
     return _FrameReader(calls, False, describe).split, _FrameReader(calls, True, describe).split
 
 
-class _MessageReader:
+class _GrpcReader:
     """Finds the ends of the gRPC messages in one direction of one call."""
 
     def __init__(self) -> None:
@@ -77,11 +77,11 @@ class _MessageReader:
 
 
 @dataclass
-class _Call:
+class _OpenCall:
     path: str
     is_grpc: bool
-    requests: _MessageReader = field(default_factory=_MessageReader)
-    replies: _MessageReader = field(default_factory=_MessageReader)
+    requests: _GrpcReader = field(default_factory=_GrpcReader)
+    replies: _GrpcReader = field(default_factory=_GrpcReader)
 
 
 class _FrameReader:
@@ -90,7 +90,9 @@ class _FrameReader:
     The two directions share `calls`, so that a reply is labelled with the path of its request.
     """
 
-    def __init__(self, calls: dict[int, _Call], is_reply: bool, describe: Describe | None) -> None:
+    def __init__(
+        self, calls: dict[int, _OpenCall], is_reply: bool, describe: Describe | None
+    ) -> None:
         self._calls = calls
         self._is_reply = is_reply
         self._describe = describe
@@ -128,7 +130,7 @@ class _FrameReader:
         headers = self._headers_ended_by(frame)
         if b":path" in headers and not self._is_reply:
             is_grpc = headers.get(b"content-type", b"").partition(b"+")[0] == b"application/grpc"
-            self._calls[frame.stream_id] = _Call(path_label(headers[b":path"]), is_grpc)
+            self._calls[frame.stream_id] = _OpenCall(path_label(headers[b":path"]), is_grpc)
         call = self._calls.get(frame.stream_id)
         if isinstance(frame, RstStreamFrame) or (self._is_reply and "END_STREAM" in frame.flags):
             self._calls.pop(frame.stream_id, None)
@@ -151,7 +153,7 @@ class _FrameReader:
         block, self._headers = self._headers, b""
         return {bytes(name): bytes(value) for name, value in self._decoder.decode(block, raw=True)}
 
-    def _messages_in(self, frame: DataFrame, data: bytes, call: _Call) -> list[Piece]:
+    def _messages_in(self, frame: DataFrame, data: bytes, call: _OpenCall) -> list[Piece]:
         reader = call.replies if self._is_reply else call.requests
         ends = dict(reader.ends_in(frame.data))
         labels = [self._label_of(call, message) for message in ends.values()]
@@ -165,7 +167,7 @@ class _FrameReader:
         frame.data = frame.data[cuts[-1] :]
         return [*map(Piece, (each.serialize() for each in (*frames, frame)), labels)]
 
-    def _label_of(self, call: _Call, message: bytes | None) -> str:
+    def _label_of(self, call: _OpenCall, message: bytes | None) -> str:
         if self._describe is None or message is None:
             return f"DATA {call.path}"
         return f"DATA {call.path} {self._describe(call.path, self._is_reply, message)}".rstrip()
