@@ -22,6 +22,7 @@ nav:
       - docs/your-controller.md
       - docs/time.md
       - docs/several-processes.md
+      - docs/images.md
       - docs/networks.md
       - docs/policy.md
       - docs/farm.md

@@ -120,6 +120,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [An identity for each machine](an-identity-for-each-machine.md)
 - [Machines that enrol themselves](machines-that-enrol-themselves.md)
 - [Teams](teams.md)
+- [Container images](container-images.md)
 - [One time for the farm](one-time-for-the-farm.md)
 - [What one controller may take of a worker](limits-of-a-job.md)
 - [Breaking the farm](breaking-the-farm.md)

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from tests.farm.storage.access.memory import MemoryStorage
+from winnow.builds.bundles import archive_of
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker.installer import Installer
@@ -44,6 +45,8 @@ async def _fuzz_on_a_worker(plan: CampaignPlan, folder: Path) -> Outcome:
     blobs, sandbox = MemoryStorage().blobs, choose_sandbox("auto", (), folder)
     outbox, installer = Outbox(folder / "outbox", blobs, offer), Installer(sandbox, blobs, True)
     worker = SandboxedPerformer(sandbox, installer, blobs, outbox, folder, "worker", Meter())
+    for bundle in plan.target.bundles:
+        await blobs.put(archive_of(bundle))
     campaign = Campaign(await blobs.put(msgspec.msgpack.encode(plan)), 1, 200)
     try:
         return await worker.perform(Task("task", "job", Fuzz(campaign), 240), permit)

@@ -13,8 +13,9 @@ import os
 import re
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -65,13 +66,18 @@ def pack_bundle(folder: Path) -> Bundle:
     """Packs a folder with a large build of a controller into an archive, and returns its hash and
     sizes. If the folder is unchanged since it was last packed, the old archive is reused.
     """
-    memo = installs_folder() / "bundles" / "packed" / _state_of(folder)
+    return packed_once(_state_of(folder), partial(archive.pack, folder))
+
+
+def packed_once(state: str, pack: Callable[[Path], int]) -> Bundle:
+    """`pack` writes the archive, and gives its unpacked size. `state` is a hash of its source."""
+    memo = installs_folder() / "bundles" / "packed" / state
     with suppress(OSError, msgspec.DecodeError):
         bundle = msgspec.json.decode(memo.read_bytes(), type=Bundle)
         if archive_of(bundle).exists():
             return bundle
     with draft_file() as draft:
-        unpacked_bytes = archive.pack(folder, draft)
+        unpacked_bytes = pack(draft)
         bundle = Bundle(blob_id(draft), draft.stat().st_size, unpacked_bytes)
         _keep(draft, bundle)
     memo.parent.mkdir(exist_ok=True)

@@ -27,6 +27,15 @@ class Bundle(Struct, frozen=True):
     unpacked_bytes: _BundleBytes
 
 
+class Image(Struct, frozen=True):
+    """The container image that a process runs from."""
+
+    bundle: Bundle  # its merged layers
+    variables: dict[str, str]  # of its environment. Braces in them are no placeholders
+    folder: str  # in which the process starts
+    mounts: dict[str, str] = {}  # what lies at each of these paths, such as {data_dir}
+
+
 class UnfrozenFiles(Struct, frozen=True):
     """The files of working trees that a run has read, and that are no part of its build."""
 

@@ -20,7 +20,9 @@ app = typer.Typer()
 
 @app.command(
     epilog=example(
-        "winnow init", "winnow init my-target -- my-controller --listen 127.0.0.1:{openflow_port}"
+        "winnow init",
+        "winnow init --from compose.yaml",
+        "winnow init my-target -- my-controller --listen 127.0.0.1:{openflow_port}",
     )
 )
 def init(
@@ -29,18 +31,38 @@ def init(
         list[str] | None, typer.Argument(help="After --, the command that starts the controller.")
     ] = None,
     replicas: Annotated[int, typer.Option(min=1, max=64, metavar="N", help="Copies to run.")] = 1,
+    source: Annotated[
+        Path | None, typer.Option("--from", metavar="FILE", help="Take a Compose file's services.")
+    ] = None,
 ) -> None:
     """Write a commented target file, which tells Winnow how to run your controller."""
     path = folder if folder.suffix == ".toml" else folder / "target.toml"
+    left_out: list[str] = []
+    to_save: list[str] = []
+    if source is None:
+        written = target_text(path.resolve().parent.name, command or (), replicas)
+    elif command:
+        raise BadInputError("give either --from or a command")
+    else:
+        from winnow.onboarding.compose import ComposeFile
+
+        compose = ComposeFile(source, path.parent)
+        written = compose.target_text(replicas)
+        left_out, to_save = compose.left_out, [*compose.to_save.values()]
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("x") as stream:
-            stream.write(target_text(path.resolve().parent.name, command or (), replicas))
+        with path.open("x", encoding="utf-8") as stream:
+            stream.write(written)
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror} (name another folder)") from error
-    first = "Read it through" if command else "Put in your controller's `command`"
+    first = "Read it through" if command or source else "Put in your controller's `command`"
     text = f"Wrote {path}. {first}, then try it out:\n  winnow check {shlex.quote(str(path))}"
-    finish(text, {"target": str(path)})
+    for heading, lines in (
+        ("It needs these images first", to_save),
+        ("Not carried over", left_out),
+    ):
+        text += "\n  ".join([f"\n{heading}:", *lines]) if lines else ""
+    finish(text, {"target": str(path), "not_carried_over": left_out, "to_save": to_save})
 
 
 @app.command(epilog=example("winnow install targets/faucet", "winnow install failure.trace"))
@@ -57,10 +79,10 @@ def install(
         target = options.load_target_with(path, None)
     else:
         target = parse_cover(read_trace_bytes(path), str(path)).header.target
-    if not target.install and target.bundle is None:
+    if not (target.install or target.bundles):
         finish(f"{target.name} has nothing to install.", {"installed": None})
     options.install_aloud(target)
-    folder = unpacked_folder(target.bundle) if target.bundle else installed_folder(target)
+    folder = unpacked_folder(target.bundles[0]) if target.bundles else installed_folder(target)
     finish(f"{target.name} is installed in {folder}.", {"installed": str(folder)})
 
 

@@ -3,10 +3,12 @@ is one, and a target may have others, such as OVN's chassis.
 """
 
 import sys
+from functools import partial
 
 from msgspec.structs import replace
 
 from winnow.testbed.channels.addresses import Addresses, ProcessId
+from winnow.testbed.processes.image_root import ImageRoot
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.targets.layout import Layout
@@ -30,11 +32,12 @@ class Machine:
         shared |= addresses.placeholders(number)
         self.members: dict[str, Member] = {}
         self._specs = _specs_on(number, layout)
+        new_root = partial(ImageRoot, workspace, layout, number)
         for spec in self._specs.values():
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
             process = ProcessId(number, spec.name)
             self.members[spec.name] = Member(
-                process, spec, shared | own, around, workspace.view.where_written
+                process, spec, shared | own, around, workspace.view.where_written, new_root
             )
         # On a replica, this is the process that speaks OpenFlow. Commands get its placeholders.
         self.main = self.members.get(layout.controller) or next(iter(self.members.values()))

@@ -10,11 +10,13 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from winnow.builds.records import Image
 from winnow.testbed.channels.addresses import COMMANDS, ProcessId
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
+from winnow.testbed.processes.image_root import ImageRoot
 from winnow.testbed.processes.log_files import LinePattern, LogFile
 from winnow.testbed.processes.output import with_line_buffers, without_colours
 from winnow.testbed.processes.process import Process
@@ -57,6 +59,7 @@ class Member:
     placeholders: Mapping[str, str]
     around: Surroundings
     where_written: Callable[[Path], Path]  # see `BuildView`
+    new_root: Callable[[Image, Mapping[str, str]], ImageRoot]
     process: Process | None = None  # from the latest start, which may have ended
     is_alive: bool = False
     is_due: bool = False  # it is to start once the processes that it needs are ready
@@ -70,6 +73,7 @@ class Member:
         self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
         self.logs: list[LogFile] = []  # those of the target itself come first
         self._log_paths: set[Path] = set()
+        self._roots: dict[Path, ImageRoot] = {}  # by the {here} of each build that has an image
         self.run_as(self.around.target, self.spec, self.placeholders)
         self._context = self.own_context  # the commands of inputs and invariants always have this
 
@@ -78,6 +82,10 @@ class Member:
         around, here = self.around, Path(placeholders["here"])
         env = {name: expand(text, placeholders) for name, text in (build.env | spec.env).items()}
         self.build, self.spec = build, spec
+        if spec.image and here not in self._roots:
+            self._roots[here] = self.new_root(spec.image, placeholders)
+        self._root = self._roots.get(here)
+        where_written = self._root.where_written if self._root else self.where_written
         self.own_context = CommandContext(env, placeholders, here)
         its_own = {state.name for state in build.states}
         self._patterns = [
@@ -88,7 +96,7 @@ class Member:
             )
             if state.process in ("", spec.name)
         ]
-        paths = [self.where_written(here / expand(path, placeholders)) for path in spec.logs]
+        paths = [where_written(here / expand(path, placeholders)) for path in spec.logs]
         for path in (each for each in paths if each not in self._log_paths):
             self.logs.append(LogFile(path, self._read_logged_line))
             self.logs[-1].pass_over()  # it may have come with the target's files
@@ -152,8 +160,11 @@ class Member:
         network, and its output is searched for state changes.
         """
         context, added = context or self._context, self.around.options.env
+        is_its_own = command in (self.spec.command, self.spec.ready.command, self.spec.prepare)
+        is_its_own |= command == self.build.prepare
+        root = self._root if is_its_own and command[0] != "{python}" else None
         # A state change that sat in an output buffer would be seen late, or never.
-        env = {"PYTHONUNBUFFERED": "1", **os.environ}
+        env = {"PYTHONUNBUFFERED": "1", **(root.env if root else os.environ)}
         env |= {**self._seeds, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         if is_own and self.around.options.flushes_lines:

@@ -24,6 +24,8 @@ else:
 ENTRANCE_VARIABLE = "WINNOW_ENTRANCE"
 # It holds `SkippingClock.tracing`. Without it the command is on the machine's clock.
 TRACING_VARIABLE = "WINNOW_TRACING"
+# It holds the paths of an `ImageRoot`, in hex. Without it the command sees the machine's files.
+ROOT_VARIABLE = "WINNOW_ROOT"
 
 _PR_SET_PDEATHSIG, _PR_CAPBSET_DROP, _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 1, 24, 36, 38
 _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE = 47, 2
@@ -32,7 +34,7 @@ _PR_SET_PTRACER = 0x59616D61
 # to guard against Spectre.
 _SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, _INSTRUCTION_BYTES = 317, 1, 4, 8
 _CAPABILITY_VERSION = 0x20080522
-_NEW_HOST_NAME = 0x4000000
+_NEW_HOST_NAME, _NEW_MOUNTS, _BIND_WITH_ALL_BELOW = 0x4000000, 0x20000, 0x5000
 _LIFELINE = 0
 _CANNOT_RUN = 127
 
@@ -104,7 +106,32 @@ def _enter(entrance: str, libc: ctypes.CDLL) -> None:
         _check(libc.unshare(_NEW_HOST_NAME))
         _check(libc.sethostname(host_name.encode(), len(host_name)))
     os.chdir(folder)
+    if root := os.environ.pop(ROOT_VARIABLE, ""):
+        _enter_image(libc, *bytes.fromhex(root).split(b"\0"))
     _keep_only(int(kept_rights), libc)
+
+
+def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) -> None:
+    """The root changes first, so that no link in the image can lead a mount out of it. The working
+    folder stays outside until the end, and the mounts' sources are reached through that.
+    """
+    sources = [os.path.realpath(each)[1:] for each in mounts[1::2]]
+    _check(libc.unshare(_NEW_MOUNTS))
+    os.chdir("/")
+    os.chroot(root)
+    for place, source in zip(mounts[::2], sources, strict=True):
+        if not os.path.exists(source):  # noqa: PTH110
+            os.makedirs(source, 0o700, exist_ok=True)  # noqa: PTH103
+        is_folder = os.path.isdir(source)  # noqa: PTH112
+        place = os.path.realpath(place)
+        parent = os.path.dirname(place)  # noqa: PTH120
+        os.makedirs(place if is_folder else parent, exist_ok=True)  # noqa: PTH103
+        if not is_folder:
+            os.close(os.open(place, os.O_CREAT))
+        _check(libc.mount(source, place, None, ctypes.c_ulong(_BIND_WITH_ALL_BELOW), None))
+    for each in (b"/tmp", folder):
+        os.makedirs(each, exist_ok=True)  # noqa: PTH103
+    os.chdir(folder)
 
 
 def _keep_only(rights: int, libc: ctypes.CDLL) -> None:

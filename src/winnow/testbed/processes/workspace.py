@@ -54,8 +54,10 @@ class Workspace:
     def freeze_build(self, namespace: MountNamespace | None) -> None:
         """Arranges what the run's commands see of the build. Call it before the first starts."""
         self.view = BuildView(namespace, self.folder)
+        of_images = [bundles.layer_of(each.bundle) for each in self._target.images]
         for layer in tree_of(self._target).layers:
-            self.view.cover(layer)
+            if layer not in of_images:  # each of their processes gets an overlay of its own
+                self.view.cover(layer)
 
     def placeholders(self, machine: int) -> dict[str, str]:
         state_dir = _made(self.folder / f"state-{machine}")

@@ -23,7 +23,7 @@ class Layout:
         self.target = target
         processes = list(target.processes)
         if target.command:
-            processes.append(ProcessSpec(CONTROLLER, target.command))
+            processes.append(ProcessSpec(CONTROLLER, target.command, image=target.image))
         of_replicas = [each for each in processes if not each.on]
         self.controller = _user_of("openflow_port", of_replicas)  # the process that speaks OpenFlow
         if not any(PEER_PORT in each.ports for each in processes):

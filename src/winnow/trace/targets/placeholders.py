@@ -33,7 +33,7 @@ PLACEHOLDERS = (
 
 # The keys of a target file whose values may hold placeholders.
 _FILLED_IN = {"command", "commands", "undo", "arguments", "prepare", "install", "logs", "env"}
-_FILLED_IN |= {"lists", "tls", "members", "descriptors"}
+_FILLED_IN |= {"lists", "tls", "mounts", "members", "descriptors"}
 
 _BRACED = re.compile(r"\{(?P<literal>\{[A-Za-z][\w-]*\})\}|\{(?P<name>[A-Za-z][\w-]*)\}")
 
@@ -42,6 +42,11 @@ def expand(text: str, values: Mapping[str, object]) -> str:
     return _BRACED.sub(
         lambda found: found["literal"] or str(values.get(found["name"], found[0])), text
     )
+
+
+def literal(text: str) -> str:
+    """Doubles the braces that `expand` would otherwise take for a placeholder."""
+    return _BRACED.sub(lambda found: f"{{{found[0]}}}", text)
 
 
 def fill_in(text: str, values: Mapping[str, str]) -> str:

@@ -15,6 +15,7 @@ from typing import Annotated, Literal
 
 from msgspec import Struct
 
+from winnow.builds.records import Image
 from winnow.trace.flaws import limited
 
 Command = Annotated[tuple[str, ...], limited("is empty (list the program first)", min_length=1)]
@@ -111,6 +112,7 @@ class ProcessSpec(Struct, frozen=True, omit_defaults=True):
     ready: Readiness = Readiness()
     needs: tuple[str, ...] = ()  # processes that must be ready first, when the machine starts
     spared: tuple[str, ...] = ()  # kinds of fault that the fuzzer does not aim at it
+    image: Image | None = None
 
     def mentions(self, placeholder: str) -> bool:
         texts = (*self.command, *self.prepare, *self.env.values())

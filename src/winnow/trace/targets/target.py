@@ -8,8 +8,8 @@ from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import force_setattr, replace
 
 from winnow.builds.records import Bundle as Bundle
+from winnow.builds.records import Image, UnfrozenFiles
 from winnow.builds.records import TargetFile as TargetFile
-from winnow.builds.records import UnfrozenFiles
 from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
@@ -172,6 +172,7 @@ class Target(Settings, frozen=True):
     files: tuple[TargetFile, ...] = ()
     inputs: tuple[DeclaredInput, ...] = ()
     bundle: Bundle | None = None  # unpacked as {bundle}, once on each machine
+    image: Image | None = None  # from which its own `command` runs
     processes: tuple[ProcessSpec, ...] = ()
     label: str = ""  # a name for this build, from `--build` or else the git commit
     # The keys of the file's [fuzz] table.
@@ -236,10 +237,15 @@ class Target(Settings, frozen=True):
         return self._sources_of("installed")
 
     @property
+    def images(self) -> list[Image]:
+        own = filter(None, (self.image, *(each.image for each in self.processes)))
+        return [*own, *(self.upgrade_from.images if self.upgrade_from else ())]
+
+    @property
     def bundles(self) -> list[Bundle]:
         """The bundles that must be unpacked for a run."""
         named = (each.bundle for each in self._sources_of("bundle"))
-        return [*dict.fromkeys(filter(None, named))]
+        return [*dict.fromkeys(filter(None, (*named, *(it.bundle for it in self.images))))]
 
     @property
     def roles(self) -> list[str]:

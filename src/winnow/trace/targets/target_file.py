@@ -21,6 +21,7 @@ from winnow.trace.scenarios.kinds import FAULT_KINDS
 from winnow.trace.targets import target as records
 from winnow.trace.targets.declaration_checks import check_declarations
 from winnow.trace.targets.declarations import FROM_TOPOLOGY, DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.image_keys import check_mounts, image_and_command, mounted_files
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import check_placeholders, texts_in
 from winnow.trace.targets.process_tables import check_processes, own_placeholders
@@ -71,6 +72,9 @@ class _WrittenFingerprints(records.Fingerprints, frozen=True, forbid_unknown_fie
 
 
 class _WrittenProcess(ProcessSpec, frozen=True, forbid_unknown_fields=True):
+    command: tuple[str, ...] = ()
+    image: str = ""  # type: ignore[assignment]
+    mounts: dict[str, str] = field(default_factory=dict)
     ports: dict[str, Any] = field(default_factory=dict)  # each a framing's name, or a ChannelSpec
     # With ProcessSpec's own default, this would be left out when encoded, and a build's hash
     # change.
@@ -87,6 +91,8 @@ class _Document(records.Settings, frozen=True, forbid_unknown_fields=True):
 
     files: tuple[str, ...] = ()
     bundle: str = ""
+    image: str = ""
+    mounts: dict[str, str] = field(default_factory=dict)
     speed_when: Literal["always", "idle"] = "always"  # old files have it, and it is ignored
     process: tuple[_WrittenProcess, ...] = ()
     state: tuple[StatePattern, ...] = ()
@@ -133,6 +139,7 @@ def check_target(target: Target) -> None:
     limits on single values are in their types, and are enforced when a target is decoded.
     """
     check_processes(target)
+    check_mounts(target)
     if len(target.with_its_judges) > 1 + MAX_NESTED_JUDGES:
         raise FlawError(("recorded",), f"it holds more than {MAX_NESTED_JUDGES} judges")
     if target.judge:
@@ -204,6 +211,7 @@ def _target_of(document: _Document, path: Path) -> Target:
     folder, tables = path.parent, document.process
     settings = _fields(document, records.Settings)
     settings["name"] = document.name or path.resolve().parent.name
+    settings |= image_and_command(folder, document.image, document.mounts, document.command, ())
     declared = document.check.declared + document.invariant
     invariants = document.check.invariants
     if document.check.outage_s and HITLESS not in invariants:
@@ -214,7 +222,7 @@ def _target_of(document: _Document, path: Path) -> Target:
     target = Target(
         **settings,
         states=(*document.state, *states),
-        processes=tuple(_process_of(each, index) for index, each in enumerate(tables)),
+        processes=tuple(_process_of(each, index, folder) for index, each in enumerate(tables)),
         inputs=document.input,
         fingerprints=records.Fingerprints(*structs.astuple(document.fingerprints)),
         bundle=_packed(folder / document.bundle, folder) if document.bundle else None,
@@ -223,11 +231,12 @@ def _target_of(document: _Document, path: Path) -> Target:
     paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
     of_judge = sorted({*_listed_files(document.judge.files, folder, ("judge",))})
     paths.update(_mentioned_files(target, folder), of_judge)
+    paths.update(_listed_files(tuple(mounted_files(target, folder)), folder))
     judge_files = tuple(each.relative_to(folder).as_posix() for each in of_judge)
     return structs.replace(target, files=_pack(sorted(paths), folder), judge_files=judge_files)
 
 
-def _process_of(table: _WrittenProcess, index: int) -> ProcessSpec:
+def _process_of(table: _WrittenProcess, index: int, folder: Path) -> ProcessSpec:
     ports = {}
     for port, written in table.ports.items():
         try:
@@ -235,7 +244,8 @@ def _process_of(table: _WrittenProcess, index: int) -> ProcessSpec:
             ports[port] = convert(whole, ChannelSpec)
         except FlawError as flaw:
             raise FlawError(("process", index, "ports", port), f'port "{port}": {flaw}') from flaw
-    return structs.replace(ProcessSpec(**_fields(table, ProcessSpec)), ports=ports)
+    loaded = image_and_command(folder, table.image, table.mounts, table.command, ("process", index))
+    return structs.replace(ProcessSpec(**_fields(table, ProcessSpec)), ports=ports, **loaded)
 
 
 def _packed(folder: Path, targets_folder: Path) -> Bundle:

@@ -1,0 +1,197 @@
+"""Writes a target file from the services of a Compose file, and names what it leaves out.
+
+The service that listens for OpenFlow becomes the replica. Each other gets a machine of its own.
+"""
+
+import os
+import re
+import shlex
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import tomli_w
+import yaml  # type: ignore[import-untyped]
+from msgspec import Struct
+
+from winnow.builds.images import settings_of
+from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import read_text
+from winnow.trace.targets.image_keys import ENTRY_POINT
+from winnow.trace.targets.placeholders import literal
+
+OPENFLOW_PORTS = (6653, 6633)
+
+_VARIABLE = re.compile(r"\$\$|\$\w+|\$\{\w+(?::?-(?P<default>[^{}]*)|[^{}]*)\}")
+_PORT = re.compile(r"(?:.*:)?(\d+)(?:/tcp|/udp)?")
+
+
+class _Service(Struct):
+    """The keys of a service that are carried over."""
+
+    image: str = ""
+    build: Any = None
+    entrypoint: str | list[str] | None = None
+    command: str | list[str] | None = None
+    environment: dict[str, str | None] | list[str] | None = None
+    ports: list[str | dict[str, str]] = []
+    expose: list[str] = []
+    volumes: list[str | dict[str, Any]] = []
+    depends_on: list[str] | dict[str, Any] = []
+    healthcheck: dict[str, Any] = {}
+
+
+class _TextLoader(yaml.SafeLoader):  # type: ignore[misc]
+    """Leaves numbers and booleans as they were typed, or the ports 22:22 would be a time of day."""
+
+
+for _kind in ("int", "float", "bool", "timestamp"):
+    _TextLoader.add_constructor(f"tag:yaml.org,2002:{_kind}", _TextLoader.construct_yaml_str)
+
+
+class ComposeFile:
+    def __init__(self, path: Path, targets_folder: Path) -> None:
+        self.left_out: list[str] = []
+        self.to_save: dict[str, str] = {}  # the command that makes each image's file, by its name
+        self._path, self._folder = path, targets_folder.resolve()
+        try:
+            whole = yaml.load(read_text(path, "Compose file"), _TextLoader)
+            listed = whole.get("services") if isinstance(whole, dict) else None
+            tables = msgspec.convert(listed or {}, dict[str, dict[str, Any]])
+            self._services = msgspec.convert(tables, dict[str, _Service])
+        except (yaml.YAMLError, msgspec.ValidationError, RecursionError) as error:
+            raise BadInputError(f"{path}: this is no Compose file: {error}") from error
+        if not tables:
+            raise BadInputError(f"{path}: it has no `services` (name a Compose file)")
+        for name, table in tables.items():
+            if others := [key for key in table if key not in _Service.__struct_fields__]:
+                self.left_out.append(f"{name}: {', '.join(others)}")
+        self.left_out += [
+            key for key in ("networks", "configs", "secrets", "include") if key in whole
+        ]
+
+    def target_text(self, replicas: int) -> str:
+        ports = {name: self._ports_of(name) for name in self._services}
+        listeners = [name for name in ports if ports[name] & {*OPENFLOW_PORTS}]
+        needed = {name for each in self._services.values() for name in each.depends_on}
+        controller = (listeners or [name for name in ports if name not in needed] or [*ports])[0]
+        if not listeners:
+            self.left_out.append(f"no service lists port 6653, so {controller} is taken to have it")
+        self.left_out += [f"{name}: switches call only {controller}" for name in listeners[1:]]
+        port = next((each for each in OPENFLOW_PORTS if each in ports[controller]), 6653)
+        ports[controller].discard(port)
+        document: dict[str, Any] = {"name": self._folder.name, "replicas": replicas}
+        document["openflow"] = {"port": port}
+        if machines := {_plain(name): 1 for name in ports if name != controller}:
+            document["machines"] = machines
+        processes = [self._process(name, ports[name], name == controller) for name in ports]
+        notes = [f"Written from {self._path.name}. docs/images.md explains the keys."]
+        notes += [f"Not carried over: {each}" for each in self.left_out]
+        comments = "".join(f"# {' '.join(note.split())}\n" for note in notes)
+        return f"{comments}\n{tomli_w.dumps(document | {'process': processes})}"
+
+    def _process(self, name: str, ports: set[int], is_controller: bool) -> dict[str, Any]:
+        service = self._services[name]
+        command = self._words(name, service.command)
+        if service.entrypoint is not None:
+            command = self._words(name, service.entrypoint) + command
+        elif command:
+            command.insert(0, ENTRY_POINT)
+        if _plain(name) != name:
+            self.left_out.append(f"{name}: its host name is now {_plain(name)}")
+        table = {
+            "name": _plain(name),
+            "on": "" if is_controller else _plain(name),
+            "image": self._image_file(name),
+            "command": command,
+            "needs": [*map(_plain, service.depends_on)],
+            "env": self._env_of(name),
+            "ports": {f"{_plain(name)}_{port}": {"port": port} for port in sorted(ports)},
+            "mounts": dict(filter(None, (self._mount(name, each) for each in service.volumes))),
+            "ready": self._readiness(name),
+        }
+        return {key: value for key, value in table.items() if value}
+
+    def _image_file(self, name: str) -> str:
+        service, project = self._services[name], self._path.resolve().parent.name.lower()
+        image = self._filled(name, service.image) or f"{project}-{name}"
+        file = re.sub(r"[^\w.-]", "-", image.rpartition("/")[2]) + ".tar"
+        if not (self._folder / file).exists():
+            verb = "build" if service.build is not None else "pull"
+            get = shlex.join(["docker", "compose", "-f", str(self._path), verb, name])
+            save = shlex.join(["docker", "save", "-o", os.path.relpath(self._folder / file), image])
+            self.to_save[file] = f"{get} && {save}"
+        return file
+
+    def _ports_of(self, name: str) -> set[int]:
+        service, file = self._services[name], self._folder / self._image_file(name)
+        exposed = settings_of(file).exposed_ports if file.exists() else None
+        ports = set()
+        for each in (*service.ports, *service.expose, *(exposed or ())):
+            text = self._filled(name, each if isinstance(each, str) else each.get("target", ""))
+            if found := _PORT.fullmatch(text):
+                ports.add(int(found[1]))
+            else:
+                self.left_out.append(f"{name}: the ports {text}")
+        if not ports and any(name in each.depends_on for each in self._services.values()):
+            self.left_out.append(
+                f"{name}: it lists no port, so others cannot call it (add `ports`)"
+            )
+        return ports
+
+    def _env_of(self, name: str) -> dict[str, str]:
+        env = self._services[name].environment or {}
+        if isinstance(env, list):
+            pairs = (each.partition("=") for each in env)
+            env = {key: value if sign else None for key, sign, value in pairs}
+        self.left_out += [f"{name}: the value of {key}" for key in env if env[key] is None]
+        return {key: literal(self._filled(name, it)) for key, it in env.items() if it is not None}
+
+    def _mount(self, name: str, volume: str | dict[str, Any]) -> tuple[str, str] | None:
+        if not isinstance(volume, str):
+            volume = f"{volume.get('source', '')}:{volume.get('target', '')}"
+        parts = self._filled(name, volume).split(":")
+        source, place = parts[:2] if parts[1:] else ("", parts[0])
+        if not source.startswith(("/", ".", "~")):
+            if source and sum(source in str(it.volumes) for it in self._services.values()) > 1:
+                self.left_out.append(f"{name}: it shares the volume {source} with no other service")
+            return place, f"{{data_dir}}/{_plain(source or place)}"
+        path = Path(os.path.normpath(self._path.resolve().parent / source))
+        if not path.exists() or not path.is_relative_to(self._folder):
+            self.left_out.append(
+                f"{name}: the volume {source}, which is not in the target's folder"
+            )
+            return None
+        return place, f"{{here}}/{literal(path.relative_to(self._folder).as_posix())}"
+
+    def _readiness(self, name: str) -> dict[str, list[str]]:
+        match self._services[name].healthcheck.get("test"):
+            case ["CMD", *words]:
+                return {"command": self._words(name, [*map(str, words)])}
+            case ["CMD-SHELL", str(script)] | str(script):
+                return {"command": self._words(name, ["sh", "-c", script])}
+        return {}
+
+    def _words(self, name: str, written: str | list[str] | None) -> list[str]:
+        if not isinstance(written, str):
+            return [literal(self._filled(name, word)) for word in written or ()]
+        try:
+            return [*map(literal, shlex.split(self._filled(name, written)))]
+        except ValueError as error:
+            raise BadInputError(f"{self._path}: the command of {name}: {error}") from error
+
+    def _filled(self, name: str, text: str) -> str:
+        """Puts in the defaults of variables. Their real values may be secrets."""
+
+        def value_of(found: re.Match[str]) -> str:
+            if found[0] == "$$":
+                return "$"
+            if (note := f"{name}: the value of {found[0]}") not in self.left_out:
+                self.left_out.append(note)
+            return found["default"] or ""
+
+        return _VARIABLE.sub(value_of, text)
+
+
+def _plain(name: str) -> str:
+    return re.sub(r"[^A-Za-z0-9_-]", "-", name).strip("-")

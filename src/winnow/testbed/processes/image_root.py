@@ -1,0 +1,74 @@
+"""The root folder of one process that runs from a container image.
+
+It is an overlay of that process's own, so what it writes outlasts its restarts and ends with the
+run. The run's folder lies in it at the usual path, so that all placeholders keep their meaning.
+"""
+
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+from winnow.builds import bundles
+from winnow.builds.records import Image
+from winnow.testbed.isolation.namespaces import HOW_TO_ALLOW, testbed_failure
+from winnow.testbed.processes import reaper
+from winnow.testbed.processes.output import LINE_BUFFERS
+from winnow.testbed.processes.workspace import Workspace
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.placeholders import expand
+
+_OF_THE_KERNEL = Path("/proc"), Path("/dev"), Path("/sys")
+_USUAL_ENV = {
+    "PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
+    "HOME": "/root",
+}
+
+
+class ImageRoot:
+    def __init__(
+        self,
+        workspace: Workspace,
+        layout: Layout,
+        machine: int,
+        image: Image,
+        placeholders: Mapping[str, str],
+    ) -> None:
+        overlay = workspace.view.copy_of(bundles.layer_of(image.bundle))
+        if overlay is None:
+            why = "an image needs user namespaces, and a TMPDIR on which an overlay can be made"
+            raise testbed_failure(f"{why}. {HOW_TO_ALLOW}")
+        root, self._upper = overlay
+        self._view = workspace.view
+        hosts = root.with_name("hosts")
+        hosts.write_text(_hosts_for(layout, machine))
+        shared = (*_OF_THE_KERNEL, LINE_BUFFERS, *workspace.view.covered, workspace.folder)
+        self._mounts = {each: each for each in shared if each.exists()}
+        self._mounts[Path("/etc/hosts")] = hosts
+        for place, source in image.mounts.items():
+            self._mounts[Path(place)] = workspace.here / expand(source, placeholders)
+        paths = (
+            root,
+            Path(image.folder),
+            *(it for pair in sorted(self._mounts.items()) for it in pair),
+        )
+        self.env = _USUAL_ENV | {"HOSTNAME": layout.name_of(machine)} | image.variables
+        self.env[reaper.ROOT_VARIABLE] = b"\0".join(map(os.fsencode, paths)).hex()
+
+    def where_written(self, path: Path) -> Path:
+        """Where Winnow finds the file that the process writes at `path`."""
+        for place, source in sorted(self._mounts.items(), reverse=True):
+            if path.is_relative_to(place):
+                return self._view.where_written(source / path.relative_to(place))
+        return self._upper / path.relative_to("/")
+
+
+def _hosts_for(layout: Layout, machine: int) -> str:
+    """Each process's name is a host name too, as a service's is under Compose."""
+    lines = ["127.0.0.1 localhost"]
+    lines += [f"{layout.ip_of(it)} {layout.name_of(it)}" for it in range(len(layout.groups))]
+    for process in layout.processes.values():
+        machines = layout.machines_of(process)
+        lines.append(
+            f"{layout.ip_of(machine if machine in machines else machines[0])} {process.name}"
+        )
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,73 @@
+"""Turns the keys `image` and `mounts` of a target file into what a Target holds."""
+
+import glob
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from winnow.builds.images import pack_image, settings_of
+from winnow.builds.records import MAX_BUNDLE_BYTES, Image
+from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import FlawError, Keys
+from winnow.trace.saving import note_input
+from winnow.trace.targets.placeholders import expand, literal, placeholders_in
+from winnow.trace.targets.target import Target
+
+ENTRY_POINT = "{entrypoint}"
+
+
+def image_and_command(
+    folder: Path, name: str, mounts: Mapping[str, str], command: tuple[str, ...], table: Keys
+) -> dict[str, object]:
+    """Gives those two fields of a process, from what its table in the file says."""
+    if not name:
+        if mounts:
+            raise FlawError((*table, "mounts"), "only a process with an `image` has mounts")
+        if table and not command:
+            raise FlawError((*table, "command"), 'the key "command" is missing or empty (add it)')
+        return {"image": None, "command": command}
+    path = folder / name
+    try:
+        settings, bundle = settings_of(path), pack_image(path)
+    except BadInputError as error:
+        raise FlawError((*table, "image"), str(error)) from error
+    if max(bundle.size_bytes, bundle.unpacked_bytes) > MAX_BUNDLE_BYTES:
+        raise FlawError((*table, "image"), f"an image holds at most {MAX_BUNDLE_BYTES >> 30} GiB")
+    note_input(path)
+    entry_point = tuple(map(literal, settings.entrypoint or ()))
+    if not command:
+        command = (*entry_point, *map(literal, settings.cmd or ()))
+    elif command[0] == ENTRY_POINT or command[0].startswith("-"):
+        command = (*entry_point, *command[command[0] == ENTRY_POINT :])
+    if not command or command[0].startswith("-"):
+        raise FlawError((*table, "image"), "it has no entry point (give the whole `command`)")
+    env = {name: value for name, _, value in (each.partition("=") for each in settings.env or ())}
+    image = Image(bundle, env, str(Path("/", settings.working_dir or "")), dict(mounts))
+    return {"image": image, "command": command}
+
+
+def _mounts_of(target: Target) -> Iterator[tuple[Keys, str, str]]:
+    tables = [("process", index) for index in range(len(target.processes))]
+    images = (target.image, *(each.image for each in target.processes))
+    for table, image in zip(((), *tables), images, strict=True):
+        for place, source in image.mounts.items() if image else ():
+            yield (*table, "mounts"), place, source
+
+
+def check_mounts(target: Target) -> None:
+    for keys, place, source in _mounts_of(target):
+        if not place.startswith("/") or not place.strip("/") or "\0" in place:
+            raise FlawError(keys, f'"{place}" is no place in the image (give an absolute path)')
+        if not source.startswith("{"):
+            remedy = "begin with {here}, {state_dir} or {data_dir}"
+            raise FlawError(keys, f'a trace would not keep "{source}" ({remedy})')
+
+
+def mounted_files(target: Target, folder: Path) -> Iterator[str]:
+    """Yields a glob for each file or folder beside the target file that is mounted."""
+    for keys, _, source in _mounts_of(target):
+        if source.startswith("{here}"):
+            anything = dict.fromkeys(placeholders_in(source), "*")
+            pattern = str(Path(expand(glob.escape(source), anything | {"here": "."})))
+            if not glob.glob(pattern, root_dir=folder):  # noqa: PTH207 - Path.glob refuses "."
+                raise FlawError(keys, f'there is no "{pattern}" in {folder} (mend its name)')
+            yield pattern

@@ -1,0 +1,193 @@
+"""Processes that run from container images."""
+
+import asyncio
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.builds.image_archives import PYTHON, make_toy_images, saved_image, tar_of
+from tests.builds.test_view import _said
+from tests.targets.test_on_a_worker import _fuzz_on_a_worker
+from tests.testbed.toys import run, toy
+from winnow.builds import archive, bundles
+from winnow.builds.images import pack_image
+from winnow.builds.store import INSTALLS_VARIABLE
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.messages import Fuzzed
+from winnow.onboarding.compose import ComposeFile
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import StatePattern, Target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.targets.upgrades import upgraded_from
+from winnow.trace.topologies.topology_file import load_topology
+
+RESTART = [{"do": f"controller-{what}", "replica": 0} for what in ("crash", "start")]
+
+
+@pytest.fixture(autouse=True)
+def _own_installs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
+
+
+@pytest.fixture(scope="module")
+def made(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    if not all(map(shutil.which, ("umoci", "skopeo"))):
+        pytest.skip("umoci and skopeo are not installed")
+    make_toy_images(folder := tmp_path_factory.mktemp("images"))
+    return folder
+
+
+def _toy_after(script: str) -> list[str]:
+    """Python's arguments, to run a script and then the toy."""
+    return ["-c", f"import os, socket\n{script}\nexec(open('toy.py').read())", *toy().command[2:]]
+
+
+def _loaded(folder: Path) -> Target:
+    said = (StatePattern("said", r"said (?P<words>.*)"),)
+    return replace(load_target(folder), states=said, check=toy().check)
+
+
+def _target_with(folder: Path, files: dict[str, bytes], keys: str = "") -> Target:
+    (folder / "image.tar").write_bytes(tar_of(files))
+    (folder / "target.toml").write_text(f'image = "image.tar"\n{keys}')
+    return load_target(folder)
+
+
+def test_a_process_gets_its_images_files_and_settings_and_keeps_its_writes_for_one_run(
+    made: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("OF_THE_USER", "secret")
+    script = """open('/starts', 'a').write('x')
+facts = os.getenv('WORD'), os.getenv('OF_THE_USER'), *os.listdir(), open('/etc/toy/word').read()
+print('said', *facts, open('/starts').read(), file=open('/toy.log', 'a'), flush=True)"""
+    (tmp_path / "config").mkdir()
+    (tmp_path / "config/word").write_text("mounted")
+    (tmp_path / "target.toml").write_text(
+        f'image = "{made}/oci.tar"\ncommand = {json.dumps(_toy_after(script))}\n'
+        'mounts = { "/etc/toy" = "{here}/config" }\nlogs = ["/toy.log"]'
+    )
+    for _ in range(2):
+        said = _said(run(tmp_path, _loaded(tmp_path), *RESTART))
+        assert said == [f"{{image}} None toy.py mounted {starts}" for starts in ("x", "xx")]
+
+
+def test_an_upgrade_starts_from_the_new_images_own_files(made: Path, tmp_path: Path) -> None:
+    script = "open('/starts', 'a').write('x'); print('said', open('/starts').read())"
+    keys = f'image = "{made}/oci.tar"\ncommand = {json.dumps(_toy_after(script))}'
+    (tmp_path / "target.toml").write_text(keys)
+    target = upgraded_from(_loaded(tmp_path), _loaded(tmp_path))
+    upgrade = {"do": "controller-upgrade", "replica": 0}
+    assert _said(run(tmp_path, target, *RESTART, {"do": "settle"}, upgrade)) == ["x", "xx", "x"]
+
+
+def test_the_services_of_a_compose_file_call_each_other_on_a_worker(
+    made: Path, tmp_path: Path
+) -> None:
+    serve = "import socket\ns = socket.create_server(('', 5000))\nwhile 1: s.accept()[0].send(b'!')"
+    call = "import socket; assert socket.create_connection(('store', 5000)).recv(1) == b'!'"
+    store = {"command": ["-c", serve], "expose": [5000]}
+    store["healthcheck"] = {"test": ["CMD", str(PYTHON), "-c", call]}
+    words = [word.replace("{openflow_port}", "6653") for word in _toy_after(call)]
+    controller = {"command": words, "ports": ["16653:6653"], "depends_on": ["store"]}
+    services = {"store": store | {"image": "toy"}, "sdn": controller | {"image": "toy"}}
+    (tmp_path / "compose.yaml").write_text(json.dumps({"services": services}))
+    (tmp_path / "toy.tar").symlink_to(made / "docker.tar")
+    compose = ComposeFile(tmp_path / "compose.yaml", tmp_path)
+    # A user may put placeholders in afterwards, and the toy needs some.
+    text = compose.target_text(1).replace("{{", "{").replace("}}", "}")
+    (tmp_path / "target.toml").write_text(text)
+    plan = CampaignPlan(_loaded(tmp_path), load_topology("tree:3"))
+    (tmp_path / "worker").mkdir()
+    outcome = asyncio.run(_fuzz_on_a_worker(plan, tmp_path / "worker"))
+    assert isinstance(outcome, Fuzzed), outcome
+    assert outcome.events and not (outcome.invariant or outcome.unjudged or compose.left_out)
+
+
+def test_both_forms_of_an_image_are_one_build(made: Path, tmp_path: Path) -> None:
+    builds = set()
+    for form in ("oci", "docker"):
+        shutil.rmtree(tmp_path / "installs", ignore_errors=True)
+        (tmp_path / "target.toml").write_text(f'image = "{made}/{form}.tar"')
+        builds.add(build_of(load_target(tmp_path)))
+    assert len(builds) == 1
+
+
+def test_layers_merge_as_in_a_container_and_write_nothing_outside(tmp_path: Path) -> None:
+    files = saved_image(
+        {"a/old": b"1", "b/gone": b"2", "b/twin": "= b/gone", "out": f"-> {tmp_path}", "c": b"3"},
+        {"a/new": b"4", "a/.wh..wh..opq": b"", "b/.wh.gone": b"", "out/x": b"5", "../../c/y": b"6"},
+    )
+    (tmp_path / "image.tar").write_bytes(tar_of(files))
+    bundle, root = pack_image(tmp_path / "image.tar"), tmp_path / "root"
+    archive.unpack(bundles.archive_of(bundle), root, bundle.unpacked_bytes)
+    plain = (Path(it.path) for it in archive.members_of(root) if it.is_file(follow_symlinks=False))
+    found = {f"/{path.relative_to(root)}": path.read_bytes() for path in plain}
+    assert found == {"/a/new": b"4", "/b/twin": b"2", f"{tmp_path}/x": b"5", "/c/y": b"6"}
+    assert not (tmp_path / "x").exists()
+
+
+@pytest.mark.parametrize(
+    ("written", "whole"),
+    [
+        ([], ("start", "serve")),
+        (["--port", "1"], ("start", "--port", "1")),
+        (["{entrypoint}", "debug"], ("start", "debug")),
+        (["other"], ("other",)),
+    ],
+)
+def test_a_command_extends_or_replaces_the_entry_point(
+    tmp_path: Path, written: list[str], whole: tuple[str, ...]
+) -> None:
+    files = saved_image({"a": b""}, Entrypoint=["start"], Cmd=["serve"])
+    assert _target_with(tmp_path, files, f"command = {json.dumps(written)}").command == whole
+
+
+@pytest.mark.parametrize(
+    ("changes", "keys", "cause"),
+    [
+        ({"0/layer.tar": tar_of({"a": b"other"})}, "", "is damaged"),
+        ({"0/layer.tar": b"\x1f\x8b"}, "", "cannot use the image"),
+        ({"config.json": b'{"architecture": "s390x"}'}, "", "has 0 images for linux"),
+        ({"manifest.json": b'[{"Config": "no", "Layers": []}]'}, "", "it lacks no"),
+        ({}, 'command = ["--port"]', "no entry point"),
+        ({}, 'mounts = { "etc" = "{state_dir}" }', "absolute path"),
+        ({}, 'mounts = { "/etc" = "/etc" }', "begin with"),
+        ({}, 'mounts = { "/etc" = "{here}/typo" }', "there is no"),
+    ],
+)
+def test_a_bad_image_or_mount_is_refused_with_its_cause(
+    tmp_path: Path, changes: dict[str, bytes], keys: str, cause: str
+) -> None:
+    with pytest.raises(BadInputError, match=cause):
+        _target_with(tmp_path, saved_image({"a": b""}, Cmd=["serve"]) | changes, keys)
+
+
+def test_a_compose_file_is_carried_over_and_the_rest_is_named(tmp_path: Path) -> None:
+    (tmp_path / "etc").mkdir()
+    (tmp_path / "compose.yaml").write_text("""
+x-common: &common {restart: always}
+services:
+  sdn:
+    <<: *common
+    image: example/sdn:${TAG:-1.0}
+    command: serve --format '{name} $$HOME'
+    environment: {DEBUG: yes, MODE: 010, PASSWORD: null}
+    ports: [22:22, "6633", 7000-7010]
+    volumes: [./etc:/etc/sdn:ro, data:/data, /var/run/docker.sock:/run/docker.sock]
+""")
+    compose = ComposeFile(tmp_path / "compose.yaml", tmp_path)
+    (tmp_path / "target.toml").write_text(compose.target_text(1))
+    (file,) = compose.to_save
+    (tmp_path / file).write_bytes(tar_of(saved_image({"a": b""}, Entrypoint=["sdn"])))
+    target = load_target(tmp_path)
+    (process,) = target.processes
+    assert (file, target.openflow.port, [*process.ports]) == ("sdn-1.0.tar", 6633, ["sdn_22"])
+    assert process.command == ("sdn", "serve", "--format", "{{name}} $HOME")
+    assert process.env == {"DEBUG": "yes", "MODE": "010"}
+    assert process.image and [*process.image.mounts.values()] == ["{here}/etc", "{data_dir}/data"]
+    for word in ("restart", "TAG", "PASSWORD", "7000-7010", "docker.sock"):
+        assert any(word in each for each in compose.left_out), word
