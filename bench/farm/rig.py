@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 import msgspec
 
-from bench.farm.fleet import Sighting
+from bench.farm.fleet import Sighting, Transfer
 from winnow.farm.client import Client
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm, Node
@@ -36,20 +36,20 @@ class Rig:
         return [node for node in self.farm.nodes() if node.role == role]
 
     @contextmanager
-    def standins(self, workers: int, fleets: int = 0) -> Iterator[list[subprocess.Popen[bytes]]]:
-        """Each fleet is one process, whose workers share their connections and a machine's key."""
-        fleets = fleets or -(-workers // WORKERS_IN_A_FLEET)
-        before = self.client.farm().workers
+    def standins(
+        self, workers: int, machines: int = 0, fleets: int = 0
+    ) -> Iterator[list[subprocess.Popen[bytes]]]:
+        """Each fleet is one process, which runs some of the machines. Those are of one size."""
+        machines = machines or -(-workers // WORKERS_IN_A_FLEET)
+        fleets, each = fleets or machines, workers // machines
+        before, workers = self.client.farm().workers, each * machines
+        configs = [str(self.config_of_machine(number)) for number in range(machines)]
+        command = sys.executable, "-m", "bench.farm.fleet"
         processes = [
             subprocess.Popen(
-                [
-                    *(sys.executable, "-m", "bench.farm.fleet"),
-                    str(self._config_of_fleet(number)),
-                    str(self.farm.folder / f"fleet{number}"),
-                    str(len(range(number, workers, fleets))),
-                ]
+                [*command, self.farm.folder / f"fleet{at}", str(each), *configs[at::fleets]]
             )
-            for number in range(fleets)
+            for at in range(fleets)
         ]
         try:
             # One that is on its way from one coordinator to another is counted by neither.
@@ -61,20 +61,22 @@ class Rig:
                 process.kill()
                 process.wait()
 
-    def _config_of_fleet(self, number: int) -> Path:
-        farm, path = self.farm.config(), self.farm.folder / f"worker-of-fleet{number}.json"
-        if not farm.worker.access.password:
-            farm.worker.access = farm.new_worker_access()
+    def config_of_machine(self, number: int) -> Path:
+        farm, path = self.farm.config(), self.farm.folder / f"machine{number}.json"
+        farm.worker.access = farm.new_worker_access()
         write_private(path, msgspec.json.encode(farm.worker))
         return path
 
     def sightings(self) -> list[Sighting]:
-        lines = [
-            line
-            for path in self.farm.folder.glob("fleet*/sightings.jsonl")
-            for line in path.read_bytes().split(b"\n")[:-1]
-        ]
-        return sorted(map(msgspec.json.Decoder(Sighting).decode, lines), key=lambda each: each.at_s)
+        sightings = map(msgspec.json.Decoder(Sighting).decode, self._notes("sightings"))
+        return sorted(sightings, key=lambda each: each.at_s)
+
+    def transfers(self) -> list[Transfer]:
+        return [*map(msgspec.json.Decoder(Transfer).decode, self._notes("transfers"))]
+
+    def _notes(self, name: str) -> list[bytes]:
+        paths = self.farm.folder.glob(f"fleet*/{name}.jsonl")
+        return [line for path in paths for line in path.read_bytes().split(b"\n")[:-1]]
 
 
 @contextmanager
@@ -106,16 +108,14 @@ def farm_or_local(workers: int | None) -> Iterator[Rig | None]:
 
 @contextmanager
 def running_farm(config_folder: Path) -> Iterator[Rig]:
-    """One that runs elsewhere, so the rig has no nodes. It should have no workers yet.
+    """One that runs elsewhere, so the rig has no nodes.
 
-    For fewer than three fleets, it must have been configured with --trust-one-machine.
+    For fewer than three machines, it must have been configured with --trust-one-machine.
     """
     with tempfile.TemporaryDirectory(prefix="winnow-farm-") as folder:
         farm = LocalFarm(Path(folder))
         farm.config_folder.symlink_to(config_folder.resolve())
-        rig = Rig(farm)
-        wait_until(lambda: rig.client.farm().workers == 0, 60)
-        yield rig
+        yield Rig(farm)
 
 
 def wait_until(holds: Callable[[], object], within_s: float) -> float:

@@ -47,6 +47,8 @@ class Planted(Struct, frozen=True):
     mistake: Diagnosis | None = None  # of each replay that hits
     first_guess: Diagnosis | None = None  # of the trace
     true_guess: Diagnosis | None = None  # what its trace really shows, if that is something else
+    log_bytes: int = 0  # these two make a replay's log and its answer as large as real ones
+    detail_bytes: int = 0
 
     def outline(self) -> Outline:
         outline = replace(self.bug.outline(), diagnosis=self.true_guess)
@@ -125,7 +127,7 @@ class StandinPerformer:
             planted = await self._planted_in(audit.trace)
             return messages.Audited("it shows another mistake" if planted.true_guess else "")
         claimed = audit.replayed[1] if audit.replayed else audit.certificate or audit.clean
-        is_sound = await self._blobs.get(audit.file) == msgspec.json.encode(claimed)
+        is_sound = (await self._blobs.get(audit.file)).rstrip() == msgspec.json.encode(claimed)
         return messages.Audited("" if is_sound else "it is of another run")
 
     async def _planted_in(self, trace: str) -> Planted:
@@ -155,8 +157,14 @@ class StandinPerformer:
         attempt = replace(attempt, run_id=f"{self._chance.getrandbits(64):x}", seconds=seconds)
         if attempt.outcome == "reproduced":
             attempt = replace(attempt, diagnosis=planted.mistake)
-        log = await self._blobs.put(msgspec.json.encode(attempt)) if replay.keep_log else None
-        return messages.Replayed(attempt, log)
+        if planted.detail_bytes:  # like real details, these pack to a quarter of their size
+            attempt = replace(
+                attempt, reason=self._chance.randbytes(planted.detail_bytes // 4).hex() * 2
+            )
+        if not replay.keep_log:
+            return messages.Replayed(attempt)
+        log = msgspec.json.encode(attempt).ljust(planted.log_bytes)
+        return messages.Replayed(attempt, await self._blobs.put(log))
 
 
 def _clean_log(events: int, seed: int | None) -> bytes:
