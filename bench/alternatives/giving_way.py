@@ -15,8 +15,9 @@ from unittest.mock import patch
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
+from winnow.farm.coordinator.claims import Pick
 from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.scheduler import Pick, Scheduler
+from winnow.farm.coordinator.scheduler import Scheduler
 from winnow.farm.jobs import CampaignPlan
 
 WORKERS_TO_A_JOB = 15
@@ -27,12 +28,12 @@ RATES = (1.0, 1.0, 1.0, 0.7)
 _dispensable, _pre_empt = Scheduler._dispensable, Dispatcher._pre_empt
 
 
-def replays_first(scheduler: Scheduler) -> list[Pick]:
-    return sorted(_dispensable(scheduler), key=lambda pick: not pick.speculative)
+def replays_first(scheduler: Scheduler, most: int) -> list[Pick]:
+    return sorted(_dispensable(scheduler, most), key=lambda pick: not pick.speculative)
 
 
-def campaigns_first(scheduler: Scheduler) -> list[Pick]:
-    return sorted(_dispensable(scheduler), key=lambda pick: pick.speculative)
+def campaigns_first(scheduler: Scheduler, most: int) -> list[Pick]:
+    return sorted(_dispensable(scheduler, most), key=lambda pick: pick.speculative)
 
 
 ORDERS = {"replays first": replays_first, "campaigns first": campaigns_first}

@@ -12,8 +12,8 @@ from bench.farm import fairness
 from bench.farm.standin import Planted, plan_for_ever, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator import scheduler
-from winnow.farm.coordinator.scheduler import Claim
+from winnow.farm.coordinator import claims
+from winnow.farm.coordinator.claims import Claim
 from winnow.minimize.search import Search
 
 SECONDS = 300
@@ -61,7 +61,7 @@ def main() -> None:
         for name, (hunger, stay_for_s) in WAYS.items():
             with (
                 patch.object(Claim, "hunger", hunger),
-                patch.object(scheduler, "STAY_FOR_S", stay_for_s),
+                patch.object(claims, "STAY_FOR_S", stay_for_s),
                 patch.object(Search, "plan", plan_for_ever),
             ):
                 world = World(arguments.seed)

@@ -75,6 +75,11 @@ def machine_of(worker: str) -> str:
     return worker.partition(".")[0]
 
 
+def lasting_name(session: str) -> str:
+    """An agent's or a worker's name, without the ending that changes at each restart."""
+    return session.rpartition(".")[0] or session
+
+
 def coordinator_subject(session: str) -> str:
     return f"winnow.coordinator.{session}"
 
@@ -402,7 +407,7 @@ class Call(Struct, frozen=True, omit_defaults=True):
 
         The machine's name is proved by its key, but the worker can choose its own name freely.
         """
-        return Place(machine_of(self.worker), self.worker.rpartition(".")[0] or self.worker)
+        return Place(machine_of(self.worker), lasting_name(self.worker))
 
 
 class Heartbeat(_Tagged, frozen=True):
@@ -410,6 +415,8 @@ class Heartbeat(_Tagged, frozen=True):
 
     protocol: int
     calls: list[Raw]  # each is a Call
+    agent: WorkerSession = "unknown"
+    workers: Annotated[int, Meta(ge=0, le=4096)] = 0  # all that it has, or none if it is leaving
 
 
 class Order(Struct, frozen=True, omit_defaults=True):

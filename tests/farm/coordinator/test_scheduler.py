@@ -3,7 +3,9 @@ from itertools import permutations
 
 import pytest
 
-from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler, fill
+from winnow.farm.coordinator.claims import Bulletin, Claim, HeadCount, Pick
+from winnow.farm.coordinator.scheduler import Scheduler
+from winnow.farm.coordinator.shares import fill
 from winnow.farm.jobs import CAMPAIGNS, Lane
 
 

@@ -1,17 +1,19 @@
 """What a coordinator knows of its workers, and of the tasks that they hold."""
 
 import math
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
 
+from winnow.farm.coordinator.census import Census, sample_of
+from winnow.farm.coordinator.claims import Claim, HeadCount
 from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.leases import MachineLease
-from winnow.farm.coordinator.scheduler import Claim
 from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import CALL_EVERY_S, Call, Replay, Replayed, Task
+from winnow.farm.messages import CALL_EVERY_S, Call, Place, Replay, Replayed, Task
 
 # A job that went before the others must get as far as starting a replay, even if more jobs are in
 # a hurry than there are workers. So its task cannot be pre-empted for the first of these times, nor
@@ -28,6 +30,8 @@ PREPARATION_S = 1200.0
 # A worker that has not called for this long is probably lost, though its permit may still hold.
 SILENT_AFTER_S = 2.5 * CALL_EVERY_S
 
+NO_WANTS = (0, 0), (frozenset[str](), frozenset[str]())
+
 
 @dataclass(eq=False)
 class Assignment:
@@ -36,6 +40,7 @@ class Assignment:
     worker: "KnownWorker"
     task: Task
     run: JobRun
+    claim: Claim
     speculative: bool
     began_s: float
     is_hurried: bool = False  # its job went before the others
@@ -93,10 +98,13 @@ class Assignment:
 @dataclass(eq=False)
 class KnownWorker:
     call: Call  # its latest
+    place: Place
     heard_s: float
     assignment: Assignment | None = None
     helps: Assignment | None = None  # another worker's, which has this one's core (crews.py)
-    is_passed_over: bool = False  # it got no task last time, because the waiting ones barred it
+    is_passed_over: bool = False  # it got no task last time, though some were waiting
+    last_job: str = ""  # the search that it last served, and when that task ended
+    freed_s: float = -math.inf
 
 
 @dataclass(eq=False)
@@ -117,6 +125,28 @@ class HeldJob:
     served_s: float = 0.0  # when it last had a task out, or wanted none
     # What has become of its tasks. The run cannot be told of that while it is planning.
     untold: list[Callable[[], None]] = field(default_factory=list)
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether a user is waiting for it. It then treats its speculative tasks as needed."""
+        job = self.run.job
+        return job.priority == "urgent" and not job.part_of and self.claim.group != CAMPAIGNS
+
+    def wants(self) -> tuple[tuple[int, int], tuple[frozenset[str], frozenset[str]]]:
+        """As its run's `wants`, but in workers, and its run's `barred`."""
+        with self.run.taking_the_blame():
+            (needed, spare), (barred, shunned) = self.run.wants(), self.run.barred()
+            if self.is_urgent and spare:
+                needed, spare, barred = needed + spare, 0, shunned
+            return (needed * self.claim.cores, spare * self.claim.cores), (barred, shunned)
+        return NO_WANTS
+
+    def next_task(self, speculative: bool, place: Place) -> Task | None:
+        with self.run.taking_the_blame():
+            task = self.run.next_task(speculative, place)
+            may_speculate = task is None and self.is_urgent and self.run.wants()[1]
+            return self.run.next_task(True, place) if may_speculate else task
+        return None
 
     def tell_the_run(self, now_s: float) -> None:
         self.untold.append(partial(self.run.tell_time, now_s))
@@ -153,3 +183,35 @@ class HeldJob:
             assignment.is_replay and not assignment.stop_reason
             for assignment in self.assignments.values()
         )
+
+
+def head_count(
+    workers: Collection[KnownWorker],
+    idle: list[KnownWorker],
+    agents: dict[str, int],
+    census: Census,
+) -> HeadCount:
+    """Workers that no waiting job may use do not count as idle, or no busy one would be freed."""
+    awake = [worker for worker in workers if not worker.call.resting]
+    sound = [worker.place for worker in awake if not worker.call.failures]
+    free = [worker.place.machine for worker in idle if not worker.is_passed_over]
+    idle_on, fuzzing_on = Counter(free), Counter[str]()
+    for task in (worker.assignment for worker in workers if worker.assignment):
+        if task.stop_reason:
+            idle_on[task.worker.place.machine] += 1
+        elif task.claim.group == CAMPAIGNS:
+            fuzzing_on[task.worker.place.machine] += task.cores
+    return HeadCount(
+        workers=len(awake),
+        idle=idle_on.total(),
+        sound=len(sound),
+        resting=len(workers) - len(awake),
+        passed_over=len(idle) - len(free),
+        places=sample_of(sound),
+        agents=agents,
+        idle_on=idle_on,
+        fuzzing_on=fuzzing_on,
+        hung=sorted(census.health.hung_here),
+        trusted=census.trusted_here,
+        doubted=census.doubted_here,
+    )

@@ -3,7 +3,7 @@
 Some tasks must run on different machines, such as a replay and the check of its log (see
 audits.py). Such a task waits until there is a second machine. If the operator trusts one machine,
 as under `winnow up`, it does not wait: the rule falls back to "not on the same worker", and with
-one worker it lapses.
+one worker it lapses. Machines that have joined with one token are one *voice*, and count as one.
 """
 
 import math
@@ -19,16 +19,23 @@ REMEMBERED_S = 20.0
 # After one of a machine's logs has passed a check, its replays are believed unchecked for this
 # long, unless they are for a certificate.
 TRUSTED_FOR_S = 600.0
+# After one of its files was rejected, all coordinators check all its logs for up to this long.
+DOUBTED_FOR_S = 60.0
 # How many workers a bulletin names. No rule needs more than three, but a job may distrust a few.
 _TOLD_OF = 6
 MACHINES_TO_CERTIFY = 3
 
 
-def sample_of(places: Iterable[Place]) -> list[Place]:
-    """A few of these workers, from as many different machines as possible."""
-    every = list(dict.fromkeys(places))
-    one_of_each_machine = list({place.machine: place for place in every}.values())
-    return list(dict.fromkeys(one_of_each_machine[:_TOLD_OF] + every[:_TOLD_OF]))
+def sample_of(places: Sequence[Place]) -> list[Place]:
+    """A few of these workers, from as many different voices and machines as possible."""
+    one_of_each_machine, turns = {place.machine: place for place in places}, Counter[str]()
+
+    def turn_of(place: Place) -> int:
+        turns[place.voice] += 1
+        return turns[place.voice]
+
+    spread = sorted(one_of_each_machine.values(), key=turn_of)
+    return list(dict.fromkeys([*spread[:_TOLD_OF], *places[:_TOLD_OF]]))
 
 
 class Census:
@@ -39,6 +46,9 @@ class Census:
         self._seen_s: dict[Place, float] = {}
         self.trusted_elsewhere: Collection[str] = ()  # the other coordinators' `trusted_here`
         self._passed_s: dict[str, float] = {}  # by machine; -inf if its latest file was rejected
+        self.doubted_elsewhere: Collection[str] = ()
+        self._rejected_s: dict[str, float] = {}  # by machine, unless a later file has passed
+        self._counts: dict[tuple[str, frozenset[str]], int] = {}  # since the last `note`
         self._failed: set[Place] = set()
         self._now_s = 0.0
 
@@ -46,8 +56,16 @@ class Census:
     def trusted_here(self) -> list[str]:
         return [it for it, at_s in self._passed_s.items() if self._now_s - at_s < TRUSTED_FOR_S]
 
+    @property
+    def doubted_here(self) -> list[str]:
+        return [it for it, at_s in self._rejected_s.items() if self._now_s - at_s < DOUBTED_FOR_S]
+
     def is_trusted(self, place: Place) -> bool:
-        """A machine earns trust once, for all its workers and with all the coordinators."""
+        """A machine earns trust once, for all its workers and with all the coordinators. It loses
+        it in the same way.
+        """
+        if place.machine in self.doubted_elsewhere:
+            return False
         passed_s = self._passed_s.get(place.machine)
         if passed_s is not None and self._now_s - passed_s < TRUSTED_FOR_S:
             return True
@@ -61,12 +79,15 @@ class Census:
         self._passed_s[maker.machine] = self._now_s if has_passed else -math.inf
         if has_passed:
             self._failed.discard(maker)
+            self._rejected_s.pop(maker.machine, None)
         else:
             self._failed.add(maker)
+            self._rejected_s[maker.machine] = self._now_s
 
     def note(self, places: Iterable[Place], now_s: float) -> None:
         """Notes that these workers are alive now, and forgets any not seen for REMEMBERED_S."""
         self._now_s = self.health.now_s = now_s
+        self._counts.clear()
         self._seen_s |= dict.fromkeys(places, now_s)
         self._seen_s = {
             place: at_s for place, at_s in self._seen_s.items() if now_s - at_s < REMEMBERED_S
@@ -84,9 +105,8 @@ class Census:
         """
         if len(used) < most_each:
             return frozenset()
-        present = [place for place in self._seen_s if not place.is_among(shunned)]
-        for kind in ("machine", "worker"):
-            has_enough = len({getattr(place, kind) for place in present}) >= needed
+        for kind in ("voice", "machine", "worker"):
+            has_enough = self._count(kind, shunned) >= needed
             if has_enough or not self.trusts_one_machine:
                 counts = Counter(getattr(place, kind) for place in used)
                 return frozenset(name for name, count in counts.items() if count >= most_each)
@@ -94,15 +114,23 @@ class Census:
 
     def can_spread(self, tasks: int, shunned: Collection[str]) -> bool:
         """Whether `full` keeps so many tasks apart, or lets that rule lapse on a tiny farm."""
-        workers = {place.worker for place in self._seen_s if not place.is_among(shunned)}
-        return not self.trusts_one_machine or len(workers) >= tasks
+        return not self.trusts_one_machine or self._count("worker", shunned) >= tasks
+
+    def _count(self, kind: str, shunned: Collection[str]) -> int:
+        """How many voices, machines or workers are known, other than those in `shunned`."""
+        key = kind, frozenset(shunned)
+        if key not in self._counts:
+            places = (place for place in self._seen_s if not place.is_among(shunned))
+            self._counts[key] = len({getattr(place, kind) for place in places})
+        return self._counts[key]
 
     def can_do_without(self, shunned: Collection[str]) -> bool:
         """Whether, without the workers in `shunned`, enough machines are left to certify
         a result.
         """
-        machines = {place.machine for place in self._seen_s if not place.is_among(shunned)}
-        return len(machines) >= (1 if self.trusts_one_machine else MACHINES_TO_CERTIFY)
+        return self._count("voice", shunned) >= (
+            1 if self.trusts_one_machine else MACHINES_TO_CERTIFY
+        )
 
     def dispensable_among(self, names: Collection[str]) -> frozenset[str]:
         """All these machines and workers, if the farm can do without them. Failing that, only the
@@ -117,7 +145,8 @@ class Census:
             return ""
         return (
             f"No result can be certified until {MACHINES_TO_CERTIFY} machines have workers. Add"
-            " some, or set `trust_one_machine` in coordinator.json."
+            " some, or set `trust_one_machine` in coordinator.json. Machines that joined with one"
+            " token count as one."
         )
 
     @property

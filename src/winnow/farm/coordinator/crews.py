@@ -11,7 +11,7 @@ A machine's other workers may be busy for hours, so a crew that stays short begi
 from dataclasses import dataclass, field
 
 from winnow.farm.coordinator.assignments import KnownWorker
-from winnow.farm.coordinator.scheduler import Claim, Pick
+from winnow.farm.coordinator.claims import Claim, Pick
 
 GATHER_FOR_S = 5.0
 
@@ -37,13 +37,13 @@ class Crews:
         claim = pick.claim
         wanted = claim.spare_waiting if pick.speculative else claim.waiting
         machines = {machine for key, machine in self._gathering if key == claim.key}
-        return worker.call.where.machine in machines or len(machines) * claim.cores < wanted
+        return worker.place.machine in machines or len(machines) * claim.cores < wanted
 
     def join(
         self, worker: KnownWorker, claim: Claim, size: int, now_s: float
     ) -> list[KnownWorker] | None:
         """Gives the worker's helpers once its crew of `size` may begin, and until then None."""
-        key = claim.key, worker.call.where.machine
+        key = claim.key, worker.place.machine
         if self._keys.get(worker) != key or size == 1:
             self.leave(worker)
         if size == 1:

@@ -22,26 +22,27 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
-from itertools import islice
 from statistics import median_high
 
 from winnow.farm import messages
 from winnow.farm.coordinator.assignments import (
+    NO_WANTS,
     OVERDUE_S,
     SILENT_AFTER_S,
     Assignment,
     HeldJob,
     KnownWorker,
+    head_count,
 )
 from winnow.farm.coordinator.backlog import night_of
-from winnow.farm.coordinator.census import sample_of
-from winnow.farm.coordinator.crews import Crews
+from winnow.farm.coordinator.claims import Bulletin, Claim, HeadCount
 from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
-from winnow.farm.coordinator.leases import MachineLease
-from winnow.farm.coordinator.placement import Victims, in_order_of_offer
+from winnow.farm.coordinator.leases import MachineLease, MachineMarket
+from winnow.farm.coordinator.placement import Placer
 from winnow.farm.coordinator.plan_throttle import PlanThrottle
-from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
+from winnow.farm.coordinator.preemption import Preemption
+from winnow.farm.coordinator.scheduler import Scheduler
 from winnow.farm.coordinator.urgency import Urgency
 from winnow.farm.jobs import CAMPAIGNS, SAMPLES
 from winnow.farm.messages import (
@@ -50,29 +51,23 @@ from winnow.farm.messages import (
     Failed,
     Order,
     Outcome,
-    Place,
     Replay,
     Replayed,
     Surveyed,
 )
+from winnow.farm.teams import within
 
-# A free worker may be referred to the coordinator of a needier job, but only so often in a row.
-# Coordinators whose bulletins disagree could otherwise pass it back and forth for ever.
-MAX_REFERRALS = 3
 # An idle worker that has been silent for this long is forgotten, since it may be gone.
 IDLE_TRUSTED_S = 1.5
 # If a worker that was taken for dead calls again within this time, its job is no longer blamed.
 FORGIVE_WITHIN_S = 300.0
 # A job is charged for its replay and this much more. The rest is a store or a worker that stalled.
 OVERHEAD_S = 1.5
-# A free worker is offered to this many of the oldest campaigns. Each may turn it down, since a
-# worker may not check its own clean run. If all do, the worker goes to another job, so that the
-# checks of old runs do not wait behind ever more new runs.
-MOST_UNCHECKED_RUNS = 2
 # A worker that still holds a task this long after it was told to stop hangs, and is not waited for.
 STOP_PATIENCE_S = 10.0
 # Resting workers are woken one at a time, or they would starve each other of CPU again.
 WAKE_EVERY_S = 5.0
+_PRE_EMPTED = "it was pre-empted"
 
 
 def _earned_s(outcome: Outcome) -> float:
@@ -98,15 +93,18 @@ class Dispatcher:
         self.workers: dict[str, KnownWorker] = {}
         self._session = session
         self._held_jobs: dict[str, HeldJob] = {}
-        self._idle: dict[str, KnownWorker] = {}
-        self._called_s: dict[str, float] = {}  # by worker's name, for the last few seconds
+        self._agents: dict[str, tuple[int, float]] = {}  # how many workers each has, and as of when
+        self._market = MachineMarket(self.scheduler)
+        self._preemption = Preemption(self.scheduler, self._pre_empt)
+        self._placer = Placer(
+            self.scheduler, self._held_jobs, self._count_wants, self._ask_permit, self._refer
+        )
         self._stopping: dict[Assignment, float] = {}  # tasks that were told to stop, and when
         self._now_s = self._woken_s = -math.inf
         self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
-        self._crews = Crews()
         self.throttle = PlanThrottle(stopwatch)
-        self._has_new_tasks = False  # since the idle workers were last looked at
-        self._has_untold_tasks = False  # since the last bulletin
+        self._with_new_tasks: dict[str, Claim] = {}  # since the idle workers were last looked at
+        self._with_untold_tasks: dict[str, Claim] = {}  # since the last bulletin
 
     def adopt(
         self, run: JobRun, now_s: float, is_first_of_group: bool, is_taken_over: bool
@@ -117,13 +115,14 @@ class Dispatcher:
         at once.
         """
         job = run.job
-        key = f"{night_of(job)}-{self._session}" if job.group == CAMPAIGNS else job.job
+        night = within(job.team, night_of(job)) if job.group == CAMPAIGNS else ""
+        key = f"{night}-{self._session}" if job.group == CAMPAIGNS else job.job
         group = SAMPLES if job.lane in ("sample", "probing") else job.group
-        claim = self.scheduler.open_claim(key, group, job.lane, night_of(job))
+        claim = self.scheduler.open_claim(key, group, job.lane, night)
         claim.urgent += is_first_of_group
-        claim.cores = job.cores
+        claim.cores, claim.team, claim.priority = job.cores, job.team, job.priority
         held_job = self._held_jobs[job.job] = HeldJob(
-            run, claim, MachineLease(claim), is_first_of_group, now_s
+            run, claim, MachineLease(claim, self._market), is_first_of_group, now_s
         )
         if run.has_begun and is_taken_over:
             held_job.interrupt(now_s)
@@ -146,6 +145,7 @@ class Dispatcher:
         held_job.claim.waiting -= held_job.counted[0]
         if not any(other.claim is held_job.claim for other in self._held_jobs.values()):
             self.scheduler.close_claim(held_job.claim.key)
+            self._with_new_tasks.pop(held_job.claim.key, None)
 
     def saved(self, run: JobRun, count: int) -> None:
         """Notes that the job's first `count` log entries are now safely stored.
@@ -159,11 +159,14 @@ class Dispatcher:
                 if before < assignment.permit_needs <= count:
                     self._answer(assignment.worker)
 
+    def hear_of_agent(self, name: str, workers: int, now_s: float) -> None:
+        self._agents[name] = workers, now_s
+
     def hear(self, call: Call, now_s: float) -> None:
         """Takes a worker's call, and answers it: carry on, stop, take this task, or wait."""
         worker = self.workers.get(call.worker)
         if worker is None:
-            worker = self.workers[call.worker] = KnownWorker(call, now_s)
+            worker = self.workers[call.worker] = KnownWorker(call, call.where, now_s)
             if call.worker in self._written_off:
                 self._written_off.pop(call.worker)[0].health.forgive()
         elif call.serial <= worker.call.serial:
@@ -171,22 +174,19 @@ class Dispatcher:
         if call.is_cut_off and not worker.call.is_cut_off:
             self.urgency.note_loss(now_s)
         worker.call, worker.heard_s, self._now_s = call, now_s, now_s
-        self._called_s[call.where.worker] = now_s
         if call.limits:
-            self.scheduler.census.health.note_limits(call.where, call.limits, now_s)
+            self.scheduler.census.health.note_limits(worker.place, call.limits, now_s)
         self._plan_the_late(now_s)
-        self._idle.pop(call.worker, None)
         if worker.assignment is not None:
             self._hear_of(worker.assignment, call, now_s)
         is_free = (call.task is None or call.outcome is not None) and not call.resting
         if not is_free:
-            self._crews.leave(worker)
-        elif not (worker.assignment or worker.helps or self._place(worker, now_s)):
-            self._idle[call.worker] = worker
+            self._placer.withdraw(worker)
+        elif not (worker.assignment or worker.helps):
+            self._placer.place(worker, now_s)
         if call.worker in self.workers:
             self._answer(worker)
-        if self._has_new_tasks:
-            self.place_idle(now_s)
+        self.place_idle(now_s)
 
     def tick(self, now_s: float) -> Bulletin:
         """Does the periodic work: gives up on silent workers, works out how many workers each job
@@ -205,7 +205,7 @@ class Dispatcher:
             elif worker.assignment is not None:
                 self._give_up_if_hung(worker.assignment, now_s)
         since_s = now_s - 3 * messages.CALL_EVERY_S
-        self._called_s = {name: at_s for name, at_s in self._called_s.items() if at_s > since_s}
+        self._agents = {name: heard for name, heard in self._agents.items() if heard[1] > since_s}
         self._written_off = {
             name: (run, at_s)
             for name, (run, at_s) in self._written_off.items()
@@ -222,12 +222,11 @@ class Dispatcher:
             self._note_standstill(held_job, now_s)
             if held_job.run.unsaved:
                 self.changed.add(held_job.run.job.job)
+        calling = Counter(worker.place.machine for worker in self.workers.values())
         self.urgency.reckon(self._head_count(), self._held_jobs, now_s)
-        self.place_idle(now_s)
-        victims, freed = Victims(self.scheduler, now_s), Counter[str]()
-        self._count_unfit(victims)
-        for pick in self.scheduler.victims(now_s):  # one for each core, and a task may free several
-            freed[pick.claim.key] = (freed[pick.claim.key] or self._pre_empt(pick, victims)) - 1
+        self._market.refresh(calling)
+        self.place_idle(now_s, self.scheduler.claims)
+        self._preemption.make_room(self._held_jobs.values(), calling, now_s)
         return self.bulletin(now_s)
 
     @property
@@ -235,11 +234,11 @@ class Dispatcher:
         """Whether new tasks wait here while workers idle at other coordinators. Those should then
         get a bulletin at once, and not only at the next tick.
         """
-        claims = self.scheduler.own.values() if self._has_untold_tasks else ()
-        return any(each.waiting for each in claims) and self.scheduler.is_any_idle_elsewhere
+        waiting = (claim for claim in self._with_untold_tasks.values() if claim.waiting)
+        return any(map(self.scheduler.could_use_others_workers, waiting))
 
     def bulletin(self, now_s: float) -> Bulletin:
-        self._has_untold_tasks = False
+        self._with_untold_tasks.clear()
         claims = list(self.scheduler.own.values())
         is_recent = self.urgency.has_just_seen_a_loss(now_s)
         return Bulletin(self._session, self._head_count(), claims, has_seen_a_loss=is_recent)
@@ -255,7 +254,7 @@ class Dispatcher:
         elif assignment.stop_reason is None:
             replay = (
                 assignment.task.work,
-                assignment.worker.call.where,
+                assignment.worker.place,
                 now_s - assignment.started_s,
             )
             if stand_in := assignment.run.health.stragglers.give_up_on(*replay):
@@ -277,16 +276,9 @@ class Dispatcher:
             self.changed.add(held_job.run.job.job)
 
     def _head_count(self) -> HeadCount:
-        calls = [worker.call for worker in self.workers.values() if not worker.call.resting]
-        sound = [call.where for call in calls if not call.failures]
-        idle, resting = len(self._idle) + len(self._stopping), len(self.workers) - len(calls)
-        # Workers that no waiting job may use do not count as idle, or no busy one would be freed.
-        passed_over = sum(worker.is_passed_over for worker in self._idle.values())
-        idle -= passed_over
-        places, names = sample_of(sound), list(self._called_s)
-        census = self.scheduler.census
-        known = places, names, sorted(census.health.hung_here), census.trusted_here
-        return HeadCount(len(calls), idle, len(sound), resting, passed_over, *known)
+        idle = [worker for workers in self._placer.idle.values() for worker in workers]
+        agents = {name: workers for name, (workers, _) in self._agents.items()}
+        return head_count(self.workers.values(), idle, agents, self.scheduler.census)
 
     def _hear_of(self, assignment: Assignment, call: Call, now_s: float) -> None:
         """Handles what a worker says of its task: that it has started, has ended, or was
@@ -331,7 +323,7 @@ class Dispatcher:
         """Logs that the worker may start this task. It is told so once that entry is saved."""
         work, run = assignment.task.work, assignment.run
         if isinstance(work, Replay) and isinstance(run, LoggedRun):
-            run.permit(work, assignment.worker.call.worker, assignment.worker.call.where)
+            run.permit(work, assignment.worker.call.worker, assignment.worker.place)
             assignment.permit_until_s = assignment.worker.call.clock_s + PERMIT_S
         assignment.permit_needs = run.recorded
         self.changed.add(run.job.job)
@@ -358,116 +350,17 @@ class Dispatcher:
         is_due = is_giving_way and self._now_s - self._woken_s >= WAKE_EVERY_S
         return is_due and self.scheduler.cannot_do_without(call.where)
 
-    def _place(self, worker: KnownWorker, now_s: float) -> bool:
-        """Gives a free worker a task, or sends it to another coordinator whose job needs it more.
-
-        Returns False if no job has a task for this worker.
-        """
+    def _refer(self, worker: KnownWorker, coordinator: str) -> None:
         call = worker.call
-        only_own = call.referrals >= MAX_REFERRALS
-        while pick := self._pick(worker, only_own):
-            claim = pick.claim
-            if claim.session != self._session:
-                self.scheduler.count_on(pick, call.where.machine)
-                self._crews.leave(worker)
-                del self.workers[call.worker]
-                order = Order(self._session, call.serial, refer_to=claim.session)
-                self.orders.append((call.worker, order))
-                return True
-            size = self._size_of_crew(claim, call.where)
-            if size == 1 or (size and self._crews.has_place_for(worker, pick)):
-                helpers = self._crews.join(worker, claim, size, now_s)
-                if helpers is None:
-                    self._lease(claim, worker)
-                    worker.is_passed_over = False
-                    return False
-                if self._assign(worker, helpers, pick, now_s):
-                    return True
-            # The job had no task for this worker, although `barred` did not say so: each task may
-            # bar it for another reason. Note that, or the job would be picked again.
-            claim.barred |= {call.where.worker}
-            if pick.speculative:
-                claim.shunned |= {call.where.worker}
-        self._crews.leave(worker)
-        worker.is_passed_over = self.scheduler.bars(call.where)
-        return False
+        del self.workers[call.worker]
+        self.orders.append((call.worker, Order(self._session, call.serial, refer_to=coordinator)))
 
-    def _pick(self, worker: KnownWorker, only_own: bool) -> Pick | None:
-        """A crew that has begun to gather on the worker's machine is completed first."""
-        place = worker.call.where
-        for claim in self._crews.waiting_on(place.machine):
-            if claim.waits_for(place) and claim.running < claim.share:
-                return Pick(claim)
-        return self.scheduler.pick(worker.call.warm_job, only_own, place)
-
-    def _size_of_crew(self, claim: Claim, place: Place) -> int:
-        """How many workers the claim's next task at that place needs, or 0 if it has none there."""
-        if claim.cores == 1:
-            return 1
-        for held_job in self._next_jobs_of(claim):
-            if not place.is_among(held_job.barred):
-                most = max(self.scheduler.sizes[place.machine], 1)
-                return 1 if held_job.run.has_a_check_for(place) else min(claim.cores, most)
-        return 0
-
-    def _next_jobs_of(self, claim: Claim) -> Iterable[HeldJob]:
-        if own := self._held_jobs.get(claim.key):
-            return [own]
-        waiting = (it for it in self._held_jobs.values() if it.claim is claim and it.counted[0])
-        return islice(waiting, MOST_UNCHECKED_RUNS)
-
-    def _lease(self, claim: Claim, worker: KnownWorker) -> None:
-        if claim.group != CAMPAIGNS:
-            self._held_jobs[claim.key].lease.add(worker.call.where.machine, self.scheduler.sizes)
-
-    def place_idle(self, now_s: float) -> None:
-        """Offers the idle workers to the jobs that are waiting for one."""
-        self._has_new_tasks = False
-        if not self._idle:
-            return
-        for worker in in_order_of_offer(self._idle.values(), self.scheduler, self._held_jobs):
-            if worker.helps:
-                continue
-            if self._place(worker, now_s):
-                del self._idle[worker.call.worker]
-                if worker.assignment is not None and worker.assignment.may_be_sent:
-                    self._answer(worker)
-            elif worker.is_passed_over or self._crews.holds(worker):
-                continue
-            elif worker.call.referrals < MAX_REFERRALS:
-                break  # no job has a task for any worker
-
-    def _assign(
-        self, worker: KnownWorker, helpers: list[KnownWorker], pick: Pick, now_s: float
-    ) -> bool:
-        """Gives the worker a task of the job that the scheduler picked.
-
-        Returns False if that job has no task which this worker is allowed to do.
-        """
-        claim, place = pick.claim, worker.call.where
-        for held_job in self._next_jobs_of(claim):
-            task = None
-            with held_job.run.taking_the_blame():
-                task = held_job.run.next_task(pick.speculative, place)
-            self._count_wants(held_job)
-            if task is not None:
-                break
-        else:
-            return False
-        is_hurried = claim.precedence > 0
-        worker.assignment = Assignment(
-            worker, task, held_job.run, pick.speculative, now_s, is_hurried
-        )
-        held_job.assignments[task.id] = worker.assignment
-        for helper in helpers if isinstance(task.work, Replay | messages.Fuzz) else ():
-            worker.assignment.take_on(helper)
-            del self._idle[helper.call.worker]
-        claim.count_running(pick.speculative, worker.assignment.cores)
-        claim.served()
-        self._lease(claim, worker)
-        claim.is_resuming = held_job.is_resuming
-        self._ask_permit(worker.assignment)
-        return True
+    def place_idle(self, now_s: float, claims: Iterable[Claim] = ()) -> None:
+        """Offers idle workers to these jobs, and to those of ours that have new tasks."""
+        claims, self._with_new_tasks = [*claims, *self._with_new_tasks.values()], {}
+        for worker in self._placer.place_idle(claims, now_s) if claims else ():
+            if worker.assignment is not None and worker.assignment.may_be_sent:
+                self._answer(worker)
 
     def _review(self, held_job: HeldJob, now_s: float) -> None:
         """Tells a job what has become of its tasks, lets a minimization choose more replays if it
@@ -492,8 +385,7 @@ class Dispatcher:
                 held_job.tell_the_run(now_s)
         self._count_wants(held_job)
         if held_job.claim.group != CAMPAIGNS:
-            slots = self.scheduler.slots_for(held_job.claim)
-            held_job.lease.review(slots, self.scheduler.sizes, now_s)
+            held_job.lease.review(now_s)
         if run.has_news or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
@@ -504,8 +396,7 @@ class Dispatcher:
         """Carries on with the jobs whose plans have been finished in the background."""
         for run in list(self.throttle.under_way):
             self._review(self._held_jobs[run.job.job], now_s)
-        if self._has_new_tasks:
-            self.place_idle(now_s)
+        self.place_idle(now_s)
 
     def _plan_the_late(self, now_s: float) -> None:
         """Lets minimization jobs choose their next replays, if they had to wait for CPU time to do
@@ -518,44 +409,21 @@ class Dispatcher:
     def _count_wants(self, held_job: HeldJob) -> None:
         """Tells the scheduler how many more tasks this job has, and which workers may not do
         them."""
-        wants, barred, shunned = (0, 0), frozenset[str](), frozenset[str]()
-        if not self.is_planning(held_job.run):
-            with held_job.run.taking_the_blame():
-                wants, (barred, shunned) = held_job.run.wants(), held_job.run.barred()
-        wants = wants[0] * held_job.claim.cores, wants[1] * held_job.claim.cores
+        wants, (barred, shunned) = NO_WANTS if self.is_planning(held_job.run) else held_job.wants()
         if held_job.claim.group == CAMPAIGNS:  # they share a claim, so no one's bars hold for it
             held_job.barred, barred, shunned = barred, frozenset(), frozenset()
         held_job.claim.waiting += wants[0] - held_job.counted[0]
         held_job.claim.spare_waiting += wants[1] - held_job.counted[1]
         if sum(wants) > sum(held_job.counted):
-            self._has_new_tasks = self._has_untold_tasks = True
-        self._has_new_tasks |= barred != held_job.claim.barred
+            self._with_untold_tasks[held_job.claim.key] = held_job.claim
+        if sum(wants) > sum(held_job.counted) or barred != held_job.claim.barred:
+            self._with_new_tasks[held_job.claim.key] = held_job.claim
         held_job.claim.barred, held_job.claim.shunned = barred, shunned
         held_job.counted = wants
 
-    def _count_unfit(self, victims: Victims) -> None:
-        """Counts each job's tasks that it would not help to stop, so that others are picked."""
-        for claim in self.scheduler.own.values():
-            claim.unfit = 0
-        for held_job in self._held_jobs.values():
-            for task in held_job.assignments.values():
-                if not (task.speculative or task.stop_reason):
-                    held_job.claim.unfit += victims.is_of_no_use(task)
-
-    def _pre_empt(self, pick: Pick, victims: Victims) -> int:
-        """Stops a task of the job that was picked, if it can. Gives the cores that this is for."""
-        victim = victims.choose(
-            assignment
-            for held_job in self._held_jobs.values()
-            if held_job.claim is pick.claim
-            for assignment in held_job.assignments.values()
-            if assignment.speculative == pick.speculative
-        )
-        if victim is None:
-            return 1
-        self._refund(victim, pick.claim.cost_s, self._now_s)
-        self._stop(victim, "it was pre-empted")
-        return victim.cores
+    def _pre_empt(self, victim: Assignment) -> None:
+        self._refund(victim, victim.claim.cost_s, self._now_s)
+        self._stop(victim, _PRE_EMPTED)
 
     def _stop(self, assignment: Assignment, reason: str) -> None:
         """Tells a task's worker to stop it.
@@ -565,8 +433,7 @@ class Dispatcher:
         if assignment.stop_reason is None:
             assignment.stop_reason = reason
             self._stopping[assignment] = self._now_s
-            claim = self._held_jobs[assignment.run.job.job].claim
-            claim.count_running(assignment.speculative, -assignment.cores)
+            assignment.claim.count_running(assignment.speculative, -assignment.cores)
             call = assignment.worker.call
             self.orders.append((call.worker, Order(self._session, call.serial)))
 
@@ -578,8 +445,7 @@ class Dispatcher:
         """
         name, assignment = worker.call.worker, worker.assignment
         del self.workers[name]
-        self._idle.pop(name, None)
-        self._crews.leave(worker)
+        self._placer.withdraw(worker)
         if assignment is None:
             return
         reason = f"nothing more was heard from its worker, {name}"
@@ -631,11 +497,16 @@ class Dispatcher:
 
     def _release(self, assignment: Assignment, now_s: float) -> HeldJob | None:
         """Frees a task's worker. Gives the task's job, unless that has been dropped meanwhile."""
-        assignment.worker.assignment = None
+        worker = assignment.worker
+        worker.assignment = None
+        if isinstance(assignment.run, MinimizeRun) and assignment.stop_reason != _PRE_EMPTED:
+            worker.last_job, worker.freed_s = assignment.run.job.job, now_s
         for helper in assignment.helpers:
             helper.helps = None
             if self.workers.get(helper.call.worker) is helper and not helper.call.resting:
-                self._idle[helper.call.worker], self._has_new_tasks = helper, True
+                self._placer.note_idle(helper)
+                claims = self.scheduler.claims_on(helper.place.machine)
+                self._with_new_tasks |= {claim.key: claim for claim in claims}
         assignment.run.worker_s += now_s - assignment.began_s
         self._stopping.pop(assignment, None)
         held_job = self._held_job_of(assignment.run)

@@ -1,50 +1,121 @@
 """Keeps each search on a few machines, so that few of them have to fetch its trace. No I/O.
 
-A job *leases* a machine with its first task there. Several jobs may lease one machine, and a lease
-reserves nothing. It only says where a job's tasks go, while the scheduler says how many it gets.
+Several jobs may lease one machine, and a lease reserves nothing. It only says where a job's tasks
+go, while the scheduler says how many it gets.
 
-Say that a search is due 15 workers, and machines have 8. It may lease five: two for its
-workers, and three more, since it shares them with other jobs and its certificate needs three. Until
-then it has *room*, and any free worker may serve it. After that it is *confined* to those five. If
-it is then short of workers for a while, it gets room for one more machine. So a lease can delay a
-job only briefly, and never holds up one that is urgent or has lost a worker.
+Say that a search can expect 15 workers, and machines have 8. Its coordinator leases five: two for
+those workers, and three more, since it shares them with other jobs and a certificate needs three.
+It takes the least loaded, and prefers those whose workers call it already. So on a large farm each
+coordinator keeps to its own machines, and workers seldom have to change coordinators.
 
-A machine with one worker has nobody to share a trace with, and does not count.
+For each half second that the job is short of workers, it leases one more. If that does not help,
+or if it has lost a worker, it is *open*: any machine may serve it, and so joins its lease. So a
+lease can delay a job only briefly. Machines that were never used are given up once they are spare.
 """
 
 import math
-from collections.abc import Mapping
-from statistics import fmean
+import zlib
+from collections import Counter, defaultdict
 
-from winnow.farm.coordinator.scheduler import STAY_FOR_S, UNCONFINED, Claim
+from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY
+from winnow.farm.coordinator.claims import STAY_FOR_S, Claim
+from winnow.farm.coordinator.scheduler import Scheduler
+from winnow.farm.machines.pools import voice_of
 
 FURTHER_MACHINES = 3
 PATIENCE_S = 0.5
+OPEN_AFTER_S = 2.0
+# A machine's load is the part of its workers that its jobs can expect. One that calls other
+# coordinators counts as so much more loaded, and one that is idle as so much less.
+LOAD_IF_FOREIGN, LOAD_IF_IDLE = 0.5, -0.5
+
+
+class MachineMarket:
+    """Finds the best machine for one of this coordinator's jobs to lease next."""
+
+    def __init__(self, scheduler: Scheduler) -> None:
+        self.scheduler = scheduler
+        self.machines: list[str] = []  # those that have several workers
+        self._calling: Counter[str] = Counter()
+        self._loads: dict[str, float] = {}  # worked out when it is first needed after a tick
+
+    def refresh(self, calling: Counter[str]) -> None:
+        """`calling` has how many of each machine's workers call this coordinator."""
+        self.machines = [*filter(self.scheduler.is_shared, self.scheduler.sizes)]
+        self._calling, self._loads = calling, {}
+
+    def best_for(self, claim: Claim, leased: list[str]) -> str | None:
+        loads = self._loads = self._loads or self._work_out_loads()
+        voices = {*map(voice_of, leased)}
+        known = voices if len(voices) < MACHINES_TO_CERTIFY else ()
+        others = (machine for machine in loads if machine not in leased)
+        best = min(
+            others, key=lambda it: (claim.bars(it), voice_of(it) in known, loads[it]), default=None
+        )
+        if best is not None:
+            # A job that has just come has no share yet, but will take about as much as any other.
+            usual = self.scheduler.workers / len(self.scheduler.claims)
+            loads[best] += usual / (1 + FURTHER_MACHINES) / self.scheduler.sizes[best]
+        return best
+
+    def _work_out_loads(self) -> dict[str, float]:
+        scheduler, workers = self.scheduler, defaultdict[str, float](float)
+        for claim in scheduler.claims:
+            each = scheduler.slots_for(claim) / max(len(claim.machines), 1)
+            for machine in claim.machines:
+                workers[machine] += each
+        for machine in self.machines:
+            workers[machine] += LOAD_IF_IDLE * scheduler.idle_on[machine]
+            workers[machine] -= LOAD_IF_FOREIGN * self._calling[machine]
+        # Each coordinator has its own order among equals, or all would take the same machines.
+        order = sorted(
+            self.machines, key=lambda it: zlib.crc32(f"{it}{scheduler.session}".encode())
+        )
+        return {machine: workers[machine] / scheduler.sizes[machine] for machine in order}
 
 
 class MachineLease:
-    """Keeps the `machines` and the `room` of one job's claim up to date."""
+    """Keeps the `machines` and `is_open` of one job's claim up to date."""
 
-    def __init__(self, claim: Claim) -> None:
+    def __init__(self, claim: Claim, market: MachineMarket) -> None:
         self._claim = claim
+        self._market = market
+        self._scheduler = market.scheduler
+        self._used: set[str] = set()  # the machines that have had a task of the job
         self._short_since_s = math.inf
+        self._grown_s = -math.inf
 
-    def add(self, machine: str, sizes: Mapping[str, int]) -> None:
-        """`sizes` has the number of workers on each of the farm's machines."""
-        if machine not in self._claim.machines and sizes.get(machine, 0) > 1:
-            self._claim.lease(machine)
+    def note_task(self, machine: str) -> None:
+        self._used.add(machine)
+        if machine not in self._claim.machines and self._scheduler.is_shared(machine):
             self._short_since_s = math.inf
+            self._set([*self._claim.machines, machine], is_open=False)
 
-    def review(self, slots: int, sizes: Mapping[str, int], now_s: float) -> None:
-        """`slots` is how many workers the job can expect."""
-        claim = self._claim
-        claim.machines = frozenset(each for each in claim.machines if sizes.get(each, 0) > 1)
+    def review(self, now_s: float) -> None:
+        claim, scheduler = self._claim, self._scheduler
         is_short = claim.waiting and (claim.lacking or claim.owed_s > STAY_FOR_S)
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
-        if not claim.machines:
-            claim.room = UNCONFINED
-            return
-        most = math.ceil(slots / fmean(sizes[each] for each in claim.machines)) + FURTHER_MACHINES
-        cannot_wait = claim.precedence or (claim.waiting and claim.machines <= claim.barred)
-        must_grow = cannot_wait or now_s - self._short_since_s >= PATIENCE_S
-        claim.room = max(most - len(claim.machines), 1 if must_grow else 0)
+        short_s, slots = now_s - self._short_since_s, scheduler.slots_for(claim)
+        machines = [*filter(scheduler.is_shared, claim.machines)]
+        is_shut_out = claim.waiting > 0 and all(map(claim.bars, machines))
+        must_grow = is_shut_out or min(short_s, now_s - self._grown_s) >= PATIENCE_S
+        if must_grow and short_s < OPEN_AFTER_S:
+            further = self._market.best_for(claim, machines)
+            if further is not None and not claim.bars(further):
+                machines, self._grown_s = [*machines, further], now_s
+        elif not claim.waiting and machines and machines[-1] not in self._used:
+            machines = machines[:-1] if self._are_enough(machines[:-1], slots) else machines
+        while not self._are_enough(machines, slots):
+            machines.append(self._market.best_for(claim, machines) or "")
+        is_held_up = claim.is_resuming or claim.overdue_s > 0 or claim.stands_still
+        self._set(machines, is_held_up or short_s >= (PATIENCE_S if claim.urgent else OPEN_AFTER_S))
+
+    def _are_enough(self, machines: list[str], slots: int) -> bool:
+        sizes = sorted(self._scheduler.sizes[machine] for machine in machines)
+        return len(machines) >= len(self._market.machines) or sum(sizes[FURTHER_MACHINES:]) >= slots
+
+    def _set(self, machines: list[str], is_open: bool) -> None:
+        lease = tuple(machines), is_open or len(machines) >= len(self._market.machines)
+        if lease != (self._claim.machines, self._claim.is_open):
+            self._claim.machines, self._claim.is_open = lease
+            self._scheduler.note_new_leases()

@@ -29,10 +29,10 @@ from winnow.farm.coordinator.admission import (
     room_for_samples,
 )
 from winnow.farm.coordinator.backlog import Backlog, line_of
+from winnow.farm.coordinator.claims import Bulletin
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.night_duties import NightDuties
 from winnow.farm.coordinator.plan_throttle import PlanningThreads
-from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.coordinator.tenure import RETRY_S, Tenure
 from winnow.farm.coordinator.worker_time import WorkerTime
 from winnow.farm.frontend.desk import Frontend
@@ -98,6 +98,7 @@ class Coordinator:
         self.frontend = Frontend(storage, self.catalog)
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
+        self.dispatcher.scheduler.shares.team_weights = self.team_weights
         self.roster = Roster(storage.ledger)
         self.census = self.dispatcher.scheduler.census
         self.census.trusts_one_machine = trusts_one_machine
@@ -359,7 +360,7 @@ class Coordinator:
             self._night_duties.homes.hear(bulletin.session, bulletin.nights_given_up)
             if bulletin.has_seen_a_loss:
                 self.dispatcher.urgency.note_loss(_now_s(), is_hearsay=True)
-            self.dispatcher.place_idle(_now_s())
+            self.dispatcher.place_idle(_now_s(), bulletin.claims)
             self._act()
 
     def _on_call(self, machine: str, data: bytes) -> None:
@@ -370,11 +371,9 @@ class Coordinator:
             return
         if isinstance(message, Heartbeat):
             # The list of workers shows those of another release as missing.
-            for part in message.calls if message.protocol == messages.WORKER_PROTOCOL else ():
-                with _costing_only(f"a call from {machine}"):
-                    if self._may_speak_for(machine, (call := _call_decoder.decode(part)).worker):
-                        self._calls.append(call)
-                        self._has_calls.set()
+            is_of_this_release = message.protocol == messages.WORKER_PROTOCOL
+            if is_of_this_release and self._may_speak_for(machine, message.agent):
+                self._take_heartbeat(machine, message)
         elif not self._may_speak_for(machine, message.worker):
             return
         elif message not in self._findings and self._has_room_for(message):
@@ -384,6 +383,16 @@ class Coordinator:
     def _has_room_for(self, found: Found) -> bool:
         alike = sum(each.is_pack == found.is_pack for each in self._findings)
         return alike < (MAX_PACKS_AT_ONCE if found.is_pack else MAX_FINDINGS_AT_ONCE)
+
+    def _take_heartbeat(self, machine: str, heartbeat: Heartbeat) -> None:
+        unheard = len(self._calls) + len(heartbeat.calls)
+        for part in heartbeat.calls:
+            with _costing_only(f"a call from {machine}"):
+                if self._may_speak_for(machine, (call := _call_decoder.decode(part)).worker):
+                    self._calls.append(call)
+                    self._has_calls.set()
+        workers = max(heartbeat.workers - (unheard - len(self._calls)), 0)
+        self.dispatcher.hear_of_agent(messages.lasting_name(heartbeat.agent), workers, _now_s())
 
     def _may_speak_for(self, machine: str, worker: str) -> bool:
         may = machine not in self.roster.revoked and messages.machine_of(worker) == machine

@@ -6,7 +6,8 @@ import math
 from collections.abc import Mapping
 
 from winnow.farm.coordinator.assignments import CROWDED_ROUND_S, LONG_OVERDUE_S, HeldJob
-from winnow.farm.coordinator.scheduler import HeadCount, Scheduler
+from winnow.farm.coordinator.claims import HeadCount
+from winnow.farm.coordinator.scheduler import Scheduler
 from winnow.farm.jobs import CAMPAIGNS
 
 # A job that is due a whole worker, or has lost one, pre-empts another job after this long without.
@@ -55,6 +56,8 @@ class Urgency:
             is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
             if is_starving and claim.waiting and not (claim.running or is_any_overdue):
                 claim.urgent = max(claim.urgent, 1)
+            if claim.group != CAMPAIGNS and held_jobs[claim.key].is_urgent:
+                claim.urgent = max(claim.urgent, claim.lacking)
             if claim.urgent and claim.share:
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
             if claim.is_resuming and claim.waiting:

@@ -119,9 +119,11 @@ class Agent:
         for worker in workers:
             if (call := worker.next_call(choose)) and worker.coordinator:
                 calls[worker.coordinator].append(messages.as_part(call))
+        staying = sum(not worker.is_leaving for worker in self._workers.values())
         for coordinator, own in calls.items():
             for some in messages.in_batches(own):
-                await self._send(coordinator, Heartbeat(messages.WORKER_PROTOCOL, some))
+                beat = Heartbeat(messages.WORKER_PROTOCOL, some, self.session, staying)
+                await self._send(coordinator, beat)
 
     async def _send(self, coordinator: str, message: Heartbeat | Found) -> None:
         subject = f"{messages.coordinator_subject(coordinator)}.{messages.machine_of(self.session)}"

@@ -119,6 +119,10 @@ class Worker:
         self._rest_until_s = 0.0
         self._permit_came = asyncio.Event()
 
+    @property
+    def is_leaving(self) -> bool:
+        return self._rest_until_s == math.inf
+
     async def serve(self, performer: Performer) -> None:
         """Has the performer carry out its tasks. If this is cancelled, it stops its task first."""
         self._performer = performer
@@ -188,12 +192,12 @@ class Worker:
             return
         self._answered_s = _now_s()
         held = self._held
-        if order.is_needed and self._rest_until_s < math.inf:
+        if order.is_needed and not self.is_leaving:
             self._rest_until_s = 0.0
             self._report_soon()
         if held is not None and order.task_id != held.task.id and order.answers >= held.taken_at:
             self._let_go()
-        if self._held is None and order.answers == self._serial and self._rest_until_s < math.inf:
+        if self._held is None and order.answers == self._serial and not self.is_leaving:
             if order.task is not None:
                 self._take(order.task)
             elif order.refer_to is not None:

@@ -23,6 +23,7 @@ class WorkerHealth:
         self._hung_until_s: dict[str, float] = {}  # these two by worker
         self._hangs_in_a_row: Counter[str] = Counter()
         self._limits: dict[Place, tuple[JobLimits, float]] = {}  # the longest unheard first
+        self._usual: JobLimits | None = None  # as worked out from those, unless they have changed
 
     @property
     def hung(self) -> set[str]:
@@ -47,17 +48,21 @@ class WorkerHealth:
         self._hangs_in_a_row.pop(place.worker, None)
 
     def note_limits(self, place: Place, limits: JobLimits, now_s: float) -> None:
-        self._limits.pop(place, None)
+        if self._limits.pop(place, (None,))[0] != limits:
+            self._usual = None
         self._limits[place] = limits, now_s
         while now_s - self._limits[oldest := next(iter(self._limits))][1] > _LIMITS_REMEMBERED_S:
             del self._limits[oldest]
+            self._usual = None
 
     def usual_limits(self) -> JobLimits | None:
         """What a job may take on most machines. Each counts once, with its most generous worker, so
         that no one machine can raise these.
         """
-        by_machine = defaultdict(list)
-        for place, (limits, _) in self._limits.items():
-            by_machine[place.machine].append(astuple(limits))
-        highest = [map(max, zip(*each, strict=True)) for each in by_machine.values()]
-        return JobLimits(*map(median_high, zip(*highest, strict=True))) if highest else None
+        if self._usual is None and self._limits:
+            by_machine = defaultdict(set)
+            for place, (limits, _) in self._limits.items():
+                by_machine[place.machine].add(astuple(limits))
+            highest = [map(max, zip(*each, strict=True)) for each in by_machine.values()]
+            self._usual = JobLimits(*map(median_high, zip(*highest, strict=True)))
+        return self._usual

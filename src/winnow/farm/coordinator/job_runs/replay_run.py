@@ -27,6 +27,7 @@ from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY, Census
 from winnow.farm.coordinator.health.setbacks import IN_A_ROW, MOST_SICK_MACHINES
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.jobs import Job
+from winnow.farm.machines.pools import voice_of
 from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replayed, Work
 from winnow.farm.records.history import Entry, Probed
 from winnow.minimize.entries import Ended, Lost, Started
@@ -169,7 +170,7 @@ class ReplayRun(LoggedRun):
 
     def _may_spare(self, machine: str) -> bool:
         """Whether that machine may be sick. The others must be enough to make all the replays."""
-        others = self._census.machines_but(machine) - self._doubted
+        others = {*map(voice_of, self._census.machines_but(machine) - self._doubted)}
         has_enough = len(others) >= min(self._wanted.times, MACHINES_TO_CERTIFY)
         is_among_few = len(self._doubted | {machine}) <= MOST_SICK_MACHINES
         return machine in self._held or (has_enough and is_among_few and not self._is_build_blamed)
