@@ -115,8 +115,9 @@ class Dispatcher:
         at once.
         """
         job = run.job
-        night = within(job.team, night_of(job)) if job.group == CAMPAIGNS else ""
-        key = f"{night}-{self._session}" if job.group == CAMPAIGNS else job.job
+        night = night_of(job)
+        own_night = job.part_of or within(job.team, night)  # two teams may fuzz by the same plan
+        key = f"{own_night}-{self._session}" if job.group == CAMPAIGNS else job.job
         group = SAMPLES if job.lane in ("sample", "probing") else job.group
         claim = self.scheduler.open_claim(key, group, job.lane, night)
         claim.urgent += is_first_of_group

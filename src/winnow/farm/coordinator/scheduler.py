@@ -235,7 +235,11 @@ class Scheduler:
         """A night that has about as much to do here keeps its worker here, with its machine."""
         if claim.group == CAMPAIGNS and claim.session != self.session:
             for own in self.campaigns:
-                is_same = (own.session, own.night) == (self.session, claim.night)
+                is_same = (own.session, own.team, own.night) == (
+                    self.session,
+                    claim.team,
+                    claim.night,
+                )
                 if is_same and own.waits_for(place) and 2 * own.waiting >= claim.waiting:
                     return own
         return claim

@@ -151,10 +151,7 @@ async def overview(own: Own) -> shapes.FarmView:
 def seen_by(own: TeamView) -> shapes.FarmView:
     """The farm's state, without other teams' jobs."""
     view = view_of(own.coordinator)
-    jobs = map(own.coordinator.catalog.get, (share.job for share in view.shares))
-    shares = [
-        it for it, job in zip(view.shares, jobs, strict=True) if not job or own.sees(job.team)
-    ]
+    shares = [share for share in view.shares if own.sees(share.team)]
     return msgspec.structs.replace(view, shares=shares, jobs=own.count_by_state())
 
 
@@ -176,6 +173,8 @@ def view_of(coordinator: Coordinator) -> shapes.FarmView:
             running=claim.running,
             speculating=claim.spare_running,
             waiting=claim.waiting,
+            team=claim.team,
+            night=claim.night,
         )
         for claim in scheduler.claims
         if claim.demand or claim.spare_running

@@ -8,7 +8,7 @@ from winnow.farm.config import TokenRight
 from winnow.farm.jobs import Job, JobVerdict, NightTerms
 from winnow.farm.records.roster import WorkerState
 from winnow.farm.storage.access.interface import StoreHealth
-from winnow.farm.teams import TeamName, Weight
+from winnow.farm.teams import DEFAULT_TEAM, TeamName, Weight
 from winnow.farm.triage.records import Bug, StoredBuild
 from winnow.night.coverage import Coverage
 from winnow.replay.attempt import Attempt
@@ -146,6 +146,8 @@ class Share(Struct, frozen=True):
     running: int  # tasks that it needs
     speculating: int  # replays that it may turn out not to need
     waiting: int  # tasks that have no worker yet
+    team: str = DEFAULT_TEAM
+    night: str = ""  # of fuzzing: the night's id, or else the hash of the campaigns' plan
 
 
 class FarmView(Struct, frozen=True):
