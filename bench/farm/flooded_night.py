@@ -50,7 +50,7 @@ def _flooding(rig: Rig, flood: Flood) -> Iterator[list[Path]]:
     folders = [rig.farm.folder / f"fleet{number}" for number in range(FLEETS)]
     program = sys.executable, "-m", "bench.farm.flooding"
     fleets = [
-        subprocess.Popen([*program, rig._config_of_fleet(at), it, msgspec.json.encode(flood)])
+        subprocess.Popen([*program, rig.config_of_machine(at), it, msgspec.json.encode(flood)])
         for at, it in enumerate(folders)
     ]
     try:
