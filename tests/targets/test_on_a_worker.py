@@ -23,7 +23,9 @@ from winnow.trace.topologies.topology_file import load_topology
 TARGETS = Path(__file__).parents[2] / "targets"
 # For each folder: its target file, a topology that suits it, and a program that it needs.
 SHIPPED = {
+    "bird": ("target.toml", "ring:3", "/usr/sbin/bird"),
     "faucet": ("target.toml", "tree:3", "sh"),
+    "frr": ("target.toml", "ring:3", "/usr/lib/frr/bgpd"),
     "gannet": ("target.toml", "fat-tree:6", "javac"),
     "heron": ("heron.toml", "ring:4", "sh"),
     "kestrel": ("target.toml", "leaf-spine:4", "sh"),

@@ -50,6 +50,8 @@ def onset_of(trace: Trace, witness: Witness, settles: Sequence[int]) -> int | No
     is the first time that it went wrong in the final way, since it last arrived. None if the
     rebuilt tables do not show the harm, as when real traffic kept a flow from timing out.
     """
+    if trace.header.target.routers:  # their routes cannot be rebuilt from their messages
+        return None
     if len(set(witness.hosts[:2]) & {host.name for host in trace.header.topology.hosts}) < 2:
         return None
     # Harm seldom outlasts a settle, so the frame is followed through the last few bursts first.

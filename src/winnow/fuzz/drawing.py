@@ -14,13 +14,14 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from winnow.fuzz.narrowing import narrowed
+from winnow.fuzz.narrowing import at_a_router, narrowed
 from winnow.fuzz.terrain import Scene, Spot, Terrain
 from winnow.trace.errors import BadInputError
 from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
 from winnow.trace.scenarios.lines import Action, Line, ReplicaName, Way
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import ON_A_REPLICA
+from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import EdgePort, Topology
 
@@ -41,6 +42,11 @@ class Setting:
     scene: Scene
     free_ports: Callable[[], list[EdgePort]]  # where a host's announcement is sure to be heard
 
+    @property
+    def machine(self) -> ReplicaName | None:
+        """The replica, or else the router at the fault's place."""
+        return self.spot.switch if self.target.routers else self.replica
+
 
 def _by_its_row(setting: Setting) -> Line | None:
     """Builds the input for a fault that needs only a link, a switch, an edge port or a replica.
@@ -49,7 +55,7 @@ def _by_its_row(setting: Setting) -> Line | None:
     the replica that the fuzzer has chosen. Returns None if that place lacks one.
     """
     kind, (switch, neighbour, host) = KINDS[setting.do], setting.spot
-    at_hand: dict[str, Any] = {"switch": switch, "replica": setting.replica, "delay_s": 0.0}
+    at_hand: dict[str, Any] = {"switch": switch, "replica": setting.machine, "delay_s": 0.0}
     if switch is not None and neighbour is not None:
         at_hand |= {"a": min(switch, neighbour), "b": max(switch, neighbour)}
     if host is not None and "port" in kind.required:
@@ -63,6 +69,8 @@ def _by_its_row(setting: Setting) -> Line | None:
         line = replace(line, a_port=setting.variant.choice([None, *ports])) if ports[1:] else line
         ways: tuple[Way | None, ...] = (None, None, "out", "in")
         return replace(line, way=setting.variant.choice(ways)) if "way" in kind.optional else line
+    if setting.target.routers and kind.optional:
+        return at_a_router(line, setting.target, setting.spot, setting.variant)
     return narrowed(line, setting.target, switch, setting.variant) if kind.optional else line
 
 
@@ -88,7 +96,7 @@ def _jump_clock(setting: Setting) -> Line | None:
     """A controller whose timers go by the time of day must still have most of its `grace`."""
     by_s = setting.target.check.grace_s / 4 * 0.04 ** setting.variant.random()
     by_s = round(setting.variant.choice((by_s, -by_s)), 4)
-    return Line(setting.do, replica=setting.replica, by_s=by_s)
+    return Line(setting.do, replica=setting.machine, by_s=by_s)
 
 
 def _upgrade(setting: Setting) -> Line | None:
@@ -115,7 +123,7 @@ def _command(setting: Setting) -> Line | None:
     commands = setting.target.fuzz_commands
     if not commands:
         return None
-    return Line(setting.do, replica=setting.replica, command=setting.variant.choice(commands))
+    return Line(setting.do, replica=setting.machine, command=setting.variant.choice(commands))
 
 
 def _declared(setting: Setting) -> Line | None:
@@ -130,7 +138,7 @@ def _declared(setting: Setting) -> Line | None:
         "switch": spot.switch,
         "host": spot.host,
         "to": setting.terrain.pick_fellow(spot.host),
-        "replica": setting.replica if declared.on == ON_A_REPLICA else variant.choice(machines),
+        "replica": setting.machine if declared.on == ON_A_REPLICA else variant.choice(machines),
     }
     fields = {name: at_hand[name] for name in declared.fields}
     if None in fields.values():
@@ -155,6 +163,8 @@ DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
 
 
 def _weight_of(kind: Action, target: Target) -> float:
+    if target.routers and not suits_routers(Line(kind)):
+        return 0
     is_ruled_out = target.fuzz_weights.get(KINDS[kind].variety_of or kind) == 0
     return target.fuzz_weights.get(kind, 0 if is_ruled_out else KINDS[kind].weight or 0)
 

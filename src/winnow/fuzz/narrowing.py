@@ -8,12 +8,16 @@ target with one process and one port has nothing to choose from, and gets only p
 
 import math
 import random
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from winnow.fuzz.terrain import Spot
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.processes import ProcessSpec
+from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 
 _FIELD_SHARES = {"process": 0.5, "peer": 0.15, "way": 0.15, "channel": 0.3}
@@ -30,9 +34,7 @@ def narrowed(line: Line, target: Target, switch: int | None, chance: random.Rand
     None if the target has nothing that the fault could act on.
     """
     kind, layout = KINDS[line.do], Layout(target)
-    if "delay_s" in kind.required:
-        least, most = (math.log(share * target.check.grace_s) for share in _DELAYS)
-        line = replace(line, delay_s=round(math.exp(chance.uniform(least, most)), 4))
+    line = _with_a_delay(line, target, chance)
     has_peers = machine_count(target) > 1
     has_traffic = has_peers or len(layout.processes) > 1
     may_name_switch = "switch" in kind.optional and switch is not None
@@ -46,7 +48,7 @@ def narrowed(line: Line, target: Target, switch: int | None, chance: random.Rand
         machine = chance.randrange(target.replicas, machine_count(target))
         line = replace(line, replica=machine)
     processes = layout.processes_on(machine)
-    fair_game = [each.name for each in processes if not {line.do, kind.variety_of} & {*each.spared}]
+    fair_game = _not_spared(line, processes)
     if not fair_game:
         return None
     # A lone replica has only its own processes to be cut off from.
@@ -61,6 +63,35 @@ def narrowed(line: Line, target: Target, switch: int | None, chance: random.Rand
         "channel": [*ports],
     }
     return _with_some(line, choices, chance)
+
+
+def at_a_router(line: Line, target: Target, spot: Spot, chance: random.Random) -> Line | None:
+    """The same for a target with routers, where the only peer at hand is the spot's neighbour."""
+    fair_game = _not_spared(line, target.processes)
+    if not (fair_game and suits_routers(line)):
+        return None
+    if len(fair_game) < len(target.processes):
+        line = replace(line, process=chance.choice(fair_game))
+    choices: dict[str, list[object]] = {
+        # A port says which process is meant, and a process without one has no messages.
+        "process": [*fair_game] if "channel" not in KINDS[line.do].optional else [],
+        "peer": [] if spot.neighbour is None else [spot.neighbour],
+        "way": ["out", "in"],
+        "channel": [port for process in target.processes for port in process.ports],
+    }
+    return _with_some(_with_a_delay(line, target, chance), choices, chance)
+
+
+def _not_spared(line: Line, processes: Iterable[ProcessSpec]) -> list[str]:
+    kinds = {line.do, KINDS[line.do].variety_of}
+    return [each.name for each in processes if kinds.isdisjoint(each.spared)]
+
+
+def _with_a_delay(line: Line, target: Target, chance: random.Random) -> Line:
+    if "delay_s" not in KINDS[line.do].required:
+        return line
+    least, most = (math.log(share * target.check.grace_s) for share in _DELAYS)
+    return replace(line, delay_s=round(math.exp(chance.uniform(least, most)), 4))
 
 
 def _with_some(line: Line, choices: dict[str, list[object]], chance: random.Random) -> Line:

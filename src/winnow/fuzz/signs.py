@@ -20,6 +20,7 @@ from winnow.trace.targets.processes import PEER_PORT
 
 Sign = str
 
+_FROM_A_PREFIX_ON = re.compile(r" [0-9a-f.:]+/\d+.*")
 _WORD = rb"[A-Za-z][A-Za-z_-]{2,23}"
 # In JSON the keys are the same in most messages, and the values tell a vote from a heartbeat.
 _JSON_VALUE = re.compile(rb'[:\[]\s*"(%s)\d?"(?!\s*:)' % _WORD)
@@ -71,7 +72,8 @@ def _peer_sign(message: Message) -> Sign | None:
     channel = message.route.channel if message.route else PEER_PORT
     if message.label:
         is_of_a_call = not is_of_the_transport(message.label)
-        return f"peers on {channel}: {name_in(message.label)}" if is_of_a_call else None
+        name = _FROM_A_PREFIX_ON.sub("", name_in(message.label))
+        return f"peers on {channel}: {name}" if is_of_a_call else None
     words = [word.decode() for word in _first_words(body_of(message.data))]
     if channel == PEER_PORT:
         return " ".join(["peers", *words])

@@ -191,6 +191,8 @@ class SketchPlayer:
             and failure.replica is not None
             and not self._target.fuzz_lasting_partial_partitions
         )
+        # Routers are judged only while all their daemons run and hear each other.
+        is_unfair |= bool(self._target.routers) and KINDS[failure.do].cuts_off
         return KINDS[failure.do].lasts == "burst" or is_unfair
 
     def _wait_before_ending(self, failure: Line, timing: Line) -> Line:

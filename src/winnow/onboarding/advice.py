@@ -43,7 +43,7 @@ class Remark(Struct, frozen=True):
 
 def remarks_on(checkup: Checkup, target: Target, topology: Topology) -> list[Remark]:
     remarks = list(_start_up(checkup, target))
-    if topology.switches:
+    if topology.switches and not target.routers:
         remarks += _connections(checkup, target, len(topology.switches))
         counts = Counter(checkup.messages).most_common()
         sent = _listing([f"{count:,} {name}" for name, count in counts])
@@ -62,6 +62,7 @@ def logs_in_words(checkup: Checkup) -> list[str]:
     return [
         f"The end of replica {number}'s log:\n{textwrap.indent(log or '(empty)', '  ')}"
         for number, log in enumerate(checkup.logs)
+        if log or checkup.expects_switches
     ]
 
 
@@ -147,6 +148,8 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         remedy = _REMEDIES.get(checkup.violation.invariant, "")
         if checkup.violation.invariant == "one-master" and "ROLE_REQUEST" in checkup.messages:
             remedy = "It does ask for roles, so look in the logs above for why it stopped short."
+        if target.routers and checkup.violation.invariant in _REMEDIES:
+            remedy = "Does each router announce its connected routes, and install those it hears?"
         first = f"with no faults, {describe_violation(checkup.violation)}"
         text = "\n".join([first, *describe_evidence(checkup.violation.witnesses[0]), remedy])
         yield Remark("FAIL", "invariants", text.strip())
@@ -163,7 +166,7 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         advice = "That is either your first bug, or `grace` is too short for this controller."
         text = f"after some mild faults, {describe_violation(checkup.violation_after_faults)}"
         yield Remark("note", "faults", f"{text}\n{advice}")
-    elif checkup.expects_switches:
+    elif checkup.expects_switches or target.routers:
         faults = ["a link failure", "a reboot"]
         faults += [] if target.fuzz_weights.get("host-move") == 0 else ["a host's move"]
         yield Remark("ok", "faults", f"they also hold after {listing(faults)}")

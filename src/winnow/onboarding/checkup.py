@@ -99,7 +99,7 @@ def check_up(target: Target, topology: Topology, target_path: Path | None = None
         unjudged=summary.unjudged or scenario.why_idle,
         periodic=sorted(profile.periodic),
         logs=summary.log_tails,
-        expects_switches=not target.openflow.own_switches,
+        expects_switches=target.controls_switches,
     )
 
 
@@ -109,6 +109,7 @@ class _Scenario:
         # A target switches moves off if its ports decide the VLAN, since a moved host is then cut
         # off.
         self._may_move = target.fuzz_weights.get("host-move") != 0
+        self._has_real_frames = not target.routers
         self._watch_s = min(max(target.check.grace_s, _LEAST_WATCH_S), _MOST_WATCH_S)
         self.faults_began_at: int | None = None  # a position in the trace
         self.unseen_connections: list[str] = []
@@ -140,7 +141,7 @@ class _Scenario:
         hosts = self._topology.hosts
         for sender in hosts[:_MOST_SENDERS]:
             fellows = [host for host in hosts if host.tenant == sender.tenant and host != sender]
-            if fellows:
+            if fellows and self._has_real_frames:
                 yield Line("host-send", host=sender.name, to=fellows[0].name)
         yield SETTLE
 

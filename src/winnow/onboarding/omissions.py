@@ -13,7 +13,7 @@ def omissions(target: Target, path: Path, complaint: str) -> Iterator[str]:
     `complaint` is the error, which ends with the controller's log.
     """
     texts = "\n".join(text for at, text in texts_with_placeholders(target) if at[0] != "install")
-    if not target.openflow.own_switches and "{openflow_port}" not in texts:
+    if target.controls_switches and "{openflow_port}" not in texts:
         yield "No command is given {openflow_port}, so the controller cannot know where to listen."
     if target.install and "{installed}" not in texts:
         yield (

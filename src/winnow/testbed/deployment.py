@@ -10,12 +10,14 @@ from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 
 from winnow.fabric.checking.invariants import Checker
+from winnow.fabric.network import Network
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.choosing import make_wiring
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.channels.proxy import Proxy, wire_opener
 from winnow.testbed.channels.stand_in import StandIn
+from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.declared.judge import Judge
 from winnow.testbed.declared.states import Groups, StateInvariant
@@ -39,6 +41,7 @@ from winnow.testbed.switch_processes import make_network
 from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import Reason
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -64,8 +67,8 @@ class Deployment:
             raise BadInputError("this target brings its own switches (use --topology none)")
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-        self.layout = layout = Layout(target)
-        self.network = make_network(target, self.topology, options, resources)
+        self.layout = layout = Layout(target, self.topology.switches)
+        self.network = self._make_network()
         self.network.follows_real_frames = options.follows_real_frames
         self.network.expect(target.check.reach, target.check.traffic)
         self.poller = resources.enter_context(closing(Poller()))
@@ -100,11 +103,20 @@ class Deployment:
         self.why_blind = ""  # if an invariant may have missed a value of its state
         self.excused_exit = ""  # describes the latest exit, if `crash` is not among the invariants
 
+    def _make_network(self) -> Network:
+        return make_network(self.target, self.topology, self.options, self.resources)
+
+    def _make_wiring(self) -> ProcessWiring:
+        shared = self.exchange, self.clock, self.namespaces, self.workspace.folder
+        return make_wiring(self.layout, *shared, self.resources)
+
+    def can_have(self, line: Line) -> bool:
+        """Whether the run has what this input acts on. If not, the input changes nothing."""
+        return True
+
     def _build_machines(self, workspace: Workspace) -> None:
         target, options, resources = self.target, self.options, self.resources
-        self.wiring = wiring = make_wiring(
-            self.layout, self.exchange, self.clock, self.namespaces, workspace.folder, resources
-        )
+        self.wiring = wiring = self._make_wiring()
         self.addresses = addresses = wiring.addresses
         ports = (each.front_port for each in addresses.endpoints)
         self.clock.start(
@@ -130,7 +142,7 @@ class Deployment:
             resources.enter_context(closing(Machine(number, workspace, addresses, around)))
             for number in range(len(self.layout.groups))
         ]
-        self.replicas = self.machines[: target.replicas]
+        self.replicas = [] if target.routers else self.machines[: target.replicas]
         self.supervisor = Supervisor(
             self.machines,
             self._require_free_ports,
@@ -150,9 +162,12 @@ class Deployment:
             self.control_ports.append(ControlPort(number, listener, self.exchange, opener))
         resources.callback(self.stop)
 
+    def _serves_switches(self, process: ProcessId) -> bool:
+        return process.name == self.layout.controller and process.machine < len(self.replicas)
+
     def _has_come_up(self, process: ProcessId) -> bool:
         member = self.machines[process.machine].members[process.name]
-        if process.name != self.layout.controller:
+        if not self._serves_switches(process):
             return member.is_ready
         return member.is_ready and self.control_ports[process.machine].has_been_reached
 
@@ -206,7 +221,7 @@ class Deployment:
         self.proxy.process_started(member.id)
         for invariant in self.state_invariants:
             invariant.forget(member.id)
-        if member.id.name == self.layout.controller:
+        if self._serves_switches(member.id):
             for switch in self.topology.switches:
                 self.connect(switch, member.id.machine)
 
@@ -223,7 +238,7 @@ class Deployment:
             self._cut_connections(member)
 
     def _cut_connections(self, member: Member) -> None:
-        if member.id.name == self.layout.controller:
+        if self._serves_switches(member.id):
             self.control_ports[member.id.machine].cut_all()
         self.proxy.process_ended(member.id, self.target.check.grace_s / 4)
         holders = self._office_holders.items()

@@ -24,6 +24,8 @@ def act(testbed: Testbed, line: Line) -> bool:
     Any replica in it must be given by number, and not by a name such as "master". Returns False if
     it changed nothing.
     """
+    if not testbed.can_have(line):
+        return False
     if KINDS[line.do].needs_tracing and not testbed.clock.tracing:
         why = testbed.clock.obstacle or "this run does without it"
         raise ControllerError(
@@ -81,6 +83,8 @@ def finish(testbed: Testbed, line: Line) -> None:
     """Does the part of an input that takes time, such as running its command, after it is
     recorded.
     """
+    if not testbed.can_have(line):
+        return
     match line:
         case Line(do="controller-wipe", replica=int(replica)):
             _wipe(testbed, testbed.machines[replica], line.process)

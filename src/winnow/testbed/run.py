@@ -32,6 +32,7 @@ from winnow.testbed.policy import Policy
 from winnow.testbed.processes.idleness import count_awake, cpu_waits_s
 from winnow.testbed.processes.installs import install, local_supplies
 from winnow.testbed.recording import Recording
+from winnow.testbed.routers.testbed import RouterTestbed
 from winnow.testbed.settling.hangs import find_hang
 from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
@@ -569,7 +570,8 @@ def open_run(
         options = replace(options, follows_real_frames=header.follows_real_frames)
         options = replace(options, flushes_lines=header.flushes_lines)
         options = replace(options, notes_opened_files=_notes_opened_files(header, options))
-        testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
+        kind = RouterTestbed if header.target.routers else Testbed
+        testbed = kind(header.target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())
         run = Run(header, testbed, writer, quiet_s, build)

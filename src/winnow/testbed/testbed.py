@@ -187,8 +187,8 @@ class Testbed(Deployment):
     def is_idle(self, number: int) -> bool:
         """Whether the processes of one machine have nothing to do."""
         machine = self.machines[number]
-        heard = max(self.exchange.latest_at(~number, name) for name in machine.members)
-        return machine.is_idle(heard)
+        heard = (self.exchange.latest_at(~number, name) for name in machine.members)
+        return machine.is_idle(max(heard, default=0))
 
     def _is_idle(self) -> bool:
         # To start is work too, however much CPU it takes.

@@ -50,11 +50,11 @@ def _learn_streams(events: list[Message | StateChange], target: Target) -> Contr
     }
     # Winnow's switches show which controller is master. Switches that the target brings do not.
     followed = None if target.openflow.own_switches else layout.controller
+    # A router has its place in the network, as a machine that is no replica has.
+    replicated = [it.name for it in layout.processes.values() if not (it.on or target.routers)]
     return ControllerProfile(
         dialects,
-        frozenset(
-            name for name, each in layout.processes.items() if name != followed and not each.on
-        ),
+        frozenset(name for name in replicated if name != followed),
         {port: process.name for port, process in layout.owners.items()},
     )
 

@@ -62,7 +62,7 @@ class Addresses:
         for channel in self.layout.channels:
             ends = (each for each in self.endpoints if each.channel == channel)
             values[f"{channel}_addresses"] = ",".join(map(_address_of, ends))
-        values["peers"] = values[f"{PEER_PORT}_addresses"]
+        values["peers"] = values.get(f"{PEER_PORT}_addresses", "")
         return values | self.filled_lists(self.layout.target.lists)
 
     def filled_lists(self, lists: Mapping[str, str]) -> dict[str, str]:

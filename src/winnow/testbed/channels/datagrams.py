@@ -12,12 +12,13 @@ is none. An answer comes back through that slot:
 import socket
 import struct
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
+from winnow.protocols.bfd import bfd_label
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.dialing import bind_like
 from winnow.testbed.channels.doors import RECEIVE_BUFFER_BYTES
@@ -26,6 +27,7 @@ from winnow.testbed.isolation.netlink import Address
 from winnow.testbed.isolation.stacks import ANY_HOST, Stack, StackSocket
 from winnow.testbed.policy import Channel
 from winnow.trace.events import MessageRoute
+from winnow.trace.targets.processes import ChannelSpec
 
 # A process may send each datagram from a new socket, so only the latest senders are remembered.
 _MOST_SENDERS = 2048
@@ -43,6 +45,7 @@ class PathToPort(NamedTuple):
     receiver: ProcessId
     far_stack: Stack
     port: int  # the receiver's
+    link: str = ""  # an address that tells apart several links between the same two
 
 
 class _Envelope(NamedTuple):
@@ -100,9 +103,15 @@ class Slot:
 
 
 class Datagrams:
-    def __init__(self, next_number: Callable[[], int], on_use: Callable[[Channel], None]) -> None:
+    def __init__(
+        self,
+        next_number: Callable[[], int],
+        on_use: Callable[[Channel], None],
+        channels: Mapping[str, ChannelSpec],
+    ) -> None:
         """Datagrams between the same two sockets get one number, as a connection does."""
         self._next_number, self._on_use = next_number, on_use
+        self._of_bfd = {name for name, spec in channels.items() if spec.framing == "bfd"}
         self._slots: dict[PathToPort, Slot] = {}
         self.senders: set[tuple[ProcessId, int]] = set()  # each with a port that it has sent from
         # In both, those that were used longest ago come first.
@@ -147,7 +156,8 @@ class Datagrams:
     def _take(self, slot: Slot, envelope: _Envelope, data: bytes) -> None:
         channel = self._channels.pop((slot, envelope), None) or self._make_channel(slot, envelope)
         self._channels[slot, envelope] = channel
-        slot.exchange.send(channel, data)
+        label = bfd_label(data) if slot.channel in self._of_bfd else ""
+        slot.exchange.send(channel, data, label=label)
 
     def _make_channel(self, slot: Slot, envelope: _Envelope) -> Channel:
         if len(self._channels) >= _MOST_SENDERS:

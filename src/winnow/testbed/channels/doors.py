@@ -11,7 +11,7 @@ door. A raw socket, the *bell*, shows that packet to Winnow, which looks at the 
 import ctypes
 import socket
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
@@ -89,7 +89,7 @@ class Door:
         if state == self.state:
             return
         if state == "guarded":
-            _attach(self._socket, _ALL_BUT_UNMARKED_CALLS)
+            attach_filter(self._socket, _ALL_BUT_UNMARKED_CALLS)
         if self.state == "shut":
             self._listen()
             self.poller.watch(self._socket.fileno(), self.accept)
@@ -143,7 +143,7 @@ class Bell:
 
     def __init__(self, stack: PrivateStack) -> None:
         self._socket = stack.make_special(socket.AF_INET, socket.IPPROTO_TCP)
-        _attach(self._socket, _CALLS_OF_THE_PROCESS)
+        attach_filter(self._socket, _CALLS_OF_THE_PROCESS)
         self._socket.setsockopt(socket.IPPROTO_IP, socket.IP_HDRINCL, 1)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, OWN_MARK)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
@@ -176,7 +176,7 @@ class Bell:
         summed = hosts + struct.pack(">HH", socket.IPPROTO_TCP, len(segment)) + before + after
         checksum = -int.from_bytes(summed + bytes(len(summed) % 2)) % 0xFFFF  # as in RFC 1071
         # The kernel fills in the length and the checksum of the IP header.
-        header = struct.pack(">B7xBB2x", 0x45, 64, socket.IPPROTO_TCP) + hosts
+        header = struct.pack(">B7xBB2x", 0x45, 255, socket.IPPROTO_TCP) + hosts
         with suppress(OSError):  # then the caller's TCP tries again
             self._socket.sendto(header + before + checksum.to_bytes(2) + after, (dest, 0))
 
@@ -184,7 +184,7 @@ class Bell:
         self._socket.close()
 
 
-def _attach(filtered: socket.socket, program: tuple[tuple[int, int, int, int], ...]) -> None:
+def attach_filter(filtered: socket.socket, program: Sequence[tuple[int, int, int, int]]) -> None:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in program))
     where = struct.pack("HP", len(program), ctypes.addressof(code))
     filtered.setsockopt(socket.SOL_SOCKET, _ATTACH_FILTER, where)

@@ -67,7 +67,9 @@ class PrivateWiring(ProcessWiring):
         self._networks: dict[ProcessId, ProcessNetwork] = {}
         self._bells: dict[Stack, tuple[ProcessId, Bell]] = {}
         self._doors: dict[tuple[Stack, str, int], Door] = {}
-        self._datagrams = Datagrams(partial(next, self.numbers), self.note_use)
+        self._datagrams = Datagrams(
+            partial(next, self.numbers), self.note_use, addresses.layout.channels
+        )
         self._ports = {each: _Port(each, (_TCP, _UDP), each.host) for each in addresses.endpoints}
         # For each process, its undeclared ports, by their protocol and number.
         self._found: dict[ProcessId, dict[tuple[int, int], _Port]] = defaultdict(dict)

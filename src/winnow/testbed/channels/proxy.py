@@ -125,6 +125,13 @@ class Proxy:
             relay.reset()
         return bool(relays)
 
+    def sever(self, called_host: str) -> list[Relay]:
+        """Silently ends the connections to this address. The caller must reset them later."""
+        relays = [it for it in self._relays if it.is_open and it.called_host == called_host]
+        for relay in relays:
+            relay.sever()
+        return relays
+
     def complaints(self) -> list[str]:
         complaints = {relay.complaint for relay in self._relays} - {""}
         return [*sorted(complaints), *self.wiring.missed_calls()]

@@ -130,6 +130,7 @@ class Relay:
 
     def __post_init__(self) -> None:
         self.ends, spec = (self.caller, self.called.owner), self.called.spec
+        self.called_host: str = self.accepted.getsockname()[0]
         self._wires: list[Wire] = []  # to the caller and to the callee, once that has answered
         self.refused_at_idle_s: float | None = None  # since when nobody has listened for it
         is_json = spec.framing == "json"
@@ -266,6 +267,13 @@ class Relay:
         other = self.called.owner if process == self.caller else self.caller
         return HangUp(dead, survivor, other, until_s, on_guess)
 
+    def sever(self) -> None:
+        """Stops relaying, since the link has failed, and tells neither end."""
+        self._stop_relaying()
+
+    def reset_the_severed(self) -> None:
+        self._close_sockets(resetting=self.ends)
+
     def _stop_relaying(self) -> None:
         self.is_open = False
         self.on_need(self)
@@ -277,9 +285,11 @@ class Relay:
         self.close(resetting=self.ends)
 
     def close(self, resetting: Collection[ProcessId] = ()) -> None:
-        if not self.is_open:
-            return
-        self._stop_relaying()
+        if self.is_open:
+            self._stop_relaying()
+            self._close_sockets(resetting)
+
+    def _close_sockets(self, resetting: Collection[ProcessId]) -> None:
         for process, wire in zip(self.ends, self._wires, strict=False):
             wire.close(reset=process in resetting)
         if not self._wires and self.caller in resetting:

@@ -14,6 +14,7 @@ from winnow.trace.scenarios.kinds import subject_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declaration_checks import declaration_of, machines_for
 from winnow.trace.targets.declarations import ON_EVERY_REPLICA, DeclaredInput
+from winnow.trace.targets.layout import machines_in
 from winnow.trace.targets.reach import ReachRule
 from winnow.trace.words import describe_line
 
@@ -28,7 +29,7 @@ class DeclaredInputs:
         policy. It is called for every input, because wiping a replica's folder may undo such
         changes.
         """
-        if line.name is not None:
+        if line.name is not None and self._testbed.can_have(line):
             self._carry_out(line)
         elif line.do == "controller-wipe" and self._rules:
             # The changes to that replica's configuration may have gone with its folder.
@@ -75,7 +76,8 @@ class DeclaredInputs:
     def _machines(self, declared: DeclaredInput, line: Line) -> list[int]:
         if isinstance(line.replica, int):
             return [line.replica]
-        replicas = machines_for(declared.on, self._testbed.target)
+        present = machines_in(self._testbed.target, self._testbed.topology)
+        replicas = [it for it in machines_for(declared.on, self._testbed.target) if it in present]
         if declared.on == ON_EVERY_REPLICA:
             return replicas  # one that is down will read its configuration when it starts
         return [max(replicas, key=self._testbed.is_reachable)]

@@ -94,6 +94,12 @@ def _http2(spec: ChannelSpec) -> tuple[Splitter, Splitter]:
     return http2_splitters(describer_for(Path(spec.descriptors)))
 
 
+def _bgp(_: ChannelSpec) -> tuple[Splitter, Splitter]:
+    from winnow.testbed.framing.bgp import bgp_splitters
+
+    return bgp_splitters()
+
+
 def _both_ways(split: Splitter) -> tuple[Splitter, Splitter]:
     return split, split
 
@@ -107,5 +113,7 @@ FRAMINGS: dict[Framing, Callable[[ChannelSpec], tuple[Splitter, Splitter]]] = {
     "json": lambda spec: _both_ways(_split_json),
     "http1": _http1,
     "http2": _http2,
+    "bgp": _bgp,
+    "bfd": lambda spec: _both_ways(split_opaque),  # it names datagrams, and has no streams
     "opaque": lambda spec: _both_ways(split_opaque),
 }

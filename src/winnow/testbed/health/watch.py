@@ -176,7 +176,7 @@ class HealthWatch:
         """Whether no replica speaks to a switch any longer, though no fault stands in the way."""
         deployment = self._deployment
         is_hindered = deployment.cut_channels or deployment.exchange.conditions.are_any
-        if is_hindered or deployment.exchange.holds_any or deployment.target.openflow.own_switches:
+        if is_hindered or deployment.exchange.holds_any or not deployment.target.controls_switches:
             return False
         return deployment.are_all_in_service and all(port.is_mute for port in self._ports)
 

@@ -21,8 +21,10 @@ import sys
 
 LONGEST_MESSAGE_BYTES = 1 << 16
 _NEW_MOUNTS, _NEW_USERS, _NEW_NETWORK = 0x20000, 0x10000000, 0x40000000
+_LIMITS = "/proc/sys/user"  # of the user namespace of whoever opens them
 
 _CLONE3, _CLONE_PARENT = 435, 0x8000  # on every processor
+_PR_SET_PDEATHSIG, _KILL, _STOP, _INTERRUPTED = 1, 9, 19, 4
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -36,12 +38,16 @@ def _leave_the_machine() -> None:
     _check(_libc.unshare(_NEW_USERS | _NEW_MOUNTS))
 
 
+def _write(path: str, text: bytes) -> None:
+    with open(path, "wb", buffering=0) as file:  # noqa: PTH123
+        file.write(text)
+
+
 def _forbid_user_namespaces() -> None:
     """A user namespace is the only kind that takes no right to make, and it would give a controller
     the rights for all other kinds.
     """
-    with open("/proc/sys/user/max_user_namespaces", "wb", buffering=0) as limit:  # noqa: PTH123
-        limit.write(b"0")
+    _write(f"{_LIMITS}/max_user_namespaces", b"0")
 
 
 def _mount(source: bytes, target: bytes, kind: bytes, flags: int, options: bytes) -> None:
@@ -51,6 +57,46 @@ def _mount(source: bytes, target: bytes, kind: bytes, flags: int, options: bytes
 def _make_network() -> int:
     _check(_libc.unshare(_NEW_NETWORK))
     return os.open("/proc/self/ns/net", os.O_RDONLY)
+
+
+def _make_network_to_hand_over() -> int:
+    """Makes a network that belongs to a further user namespace. A command can be given rights in
+    that one, and they then reach nothing but this network.
+    """
+    _write(f"{_LIMITS}/max_user_namespaces", b"%d" % (2**31 - 1))
+    if not (child := os.fork()):
+        _stop_in_a_new_network()
+    try:
+        status = os.waitpid(child, os.WUNTRACED)[1]
+    finally:
+        _forbid_user_namespaces()
+    if not os.WIFSTOPPED(status):
+        raise OSError(os.WEXITSTATUS(status) or _INTERRUPTED, "")
+    try:
+        for table in ("uid_map", "gid_map"):
+            with open(f"/proc/self/{table}", "rb") as known:  # noqa: PTH123
+                same = [b"%s %s %s\n" % (at, at, count) for at, _, count in map(bytes.split, known)]
+            _write(f"/proc/{child}/{table}", b"".join(same))
+        return os.open(f"/proc/{child}/ns/net", os.O_RDONLY)
+    finally:
+        os.kill(child, _KILL)
+        os.waitpid(child, 0)
+
+
+def _stop_in_a_new_network() -> None:
+    """Those rights would let a command make namespaces, so every kind is forbidden there."""
+    error_number = 0
+    try:
+        _check(_libc.unshare(_NEW_USERS | _NEW_NETWORK))
+        _check(_libc.prctl(_PR_SET_PDEATHSIG, _KILL))
+        for name in os.listdir(_LIMITS):  # noqa: PTH208
+            if name.endswith("_namespaces"):
+                _write(f"{_LIMITS}/{name}", b"0")
+        os.kill(os.getpid(), _STOP)
+    except OSError as error:
+        error_number = error.errno or 0
+    finally:
+        os._exit(error_number)
 
 
 def _make_sockets(network: int, family: int, kind: int, protocol: int, count: int) -> list[int]:
@@ -88,6 +134,7 @@ def _serve(winnow: _socket.socket) -> None:
         _forbid_user_namespaces,
         _mount,
         _make_network,
+        _make_network_to_hand_over,
         _make_sockets,
         _fork_reaper,
     )

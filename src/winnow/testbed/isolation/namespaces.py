@@ -35,6 +35,9 @@ _MOST_SOCKETS = 250  # that one message can carry
 # Bits of capabilities(7). The first eight let root use anybody's files, and become another user.
 _RIGHTS_OVER_FILES_AND_USERS = 0xFF
 _RIGHT_TO_LOW_PORTS = 1 << 10
+# NET_BROADCAST, NET_ADMIN, NET_RAW, and SYS_ADMIN, without which some routing daemons do not start.
+_RIGHTS_OVER_A_NETWORK = 1 << 11 | 1 << 12 | 1 << 13 | 1 << 21
+BIND = 0x1000  # a flag of mount(2)
 
 
 class NamespacesDeniedError(Exception):
@@ -126,9 +129,17 @@ class Namespaces:
         words = map(os.fsencode, (source, target, kind))
         self._ask("mount", *words, flags, os.fsencode(options))
 
-    def make_network(self) -> int:
-        """Makes an empty network namespace, and returns its number."""
-        return self._ask("make_network")[0]
+    def cover(self, folder: Path, stand_in: Path) -> None:
+        """Shows the run's commands a new, empty folder in place of this one."""
+        folder.mkdir(parents=True, exist_ok=True)
+        stand_in.mkdir()
+        self.mount(stand_in, folder, flags=BIND)
+
+    def make_network(self, is_handed_over: bool = False) -> int:
+        """Makes an empty network namespace, and returns its number. If it `is_handed_over`, its
+        commands may change it, as a routing daemon must. Make those before any command starts.
+        """
+        return self._ask("make_network_to_hand_over" if is_handed_over else "make_network")[0]
 
     def make_sockets(
         self, network: int, family: int, kind: int, protocol: int, count: int
@@ -141,9 +152,12 @@ class Namespaces:
             raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
         return descriptors
 
-    def entrance(self, network: int | None = None, host_name: str = "") -> Entrance:
+    def entrance(
+        self, network: int | None = None, host_name: str = "", is_handed_over: bool = False
+    ) -> Entrance:
         """Without a `network` it leads to the machine's, to which the keeper cannot return."""
-        words = f"{self.pid}:{network or ''}:{_kept_rights()}:{host_name}"
+        rights = _kept_rights() | (_RIGHTS_OVER_A_NETWORK if is_handed_over else 0)
+        words = f"{self.pid}:{network or ''}:{rights}:{host_name}"
         return Entrance(words, self if network else None)
 
     def fork_reaper(

@@ -5,9 +5,14 @@ library would open its own, and `ip` would cost a process for each step. See rtn
 sock_diag(7).
 """
 
+import errno
 import os
 import socket
 import struct
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import starmap
 from math import inf
 from typing import NamedTuple
 
@@ -20,9 +25,18 @@ _HEADER = struct.Struct("=IHH8x")  # length, type and flags
 _REQUEST, _ACKNOWLEDGE, _DUMP, _CREATE = 0x1, 0x4, 0x300, 0x400
 _ERROR, _DONE = 2, 3
 _NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20, 24, 20
+_DELETE_ADDRESS, _DELETE_ROUTE, _GET_ROUTE = 21, 25, 26
 _NAME, _LINK_INFO, _NAMESPACE, _KIND, _DATA, _PEER = 3, 18, 28, 1, 2, 1
 _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
-_UP = 1
+_PEER_ADDRESS, _METRIC, _NEXT_HOPS, _NEXT_HOP_ID = 1, 6, 9, 30
+_MAC, _OF_FAMILIES, _IPV4_SETTINGS, _IPV6_ADDRESS_MODE = 1, 26, 1, 8
+_IGNORE_ROUTES_WITH_LINKDOWN, _NO_OWN_ADDRESS = 29, 1
+_UP, _NO_ARP = 0x1, 0x80
+_SHARED_MAC = bytes.fromhex("02574e4e5700")
+_NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS = 0x1 | 0x40 | 1 << 31
+_ROUTE = struct.Struct("=xBxxBBxBI")  # the prefix's length, the table, the author, the kind, flags
+_NEXT_HOP = struct.Struct("=HBxi")  # its length, its flags and its interface
+_MAIN_TABLE, _BY_THE_KERNEL, _DEAD = 254, 2, 0x1
 _KEEPALIVE = 2  # among the timers of a socket
 _LOCAL_TABLE, _STATIC, _SCOPE_LINK, _SCOPE_HOST, _UNICAST, _LOCAL = 255, 4, 253, 254, 1, 2
 _ANY_STATE, _ANY_COOKIE = 0xFFFFFFFF, b"\xff" * 8
@@ -67,6 +81,27 @@ def bring_up(kernel: socket.socket, index: int) -> None:
     _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, _link(index, _UP))
 
 
+def take_down(kernel: socket.socket, index: int) -> None:
+    _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, struct.pack("=4xiII", index, 0, _UP))
+
+
+def free_of_timers(kernel: socket.socket, index: int) -> None:
+    """Keeps one end of a link that will fail from waiting for the kernel's timers, which run in
+    real time. It needs no ARP if both ends have one MAC address, and gets no IPv6 address. While it
+    has no carrier, a call fails at once, where it would otherwise repeat its SYN.
+    """
+    of_ipv4 = _attribute(_IPV4_SETTINGS, _attribute(_IGNORE_ROUTES_WITH_LINKDOWN, 1))
+    of_ipv6 = _attribute(_IPV6_ADDRESS_MODE, bytes([_NO_OWN_ADDRESS]))
+    end = _link(index, _NO_ARP) + _attribute(_MAC, _SHARED_MAC)
+    for family, settings in ((socket.AF_INET, of_ipv4), (socket.AF_INET6, of_ipv6)):
+        try:
+            of_family = _attribute(_OF_FAMILIES, _attribute(family, settings))
+            _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, end + of_family)
+        except OSError as error:
+            if error.errno != errno.EAFNOSUPPORT:
+                raise
+
+
 def await_carrier(kernel: socket.socket, index: int) -> None:
     """The kernel notices a little later that a link's other end is up, unless it is asked."""
     _ask(kernel, _GET_LINK, 0, _link(index))
@@ -84,6 +119,65 @@ def add_address(kernel: socket.socket, index: int, host: str, prefix_bits: int) 
     head = struct.pack("=BB2xI", socket.AF_INET, prefix_bits, index)
     address = _attribute(_LOCAL_ADDRESS, socket.inet_aton(host))
     _ask(kernel, _NEW_ADDRESS, _ACKNOWLEDGE | _CREATE, head + address)
+
+
+def set_peer(kernel: socket.socket, index: int, own: str, peer: str, exists: bool) -> None:
+    """Adds or removes an address that has one host at the other end of its link."""
+    body = struct.pack("=BB2xI", socket.AF_INET, 32, index)
+    body += _attribute(_LOCAL_ADDRESS, socket.inet_aton(own))
+    body += _attribute(_PEER_ADDRESS, socket.inet_aton(peer))
+    if exists:
+        _ask(kernel, _NEW_ADDRESS, _ACKNOWLEDGE | _CREATE, body)
+    else:
+        _ask(kernel, _DELETE_ADDRESS, _ACKNOWLEDGE, body)
+
+
+def subscribe_to_routes(kernel: socket.socket) -> None:
+    """Makes the socket readable whenever the IPv4 routes of its namespace may have changed."""
+    kernel.bind((0, _NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS))
+
+
+def _all_routes(kernel: socket.socket) -> list[bytes]:
+    return _ask(kernel, _GET_ROUTE, _DUMP, struct.pack("=B11x", socket.AF_INET))
+
+
+def _parts(data: bytes) -> Iterator[bytes]:
+    """Cuts a list of attributes or of next hops, each of which begins with its length."""
+    while data and (length := struct.unpack_from("=H", data)[0]):
+        yield data[:length]
+        data = data[length + -length % 4 :]
+
+
+def _details_of(route: bytes) -> dict[int, bytes]:
+    return {struct.unpack_from("=2xH", it)[0]: it[4:] for it in _parts(route[_ROUTE.size :])}
+
+
+def live_routes(kernel: socket.socket) -> Iterator[tuple[int, int, int, list[int]]]:
+    """Yields the prefix, its length, the metric and the interfaces of each route that the main
+    table would use. A route that discards its traffic has no interface.
+    """
+    for route in _all_routes(kernel):
+        prefix_bits, table, _, kind, flags = _ROUTE.unpack_from(route)
+        if table != _MAIN_TABLE:
+            continue
+        details = _details_of(route)
+        hops = [_NEXT_HOP.unpack_from(it)[1:] for it in _parts(details.get(_NEXT_HOPS, b""))]
+        hops = hops or [(flags, int.from_bytes(details.get(_INTERFACE, b""), sys.byteorder))]
+        if live := [index for hop_flags, index in hops if not hop_flags & _DEAD]:
+            prefix = int.from_bytes(details.get(_DESTINATION, b""))
+            metric = int.from_bytes(details.get(_METRIC, b""), sys.byteorder)
+            yield prefix, prefix_bits, metric, live if kind == _UNICAST else []
+
+
+def flush_routes(kernel: socket.socket) -> None:
+    """Removes all IPv4 routes but those that the kernel makes for its addresses."""
+    for route in _all_routes(kernel):
+        if _ROUTE.unpack_from(route)[2] != _BY_THE_KERNEL:
+            details = _details_of(route).items()
+            names = [it for it in details if it[0] in (_DESTINATION, _METRIC, _NEXT_HOP_ID)]
+            body = route[: _ROUTE.size - 4] + bytes(4) + b"".join(starmap(_attribute, names))
+            with suppress(ProcessLookupError):  # it has gone with its link
+                _ask(kernel, _DELETE_ROUTE, _ACKNOWLEDGE, body)
 
 
 def add_route(kernel: socket.socket, index: int, host: str, prefix_bits: int, is_own: bool) -> None:

@@ -24,13 +24,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from winnow.testbed.isolation import netlink
-from winnow.testbed.isolation.namespaces import Entrance, Namespaces, testbed_failure
+from winnow.testbed.isolation.namespaces import BIND, Entrance, Namespaces, testbed_failure
 from winnow.testbed.isolation.stacks import PrivateStack
 from winnow.trace.targets.layout import SUBNET, Layout
 
 _CABLE_INDEX, _CABLE_NAME = 1000, "eth0"  # some kernels put tunnels at the first indexes
 _SUBNET_BITS = 24
-_BIND = 0x1000
 _HOSTS = Path("/etc/hosts")
 
 
@@ -80,7 +79,7 @@ class Networks(ExitStack):
                 lines += [line for line in own if line.lstrip().startswith("127.")]
                 file.write_text("\n".join([*lines, ""]))
                 file.chmod(0o644)
-                self._namespaces.mount(file, _HOSTS, flags=_BIND)
+                self._namespaces.mount(file, _HOSTS, flags=BIND)
         except OSError as error:
             raise testbed_failure(f"the run cannot have its own {_HOSTS}: {error}") from error
 

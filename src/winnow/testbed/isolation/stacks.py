@@ -77,10 +77,10 @@ class PrivateStack(Stack):
 
     has_worked = False  # in this process
 
-    def __init__(self, namespaces: Namespaces) -> None:
+    def __init__(self, namespaces: Namespaces, is_handed_over: bool = False) -> None:
         super().__init__()
         self._namespaces = namespaces
-        self.number = namespaces.make_network()
+        self.number = namespaces.make_network(is_handed_over)
         self.file = Path(f"/proc/{namespaces.pid}/fd/{self.number}")
         # To wake the keeper costs ten times as much as a socket, so it makes ever larger batches.
         self._spares: dict[int, list[int]] = defaultdict(list)
@@ -101,10 +101,12 @@ class PrivateStack(Stack):
         caller.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, OWN_MARK)
         return caller
 
-    def make_special(self, family: int, protocol: int) -> socket.socket:
+    def make_special(
+        self, family: int, protocol: int, kind: int = socket.SOCK_RAW
+    ) -> socket.socket:
         """Makes a raw socket, for netlink or for whole IP packets."""
-        (made,) = self._namespaces.make_sockets(self.number, family, socket.SOCK_RAW, protocol, 1)
-        special = socket.socket(family, socket.SOCK_RAW, protocol, made)
+        (made,) = self._namespaces.make_sockets(self.number, family, kind, protocol, 1)
+        special = socket.socket(family, kind, protocol, made)
         special.setblocking(False)
         return special
 

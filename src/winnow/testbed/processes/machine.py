@@ -3,7 +3,7 @@ is one, and a target may have others, such as OVN's chassis.
 """
 
 import sys
-from functools import partial
+from functools import cached_property, partial
 
 from msgspec.structs import replace
 
@@ -39,8 +39,7 @@ class Machine:
             self.members[spec.name] = Member(
                 process, spec, shared | own, around, workspace.view.where_written, new_root
             )
-        # On a replica, this is the process that speaks OpenFlow. Commands get its placeholders.
-        self.main = self.members.get(layout.controller) or next(iter(self.members.values()))
+        self._controller = layout.controller
         if old := around.target.old_build:
             its_own = workspace.places_of_old_build(old) | addresses.filled_lists(old.lists)
             for name, spec in _specs_on(number, Layout(old)).items():
@@ -50,6 +49,11 @@ class Machine:
         """Makes these processes start as the target's own build from now on."""
         for member in self.named(process):
             member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
+
+    @cached_property
+    def main(self) -> Member:
+        """On a replica, the process that speaks OpenFlow. Commands get its placeholders."""
+        return self.members.get(self._controller) or next(iter(self.members.values()))
 
     def named(self, process: str | None) -> list[Member]:
         """The process with this name, or all of the machine's processes if the name is None."""

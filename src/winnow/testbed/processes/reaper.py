@@ -35,6 +35,7 @@ _PR_SET_PTRACER = 0x59616D61
 _SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, _INSTRUCTION_BYTES = 317, 1, 4, 8
 _CAPABILITY_VERSION = 0x20080522
 _NEW_HOST_NAME, _NEW_MOUNTS, _BIND_WITH_ALL_BELOW = 0x4000000, 0x20000, 0x5000
+_CAP_NET_ADMIN, _NS_GET_USERNS = 1 << 12, 0xB701
 _LIFELINE = 0
 _CANNOT_RUN = 127
 
@@ -100,7 +101,8 @@ def _enter(entrance: str, libc: ctypes.CDLL) -> None:
     keeper, network, kept_rights, host_name, folder = entrance.split(":", 4)
     is_inside = os.path.samefile("/proc/self/ns/user", f"/proc/{keeper}/ns/user")  # noqa: PTH121
     paths = ["ns/user", "ns/mnt"] * (not is_inside) + [f"fd/{network}"] * bool(network)
-    for namespace in [os.open(f"/proc/{keeper}/{path}", os.O_RDONLY) for path in paths]:
+    namespaces = [os.open(f"/proc/{keeper}/{path}", os.O_RDONLY) for path in paths]
+    for namespace in namespaces:
         _check(libc.setns(namespace, 0))
     if host_name:
         _check(libc.unshare(_NEW_HOST_NAME))
@@ -108,6 +110,9 @@ def _enter(entrance: str, libc: ctypes.CDLL) -> None:
     os.chdir(folder)
     if root := os.environ.pop(ROOT_VARIABLE, ""):
         _enter_image(libc, *bytes.fromhex(root).split(b"\0"))
+    if int(kept_rights) & _CAP_NET_ADMIN:
+        # Such rights are kept only in a user namespace that owns nothing but this network.
+        _check(libc.setns(libc.ioctl(namespaces[-1], _NS_GET_USERNS), 0))
     _keep_only(int(kept_rights), libc)
 
 

@@ -281,7 +281,7 @@ def is_violated(testbed: Testbed) -> bool:
 
 
 def _lacks_master(testbed: Testbed) -> bool:
-    if testbed.target.openflow.own_switches:
+    if not testbed.target.controls_switches:
         return False  # Winnow cannot see who is master of the target's own switches
     master = testbed.network.leading_replica()
     return testbed.has_majority() and (master is None or not testbed.is_healthy(master))
@@ -303,7 +303,7 @@ def _why_unconnected(testbed: Testbed) -> str:
 
 def _is_mute(testbed: Testbed) -> bool:
     has_spoken = any(port.has_spoken for port in testbed.control_ports)
-    return not (has_spoken or testbed.target.openflow.own_switches)
+    return testbed.target.controls_switches and not has_spoken
 
 
 def _why_dead(testbed: Testbed) -> RunOutcome | None:
@@ -317,7 +317,7 @@ def _why_dead(testbed: Testbed) -> RunOutcome | None:
 
 
 def _why_cold(testbed: Testbed) -> str:
-    opened_s = max(port.last_opened_s for port in testbed.control_ports)
+    opened_s = max((port.last_opened_s for port in testbed.control_ports), default=-inf)
     is_cold = testbed.now_s - opened_s < testbed.target.check.warmup_s
     return "switches kept connecting anew, so its `warmup` never ended" if is_cold else ""
 

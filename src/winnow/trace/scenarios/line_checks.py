@@ -18,11 +18,12 @@ from winnow.trace.scenarios.lines import (
     Selector,
     role_names,
 )
-from winnow.trace.scenarios.selecting import replica_of
+from winnow.trace.scenarios.selecting import names_openflow, replica_of
 from winnow.trace.targets.declaration_checks import declaration_of
-from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.layout import Layout, machines_in
 from winnow.trace.targets.placeholders import check_placeholders
 from winnow.trace.targets.process_tables import own_placeholders
+from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -46,12 +47,13 @@ class LineChecker:
         self.is_at_the_start = True
         self._topology = topology
         self._replicas = replicas
-        self._machines = range(machine_count(target) if target else replicas)
+        self._machines = machines_in(target, topology) if target else range(replicas)
         self._target = target
         self._layout = Layout(target) if target else None
         self._states = [state.name for state in target.states] if target and not states else states
         roles = (None, *(target.roles if target else ()))
         self._roles = [name for role in roles for name in role_names(role)]
+        self._has_routers = bool(target and target.routers)
         self._aliases: list[str] = []
         self._lines = self._lines_in_burst = 0  # before the line that is being checked
         self._neighbours: dict[int, set[int]] = {switch: set() for switch in topology.switches}
@@ -60,6 +62,8 @@ class LineChecker:
             self._neighbours[link.b].add(link.a)
 
     def check(self, line: Line) -> None:
+        if self._has_routers and not suits_routers(line):
+            raise flaw(f'routers cannot have this "{line.do}"', "see docs/routers.md")
         self._check_places(line)
         self._check_replica(line.replica, line.process)
         self._check_replica(line.peer)
@@ -188,6 +192,8 @@ class LineChecker:
             raise flaw(
                 f"there is no replica {replica}", f"the target has {listing(self._machines)}"
             )
+        if self._has_routers and replica in self._roles:
+            raise flaw(f'no router is "{replica}"', "give the number of its switch")
         if isinstance(replica, str) and replica not in (names := self._roles + self._aliases):
             what = f'no replica is called "{replica}" ({suggestion(replica, names)})'
             hint = 'a number has no quotes, and a name comes from an earlier line\'s "as"'
@@ -205,6 +211,8 @@ class LineChecker:
         for selector in filter(None, selectors):
             if selector.timers is not None:
                 raise flaw('"timers" names no event', 'use it only as the "then" of an ordering')
+            if self._has_routers and names_openflow(selector) and not selector.state:
+                raise flaw("routers send no OpenFlow", 'use "from", "to" and "contains"')
             self._check_channel(selector.channel)
             self._check_switches(selector.switch)
             self._check_replica(selector.replica)

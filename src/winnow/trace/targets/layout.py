@@ -2,6 +2,7 @@
 port.
 """
 
+from collections.abc import Collection, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -9,9 +10,13 @@ from msgspec.structs import replace
 from winnow.trace.targets.placeholders import placeholders_in, texts_in
 from winnow.trace.targets.processes import CONTROLLER, PEER_PORT, ChannelSpec, ProcessSpec
 from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 SUBNET = "10.199.0"  # machine 0 has the first address in it
 ADDRESS_PLACEHOLDERS = ("machine_ip", "machine_name")
+MOST_ROUTERS = 249
+_ANY_SWITCHES = range(1, MOST_ROUTERS + 1)
+_NO_MACHINE = "(none)"  # the group of a number that no switch has
 
 
 class Layout:
@@ -19,14 +24,15 @@ class Layout:
     process, called "controller", so that the testbed can treat all targets alike.
     """
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, switches: Collection[int] = _ANY_SWITCHES) -> None:
+        """The `switches` matter only to a target with routers (see routers.py)."""
         self.target = target
         processes = list(target.processes)
         if target.command:
             processes.append(ProcessSpec(CONTROLLER, target.command, image=target.image))
         of_replicas = [each for each in processes if not each.on]
         self.controller = _user_of("openflow_port", of_replicas)  # the process that speaks OpenFlow
-        if not any(PEER_PORT in each.ports for each in processes):
+        if not (target.routers or any(PEER_PORT in each.ports for each in processes)):
             owner = _user_of("peer_port", of_replicas)
             processes = [
                 replace(each, ports=each.ports | {PEER_PORT: target.peers})
@@ -43,6 +49,9 @@ class Layout:
         self.groups = [""] * target.replicas
         for group, count in target.machines.items():
             self.groups += [group] * count
+        if target.routers:
+            numbers = range(max(switches, default=0) + 1)
+            self.groups = ["" if each in switches else _NO_MACHINE for each in numbers]
         self.openflow_port = target.openflow.port
         self.fixed_ports = {self.openflow_port, *(it.port for it in self.channels.values())} - {0}
 
@@ -50,7 +59,8 @@ class Layout:
     def uses_addresses(self) -> bool:
         """Whether its machines need addresses of their own, which take longer to set up."""
         names = (name for _, text in texts_in(self.target) for name in placeholders_in(text))
-        return bool(self.fixed_ports) or any(name in ADDRESS_PLACEHOLDERS for name in names)
+        is_asked = bool(self.fixed_ports) or any(name in ADDRESS_PLACEHOLDERS for name in names)
+        return is_asked and not self.target.routers
 
     @cached_property
     def services(self) -> list[frozenset[int]]:
@@ -82,8 +92,14 @@ class Layout:
         return [number for number, group in enumerate(self.groups) if group == process.on]
 
 
+def machines_in(target: Target, topology: Topology) -> Sequence[int]:
+    """The numbers of the machines of a run."""
+    return sorted(topology.switches) if target.routers else range(machine_count(target))
+
+
 def machine_count(target: Target) -> int:
-    return target.replicas + sum(target.machines.values())
+    """One more than the highest number that a machine of this target can have."""
+    return MOST_ROUTERS + 1 if target.routers else target.replicas + sum(target.machines.values())
 
 
 def _user_of(placeholder: str, processes: list[ProcessSpec]) -> str:

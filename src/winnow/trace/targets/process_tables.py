@@ -5,6 +5,7 @@ from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
 from winnow.trace.targets.layout import ADDRESS_PLACEHOLDERS, Layout, machine_count
 from winnow.trace.targets.placeholders import PLACEHOLDERS, placeholders_in, texts_in
 from winnow.trace.targets.processes import CONTROLLER, ChannelSpec, ProcessSpec
+from winnow.trace.targets.routers import check_routers
 from winnow.trace.targets.target import Target
 
 # The machines' addresses differ only in their last byte.
@@ -31,6 +32,7 @@ def _port_placeholders(layout: Layout) -> list[str]:
 
 def check_processes(target: Target) -> None:
     """Raises FlawError unless the target's processes, ports and machines fit together."""
+    check_routers(target)
     if not (target.command or any(not each.on for each in target.processes)):
         raise FlawError(("command",), 'the key "command" is missing (add it, or a [[process]])')
     if min(target.machines.values(), default=1) < 1 or machine_count(target) > MAX_MACHINES:

@@ -23,10 +23,10 @@ _Bytes = Annotated[int, limited("is no count of bytes (use 0 or more)", ge=0)]
 _Port = Annotated[int, limited("is no port (use 1 to 65535)", ge=0, le=65535)]
 
 # To add a framing, see testbed/framing/splitters.py.
-Framing = Literal["lines", "u32", "length", "json", "http1", "http2", "opaque"]
+Framing = Literal["lines", "u32", "length", "json", "http1", "http2", "bgp", "bfd", "opaque"]
 # A stream with one of these framings cannot lose a message: the receiver would read what follows
 # the gap as garbage.
-_NEVER_LOSSY: tuple[Framing, ...] = ("http1", "http2", "opaque")
+_NEVER_LOSSY: tuple[Framing, ...] = ("http1", "http2", "bgp", "bfd", "opaque")
 
 CONTROLLER = "controller"  # the process that a target's own `command` starts
 PEER_PORT = "peer"  # the port behind {peer_port} and {peers}
@@ -89,6 +89,14 @@ class OpenFlowSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_default
     # switches itself. See journal/ovn.md.
     own_switches: bool = False
     port: _Port = 0  # on which every replica listens. By default Winnow chooses one for each
+
+
+class RoutersSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The `[routers]` table, with which the target's processes run once for each switch."""
+
+    files: dict[str, str] = {}  # Jinja templates, each filled in as that file in {state_dir}
+    # Folders that a daemon insists on writing to. The run sees an empty one in place of each.
+    scratch: tuple[Annotated[str, limited("is no absolute path", pattern=r"^/[^\0]+\Z")], ...] = ()
 
 
 class Readiness(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

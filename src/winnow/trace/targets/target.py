@@ -15,7 +15,13 @@ from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.placeholders import placeholders_in
-from winnow.trace.targets.processes import ChannelSpec, Command, OpenFlowSpec, ProcessSpec
+from winnow.trace.targets.processes import (
+    ChannelSpec,
+    Command,
+    OpenFlowSpec,
+    ProcessSpec,
+    RoutersSpec,
+)
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 
 # In the order in which they are reported, when several are violated at once.
@@ -139,6 +145,7 @@ class Settings(Struct, frozen=True):
     machines: dict[str, int] = {}  # how many machines there are of each kind other than replicas
     lists: dict[str, str] = {}  # placeholders that repeat a text for each replica, with commas
     openflow: OpenFlowSpec = OpenFlowSpec()
+    routers: RoutersSpec | UnsetType = UNSET
     seeds: tuple[VariableName, ...] = ()  # environment variables that seed its own randomness
     project: str = ""  # what its bugs and builds belong to, whatever it is called; see projects.py
     # How many cores each of its runs gets on a farm.
@@ -199,6 +206,11 @@ class Target(Settings, frozen=True):
         its_own = (each for each in self.files if each.path.startswith(folder))
         files = tuple(replace(each, path=each.path.removeprefix(folder)) for each in its_own)
         return replace(self.upgrade_from, files=files)
+
+    @property
+    def controls_switches(self) -> bool:
+        """Whether Winnow's emulated switches connect to its replicas."""
+        return not (self.openflow.own_switches or self.routers)
 
     @property
     def filed_under(self) -> str:

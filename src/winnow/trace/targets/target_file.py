@@ -27,6 +27,7 @@ from winnow.trace.targets.placeholders import check_placeholders, texts_in
 from winnow.trace.targets.process_tables import check_processes, own_placeholders
 from winnow.trace.targets.processes import ChannelSpec, Command, ProcessSpec, Readiness
 from winnow.trace.targets.reach import check_traffic
+from winnow.trace.targets.routers import with_defaults_of_routers
 from winnow.trace.targets.target import (
     HITLESS,
     INVARIANTS,
@@ -117,7 +118,7 @@ def load_target(path: Path) -> Target:
         complaint = f"this is not TOML: {what[:1].lower()}{what[1:]} (mend the syntax)"
         raise BadInputError(f"{path}:{line}: {complaint}") from error
     try:
-        return _target_of(convert(table, _Document), path)
+        return _target_of(convert(with_defaults_of_routers(table), _Document), path)
     except FlawError as flaw:
         raise BadInputError(f"{path}:{toml_line(text, flaw.keys)}: {flaw}") from flaw
 

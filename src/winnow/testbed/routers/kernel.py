@@ -1,0 +1,103 @@
+"""The network of one router: its interfaces, and the routes that its daemons install.
+
+All of a router's processes share one namespace, its *inside*. Each port is a veth, whose far end is
+in a second namespace, its *outside*, where Winnow has the neighbour's address:
+
+    inside of router 1                  its outside
+    eth1  100.64.1.2/31   ──────────    100.64.1.3/31     as if it were router 3
+    eth2  100.64.1.4/31   ──────────    100.64.1.5/31     as if it were router 4
+
+To fail a port, Winnow takes the far end down, and the router loses its carrier. A host is the peer
+address of its port, so that the router has a connected route to it.
+"""
+
+import os
+import socket
+from collections.abc import Mapping
+from contextlib import ExitStack, closing, suppress
+
+from winnow.fabric.routing import KernelRoute
+from winnow.testbed.isolation import netlink
+from winnow.testbed.isolation.namespaces import Namespaces
+from winnow.testbed.isolation.stacks import PrivateStack, StackSocket
+from winnow.testbed.routers.plan import RouterPlan
+
+_FIRST_INDEX = 1000  # some kernels put tunnels at the first indexes
+_HIGHEST_TTL = 255
+
+
+class _Outside(PrivateStack):
+    def make_socket(self, kind: int = socket.SOCK_STREAM) -> StackSocket:
+        """A router may insist on the TTL that only a direct neighbour can give it (RFC 5082)."""
+        made = super().make_socket(kind)
+        made.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, _HIGHEST_TTL)
+        return made
+
+
+class RouterKernel:
+    def __init__(self, plan: RouterPlan, namespaces: Namespaces, resources: ExitStack) -> None:
+        """Makes the router's interfaces, with no carrier and no hosts yet."""
+        self.plan = plan
+        hold = resources.enter_context
+        self.inside = hold(closing(PrivateStack(namespaces, is_handed_over=True)))
+        self.outside: PrivateStack = hold(closing(_Outside(namespaces)))
+        self.outside.far_stack = self.inside
+        self.entrance = namespaces.entrance(self.inside.number, is_handed_over=True)
+        self._near, self._far, self.news = (
+            hold(each.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
+            for each in (self.inside, self.outside, self.inside)
+        )
+        self._carriers = {end.port: False for end in plan.ends}
+        self._hosts: Mapping[int, str] = {}
+        self._add_interfaces()
+        netlink.subscribe_to_routes(self.news)
+
+    def _add_interfaces(self) -> None:
+        far_namespace = os.open(self.outside.file, os.O_RDONLY)
+        try:
+            for end in self.plan.ends:
+                index = _FIRST_INDEX + end.port
+                netlink.add_cable(self._near, index, end.interface, far_namespace)
+                for side in (self._near, self._far):
+                    netlink.free_of_timers(side, index)
+                netlink.bring_up(self._near, index)
+        finally:
+            os.close(far_namespace)
+        for link in self.plan.links:
+            netlink.add_address(self._near, _FIRST_INDEX + link.port, link.address, 31)
+            netlink.add_address(self._far, _FIRST_INDEX + link.port, link.neighbour_address, 31)
+
+    def set_carriers(self, carriers: Mapping[int, bool]) -> None:
+        for port, is_up in carriers.items():
+            if self._carriers[port] != is_up:
+                self._carriers[port], index = is_up, _FIRST_INDEX + port
+                (netlink.bring_up if is_up else netlink.take_down)(self._far, index)
+                netlink.await_carrier(self._far, index)
+                netlink.await_carrier(self._near, index)
+
+    def set_hosts(self, hosts: Mapping[int, str]) -> None:
+        """Takes the address of the host at each port that has one."""
+        before, self._hosts = self._hosts, hosts
+        for ones, others, exists in ((before, hosts, False), (hosts, before, True)):
+            for port, host in sorted(ones.items() - others.items()):
+                netlink.set_peer(self._near, _FIRST_INDEX + port, self.plan.router_id, host, exists)
+
+    def forget_routes(self) -> None:
+        """Removes the routes that its daemons have installed, as a reboot would."""
+        netlink.flush_routes(self._near)
+
+    def routes(self) -> list[KernelRoute]:
+        return [
+            KernelRoute(prefix, prefix_bits, metric, self._ports_of(interfaces))
+            for prefix, prefix_bits, metric, interfaces in netlink.live_routes(self._near)
+        ]
+
+    def _ports_of(self, interfaces: list[int]) -> tuple[int, ...]:
+        """A route into an interface that is no port, such as the loopback, discards its traffic."""
+        return tuple(sorted({index - _FIRST_INDEX for index in interfaces} & self._carriers.keys()))
+
+    def discard_news(self) -> None:
+        """The kernel removes some routes without a word, so its news only says when to look."""
+        with suppress(OSError):  # there is no more, or there was too much to keep
+            while self.news.recv(1):
+                continue

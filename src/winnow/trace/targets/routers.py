@@ -1,0 +1,69 @@
+"""What is special about a target with `[routers]`, whose processes run once for each switch.
+
+A router is a machine with its switch's number, so "replica 7" in a scenario is the router of switch
+7. The target thus fits any topology, and a search can leave switches out and renumber nothing.
+"""
+
+import re
+from typing import Any
+
+from winnow.trace.flaws import FlawError
+from winnow.trace.scenarios.kinds import FAILURE_OF
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.reach import BROADCAST
+from winnow.trace.targets.target import Target
+
+_DEFAULTS: dict[str, dict[str, object]] = {
+    # Plain routing knows no tenants, so `isolation` is judged only if the target lists it.
+    "check": {"invariants": ("crash", "exception", "loop", "blackhole")},
+    # A host is an address on its router's port, so no announcement of a move can be missed.
+    "fuzz": {"finds_silent_hosts": True},
+}
+
+_OF_THE_NETWORK = ("link-down", "switch-down", "port-down", "host-move")
+_OF_PROCESSES = ("controller-crash", "controller-stop", "controller-pause")
+_OF_MESSAGES = ("partition", "channel-reset", "channel-slow", "drop", "hold")
+_OTHERS = ("run", "apply", "invoke", "settle")
+
+
+def suits_routers(line: Line) -> bool:
+    """Whether routers can have this input. They have no control channel, and get no real frames."""
+    kind = FAILURE_OF.get(line.do, line.do)
+    if kind in _OF_MESSAGES:
+        return line.switch is None
+    return kind in (*_OF_THE_NETWORK, *_OF_PROCESSES, *_OTHERS)
+
+
+def with_defaults_of_routers(document: dict[str, Any]) -> dict[str, Any]:
+    """Takes a parsed target file, and fills in the defaults that differ if it has routers."""
+    return document | {
+        name: defaults | table
+        for name, defaults in _DEFAULTS.items()
+        if "routers" in document and isinstance(table := document.get(name, {}), dict)
+    }
+
+
+def check_routers(target: Target) -> None:
+    """Raises FlawError if the rest of the target does not go with its `[routers]` table."""
+    if not target.routers:
+        return
+    blank = Target()
+    for key in ("replicas", "machines", "lists", "openflow", "peers", "prepare", "command"):
+        if getattr(target, key) != getattr(blank, key):
+            remedy = "each [[process]] runs once for each switch, so remove it"
+            raise FlawError((key,), f"`{key}` does not go with [routers] ({remedy})")
+    for index, process in enumerate(target.processes):
+        for name in (name for name, channel in process.ports.items() if not channel.port):
+            remedy = 'write it like { port = 179, framing = "bgp" }'
+            keys = ("process", index, "ports", name)
+            raise FlawError(keys, f'a router\'s port "{name}" needs its number ({remedy})')
+    if "one-master" in target.check.invariants:
+        raise FlawError(("check", "invariants"), 'routers have no master (remove "one-master")')
+    if "hitless" in target.check.invariants:  # it knows one path for a pair of hosts, and no ECMP
+        raise FlawError(("check", "invariants"), '"hitless" cannot judge routers (remove it)')
+    if BROADCAST in target.check.traffic:
+        raise FlawError(("check", "traffic"), "routers pass no broadcast on (remove it)")
+    for name in target.routers.files:
+        if not re.fullmatch(r"\w[\w.-]{0,100}", name, re.ASCII):
+            remedy = 'write it like "frr.conf", with the quotes'
+            raise FlawError(("routers", "files", name), f'"{name}" is no file name ({remedy})')

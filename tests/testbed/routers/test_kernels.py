@@ -1,0 +1,125 @@
+"""What a router's commands see and may do, shown with a shell in place of a daemon."""
+
+import json
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.options import Options
+from winnow.testbed.recorder import record
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Summary
+from winnow.trace.outcome import Reason
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
+
+pytestmark = pytest.mark.skipif(not shutil.which("ip"), reason="iproute2 is not installed")
+
+TARGET = """
+[routers.files]
+"start.sh" = '''
+%s
+exec sleep 1000
+'''
+
+[[process]]
+name = "shell"
+command = ["sh", "{state_dir}/start.sh"]
+
+[check]
+startup = 5
+grace = 2
+%s
+"""
+ONLY_CRASHES = 'invariants = ["crash"]'
+
+
+def run(folder: Path, target_text: str, *lines: object, spec: str = "ring:2,hosts=2") -> Summary:
+    (folder / "target.toml").write_text(target_text)
+    (scenario := folder / "scenario.jsonl").write_text("\n".join(map(json.dumps, lines)))
+    target, topology = load_target(folder), load_topology(spec)
+    checked = load_scenario(scenario, topology, 1, target=target)
+    return record(target, topology, checked, None, Options())
+
+
+def shell(router: int, script: str) -> object:
+    return {"do": "run", "replica": router, "command": ["sh", "-ec", script]}
+
+
+def test_a_router_may_change_its_own_network_and_nothing_else(tmp_path: Path) -> None:
+    forbidden = [
+        *(f"unshare --{kind} true" for kind in ("user", "mount", "net", "pid", "uts", "ipc")),
+        "mount -t tmpfs none {state_dir}",
+        "hostname other",
+        "sh -c 'echo 9 > /proc/sys/user/max_mnt_namespaces'",
+        "ip link set eth1 netns $PPID",
+        "nsenter --target $PPID --net true",
+    ]
+    attempts = [shell(1, f"if {each}; then exit 1; fi") for each in forbidden]
+    allowed = shell(1, "ip route add blackhole 192.0.2.0/24")
+    summary = run(tmp_path, TARGET % ("", ONLY_CRASHES), allowed, *attempts)
+    assert (summary.inputs, summary.failed_inputs) == (1 + len(attempts), ())
+
+
+def test_a_reboot_forgets_the_routes_and_a_crash_does_not(tmp_path: Path) -> None:
+    summary = run(
+        tmp_path,
+        TARGET % ("", ONLY_CRASHES),
+        shell(1, "ip route add blackhole 192.0.2.0/24; ip route add 192.0.2.9 via 100.64.1.3"),
+        {"do": "controller-crash", "replica": 1},
+        {"do": "controller-start", "replica": 1},
+        shell(1, "test $(ip route | grep -c 192.0.2) = 2"),
+        {"do": "switch-down", "switch": 1},
+        shell(2, "ip link show eth1 | grep NO-CARRIER"),
+        {"do": "switch-up", "switch": 1},
+        shell(1, "test $(ip route | grep -c 192.0.2) = 0; ip route | grep '10.0.0.1 dev eth2'"),
+        shell(2, "ip link show eth1 | grep LOWER_UP"),
+    )
+    assert (summary.inputs, summary.failed_inputs, summary.violation) == (9, (), None)
+
+
+@pytest.mark.parametrize(
+    ("kind", "address", "named"),
+    [
+        ("SOCK_RAW, 89", "'224.0.0.5', 0", "IP protocol 89 to 224.0.0.5"),
+        ("SOCK_DGRAM", "'{{ links[0].neighbour_address }}', 520", r"a packet to 100.64.1.\d:520"),
+    ],
+)
+def test_a_protocol_that_winnow_does_not_carry_gives_no_verdict(
+    tmp_path: Path, kind: str, address: str, named: str
+) -> None:
+    code = (
+        f"from socket import *; s = socket(AF_INET, {kind}); "
+        f"s.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, b'eth1'); s.sendto(b'hello', ({address}))"
+    )
+    with pytest.raises(ControllerError, match=named) as raised:
+        run(tmp_path, TARGET % (f'{sys.executable} -c "{code}"', ""), {"do": "settle"})
+    assert raised.value.reason is Reason.UNCONFIRMED
+
+
+@pytest.mark.parametrize(
+    ("text", "line", "spec", "complaint"),
+    [
+        ("replicas = 3\n" + TARGET % ("", ""), {}, "ring:2", "`replicas` does not go with"),
+        (TARGET % ("", 'invariants = ["one-master"]'), {}, "ring:2", "routers have no master"),
+        (TARGET % ("{{ nieghbour }}", ""), {}, "ring:2", "'nieghbour' is undefined"),
+        (TARGET % ("{% for %}", ""), {}, "ring:2", '"start.sh" under .* cannot be filled in'),
+        (TARGET.replace('"start.sh"', '"../x"') % ("", ""), {}, "ring:2", "is no file name"),
+        (TARGET % ("", ""), {}, "none", "give a topology with some"),
+        (TARGET % ("", ""), {}, "ring:250", "switch 250 cannot be a router"),
+        (TARGET % ("", ""), {"do": "host-send", "host": "h1", "to": "h2"}, "ring:2", "cannot have"),
+        (TARGET % ("", ""), {"do": "partition", "replica": 0}, "ring:2", "no replica 0"),
+        (TARGET % ("", ""), {"do": "partition", "replica": "master"}, "ring:2", "no router is"),
+        (TARGET % ("", ""), {"do": "hold", "type": "FLOW_MOD"}, "ring:2", "send no OpenFlow"),
+    ],
+    ids=lambda value: "" if "\n" in value else str(value),
+)
+def test_what_does_not_go_with_routers_is_refused_by_its_name(
+    tmp_path: Path, text: str, line: dict[str, object], spec: str, complaint: str
+) -> None:
+    with pytest.raises(BadInputError, match=complaint):
+        run(tmp_path, text, line or {"do": "settle"}, spec=spec)

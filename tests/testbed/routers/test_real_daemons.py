@@ -1,0 +1,126 @@
+"""FRR and BIRD, one for each switch, with Winnow as the wire."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from winnow.fuzz.campaign import fuzz
+from winnow.onboarding.checkup import check_up
+from winnow.testbed.options import Options
+from winnow.testbed.recorder import record
+from winnow.trace.events import Caught, Input, Message, Trace
+from winnow.trace.file import read_trace
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
+
+TARGETS = Path(__file__).parents[3] / "targets"
+SETTLE = {"do": "settle"}
+
+pytestmark = pytest.mark.skipif(
+    not (Path("/usr/lib/frr/bgpd").exists() and Path("/usr/sbin/bird").exists()),
+    reason="frr or bird2 is not installed",
+)
+
+
+def run(folder: Path, target_path: Path, topology_spec: str, *lines: object) -> Trace:
+    target, topology = load_target(target_path), load_topology(topology_spec)
+    scenario, out = folder / "scenario.jsonl", folder / "run.trace"
+    scenario.write_text("\n".join(map(json.dumps, lines)))
+    record(target, topology, load_scenario(scenario, topology, 1, target=target), out, Options())
+    return read_trace(out)
+
+
+def bird_with(folder: Path, old: str, new: str) -> Path:
+    text = (TARGETS / "bird/target.toml").read_text()
+    assert old in text
+    (folder / "target.toml").write_text(text.replace(old, new))
+    return folder
+
+
+def labels_since_the_first_input(trace: Trace, sender: int, receiver: int) -> list[str]:
+    first = next(at for at, each in enumerate(trace.records) if isinstance(each, Input))
+    messages = (each for each in trace.records[first:] if isinstance(each, Message))
+    return [it.label for it in messages if (~it.source, ~it.dest) == (sender, receiver)]
+
+
+@pytest.mark.parametrize(("name", "topology"), [("frr", "leaf-spine:8"), ("bird", "ring:4")])
+def test_a_shipped_fabric_passes_its_check(name: str, topology: str) -> None:
+    checkup = check_up(load_target(TARGETS / name), load_topology(topology))
+    assert checkup.is_ok, checkup
+    assert checkup.violation_after_faults is None
+    assert {it.port for it in checkup.channels if it.messages and it.is_framed} == {"bgp", "bfd"}
+
+
+def test_fuzzing_a_correct_fabric_blames_nothing_and_skips_time() -> None:
+    summary = fuzz(load_target(TARGETS / "bird"), load_topology("ring:4"), 1, 2500, None)
+    assert (summary.violation, summary.unjudged, summary.why_real_time) == (None, "", "")
+    assert summary.inputs
+    assert summary.skipped_s
+
+
+def test_frr_announces_no_new_host_once_zebra_has_been_restarted_alone(tmp_path: Path) -> None:
+    zebra = {"replica": 2, "process": "zebra"}
+    trace = run(
+        tmp_path,
+        TARGETS / "frr/unguarded.toml",
+        "ring:2,hosts=2",
+        {"do": "controller-crash", **zebra},
+        {"do": "controller-start", **zebra},
+        {"do": "port-down", "switch": 2, "port": 2, "wait": 15},
+        SETTLE,
+        {"do": "host-move", "host": "h2", "switch": 1, "port": 3},
+        {"do": "host-move", "host": "h1", "switch": 2, "port": 3},
+    )
+    assert trace.summary.violation
+    assert trace.summary.violation.witnesses[0].hosts == ("h2", "h1")
+    assert trace.summary.why_real_time == ""
+
+
+def test_an_update_can_be_held_by_its_routers_and_prefix(tmp_path: Path) -> None:
+    hold = {"do": "hold", "from": 1, "to": 3, "contains": "withdraw 10.0.0.1/32"}
+    wait = {"after": {key: hold[key] for key in ("from", "to", "contains")}}
+    down = {"do": "port-down", "switch": 1, "port": 3}
+    trace = run(tmp_path, TARGETS / "bird", "ring:3,hosts=3", hold, down, SETTLE | wait)
+    (caught,) = (trace.records[it.message] for it in trace.records if isinstance(it, Caught))
+    assert isinstance(caught, Message)
+    assert (~caught.source, ~caught.dest, caught.label) == (1, 3, "BGP UPDATE withdraw 10.0.0.1/32")
+    assert trace.summary.violation is None
+
+
+def test_nothing_crosses_a_link_that_is_down(tmp_path: Path) -> None:
+    down = {"do": "link-down", "a": 1, "b": 2}
+    trace = run(tmp_path, TARGETS / "bird", "ring:3", down, SETTLE | {"wait": 10})
+    assert labels_since_the_first_input(trace, 1, 2) == []
+    assert {"BFD Up", "BGP KEEPALIVE"} <= set(labels_since_the_first_input(trace, 1, 3))
+    assert (trace.summary.violation, trace.summary.unjudged) == (None, "")
+
+
+def test_a_fabric_that_knows_no_detour_has_a_blackhole_once_a_link_fails(tmp_path: Path) -> None:
+    target = bird_with(tmp_path, "export all", "export where source = RTS_DEVICE")
+    violation = run(
+        tmp_path, target, "ring:3", {"do": "link-down", "a": 1, "b": 2}
+    ).summary.violation
+    assert violation
+    assert (violation.invariant, violation.after_input) == ("blackhole", 0)
+
+
+@pytest.mark.parametrize("fault", ["controller-crash", "controller-pause", "partition"])
+def test_a_fabric_is_not_blamed_while_its_only_spine_has_no_daemon(
+    tmp_path: Path, fault: str
+) -> None:
+    trace = run(
+        tmp_path, TARGETS / "bird", "tree:3", {"do": fault, "replica": 1}, SETTLE | {"wait": 12}
+    )
+    assert trace.summary.violation is None
+    assert "blackhole" in trace.summary.idle_invariants
+
+
+def test_a_session_that_ignores_its_link_comes_back_after_a_flap(tmp_path: Path) -> None:
+    target = bird_with(tmp_path, "  bfd;", "  check link off;")
+    link = {"a": 1, "b": 2}
+    flap = {"do": "link-down", **link}, {"do": "link-up", **link, "wait": 4}
+    trace = run(tmp_path, target, "ring:2", *flap, SETTLE | {"wait": 12})
+    assert "BGP OPEN" in labels_since_the_first_input(trace, 1, 2)
+    assert (trace.summary.violation, trace.summary.unjudged) == (None, "")
