@@ -93,6 +93,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Noise that looks like the cause and is not one](corpus-noise.md)
 - [What a second controller showed](second-controller.md)
 - [What real controllers needed that the sample did not](real-controllers.md)
+- [An hour of fuzzing Faucet](an-hour-of-faucet.md)
 - [What OVN needed](ovn.md)
 - [Fuzzing a real Raft, and the figures on real software](fuzzing-raft.md)
 - [A controller in Java, on ZooKeeper](a-controller-in-java.md)

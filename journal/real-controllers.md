@@ -62,7 +62,7 @@ rounds, with a warning (795 events). It was not made a violation, since the inva
 - The fuzzer's first two "crashes" by SIGHUP were ours. A replica was started and paused before `nohup` had run, and then told
   to reload. `{pid}` now names a replica only once it listens.
 - The first findings with moves all ended in two quick moves, so we took them for the fuzzer being unfair. Minimization showed
-  that one move on a quiet network is enough. See [the case study](../docs/case-studies/an-hour-of-faucet.md).
+  that one move on a quiet network is enough. See [the case study](an-hour-of-faucet.md).
 
 ## What is still weak
 

@@ -21,12 +21,12 @@ separate VMs. The traces were recorded before the target file had its `warmup`, 
 
 | | What happens | Runs | Fewest inputs certified | Whose | Scenario |
 |---|---|---|---|---|---|
-| 1 | after a move, the old leaf keeps its entry | 27, with the next | 3 of 40 | a limit of Faucet's design | [move-old-leaf](move-old-leaf.jsonl) |
-| 2 | after a move, the root points at the old leaf | | 3 of 54 | a bug in Faucet | [move-root-looks-back](move-root-looks-back.jsonl) |
-| 3 | a leaf that is cut off drops local traffic | 1 | 3 of 69 | a limit of its design | [lone-leaf](lone-leaf.jsonl) |
-| 4 | after two spines reboot in turn, no leaf finds the root | 2 | 7 of 220 | a bug in Faucet | [stale-graph](stale-graph.jsonl) |
-| 5 | a replica wipes a switch, and dies | 3 | 3 of 72 | a limit of its design | [wiped-tables](wiped-tables.jsonl) |
-| 6 | replicas choose different roots, and make a loop | 8 | 11 of 62 | a bug in Faucet | [two-roots](two-roots.jsonl) |
+| 1 | after a move, the old leaf keeps its entry | 27, with the next | 3 of 40 | a limit of Faucet's design | [move-old-leaf](../docs/case-studies/move-old-leaf.jsonl) |
+| 2 | after a move, the root points at the old leaf | | 3 of 54 | a bug in Faucet | [move-root-looks-back](../docs/case-studies/move-root-looks-back.jsonl) |
+| 3 | a leaf that is cut off drops local traffic | 1 | 3 of 69 | a limit of its design | [lone-leaf](../docs/case-studies/lone-leaf.jsonl) |
+| 4 | after two spines reboot in turn, no leaf finds the root | 2 | 7 of 220 | a bug in Faucet | [stale-graph](../docs/case-studies/stale-graph.jsonl) |
+| 5 | a replica wipes a switch, and dies | 3 | 3 of 72 | a limit of its design | [wiped-tables](../docs/case-studies/wiped-tables.jsonl) |
+| 6 | replicas choose different roots, and make a loop | 8 | 11 of 62 | a bug in Faucet | [two-roots](../docs/case-studies/two-roots.jsonl) |
 | 7 | a reload kills a replica that is starting | 1 | not minimized | Winnow's own, and mended | |
 
 Scenarios 3 and 4 are for `leaf-spine:8`, the others for `leaf-spine:6`; 5 and 6 need `three-replicas.toml`. Those for 2, 4 and 6 were
@@ -35,7 +35,7 @@ written by hand from what minimization had shown. The rest are exports of Winnow
 
 Three of the six look like limits of the design, which a user should know of and a maintainer may well keep: 1 and 3 follow from flooding by
 way of the root, and 5 from programming each switch from scratch. The other three (2, 4 and 6) look like bugs that nobody has reported.
-[Each of those is written up](faucet-reports.md) so that it can be filed.
+[Each of those is written up](../targets/faucet/upstream-reports.md) so that it can be filed.
 
 ## 1 and 2: a host moves
 
@@ -114,7 +114,7 @@ had no such crash.
 
 ## A second hour
 
-We fuzzed the same release again, with the fuzzer that [goes on past known bugs](../nights.md), on four cores of a VM for each target. Each command was stopped after 26 minutes, and
+We fuzzed the same release again, with the fuzzer that [goes on past known bugs](../docs/nights.md), on four cores of a VM for each target. Each command was stopped after 26 minutes, and
 carried on from its folder for 34 more with a newer Winnow.
 
 <!-- not run: it installs Faucet, and takes an hour -->
