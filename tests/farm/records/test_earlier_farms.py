@@ -158,6 +158,35 @@ async def test_a_backup_knows_every_kind_of_blob_that_a_farm_needs(tmp_path: Pat
     assert needed - {None} <= named.all()
 
 
+def test_a_night_whose_shifts_were_jobs_goes_on_as_one_job_with_its_runs_and_bugs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """That release's simulation was stopped with six shifts at work, and one failure waiting."""
+    world, night = World(seed=1), "396ccb6ff93a2a1c05b7"
+    monkeypatch.setattr("time.time", lambda: world.now_s + 260)
+
+    async def story() -> None:
+        farm = await farm_of("2683dbf-night", MemoryStorage(world.contents))
+        before = await farm.nights.report(world.job(night))
+        shifts = {job.job for job in farm.catalog.jobs(kind="campaign")}
+        assert before.clean_runs == 43
+        assert [(it.bug[:12], times) for it, times in before.bugs] == [
+            ("f2163d6d6588", 8),
+            ("b61a255e154b", 1),
+        ]
+        await world.start(coordinators=3, workers=6)
+        await world.until(lambda: not world.job(night).is_open, within_s=700)
+        await farm.triage.refresh()
+        after = await farm.nights.report(world.job(night))
+        assert {job.job for job in farm.catalog.jobs(kind="campaign", state="done")} == shifts
+        assert [(it.state, times) for it, times in after.bugs] == [("new", 8), ("new", 1)]
+        assert after.bugs[0][0].bug == "f2163d6d6588"
+        assert after.coverage.runs == after.clean_runs > len(shifts)
+        assert after.verdict and after.verdict.name == "failed" and not after.verdict.complaints
+
+    world.run(story())
+
+
 def test_a_token_stays_valid() -> None:
     async def story() -> None:
         book = TokenBook((await farm_of("422eb5c")).storage.ledger, [])

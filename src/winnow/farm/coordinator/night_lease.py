@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 LOOK_EVERY_S = 0.5
 # Ended shifts are reported after the first of these times, and clean runs after the second.
 REPORT_AFTER_S = (2.0, 30.0)
+_SLACK = 1.25  # times an even part of the farm's workers, for which a lease may have shifts
 _MOST_SHIFTS_IN_A_REPORT = 100
 
 
@@ -77,8 +78,9 @@ class NightLease:
             await self._report(is_closed=False)
             self._run = self._run or self._adopt(job)
         if run := self._run:
-            # The scheduler decides how many of the farm's workers it gets.
-            run.night, run.slots = night, (farm.dispatcher.scheduler.workers + 1) * is_fuzzing
+            # If it asked for all workers, the coordinator that asked first would have to serve all.
+            workers = farm.dispatcher.scheduler.workers / max(len(farm.present()), 1)
+            run.night, run.slots = night, (math.ceil(_SLACK * workers) + 1) * is_fuzzing
             self._take_what_has_ended(run)
         is_closed = not is_fuzzing and not (run and run.shifts)
         is_closed &= len(self._ended) <= _MOST_SHIFTS_IN_A_REPORT
