@@ -25,7 +25,6 @@ from bench.farm.standin import TARGET, TOPOLOGY
 from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
-from winnow.farm.service import write_private
 
 FLEETS = 5  # each is one process, with one machine's key
 
@@ -46,21 +45,13 @@ def _wary_farm() -> Iterator[Rig]:
             farm.stop()
 
 
-def _new_machine(rig: Rig, folder: Path) -> Path:
-    """Writes a worker's configuration that has a key of its own."""
-    farm, path = rig.farm.config(), folder.with_suffix(".json")
-    farm.worker.access = farm.new_worker_access()
-    write_private(path, msgspec.json.encode(farm.worker))
-    return path
-
-
 @contextmanager
 def _flooding(rig: Rig, flood: Flood) -> Iterator[list[Path]]:
     folders = [rig.farm.folder / f"fleet{number}" for number in range(FLEETS)]
     program = sys.executable, "-m", "bench.farm.flooding"
     fleets = [
-        subprocess.Popen([*program, _new_machine(rig, it), it, msgspec.json.encode(flood)])
-        for it in folders
+        subprocess.Popen([*program, rig.config_of_machine(at), it, msgspec.json.encode(flood)])
+        for at, it in enumerate(folders)
     ]
     try:
         workers = FLEETS * flood.agents * flood.workers

@@ -1,3 +1,5 @@
+from collections import Counter
+
 from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import backlog_of, job_in, novel, result
@@ -92,3 +94,26 @@ def test_a_coordinator_that_was_deaf_does_not_take_the_others_for_dead() -> None
         peers.heard("me", second)
         assert not peers.is_gone("other", second)
     assert peers.is_gone("other", 161 + TAKE_OVER_S)
+
+
+def _many(team: str, count: int, **fields: object) -> list[Job]:
+    name = f"{team} {'held' if fields.get('owner') else 'waiting'}"
+    return [
+        job_in(team, f"{name} {at}", team=team, first_guess=None, **fields) for at in range(count)
+    ]
+
+
+def test_teams_get_places_by_their_weights_though_another_has_filled_the_farm() -> None:
+    held = _many("a", 64, owner="me")
+    backlog = backlog_of(*held, *_many("a", 450), *_many("b", 100), *_many("c", 100))
+    admitted = admit(held, backlog, 30, {"c": 2.0})
+    in_turn = Counter(job[0] for job, lane in admitted.items() if lane == "ordinary")
+    assert in_turn == {"b": 16, "c": 32}
+
+
+def test_an_urgent_job_begins_on_a_full_farm() -> None:
+    held, urgent = (
+        _many("a", 64, owner="me"),
+        job_in("a", "urgent", team="a", priority="urgent", first_guess=None),
+    )
+    assert "urgent" in admit(held, backlog_of(*held, *_many("a", 450), urgent), 30)

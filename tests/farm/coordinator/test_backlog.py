@@ -60,6 +60,28 @@ def test_new_failures_wait_for_the_searches_under_way_unless_their_violation_is_
     assert _in_front(first, second, unlike("c"), unlike("d", group="crash")) == ["d"]
 
 
+def _of_mistake(harm: str, job: Job) -> Job:
+    assert job.first_guess is not None
+    return replace(job, first_guess=replace(job.first_guess, harm=harm))
+
+
+def test_searches_that_a_result_has_come_to_explain_keep_no_new_failure_waiting() -> None:
+    known = [found(job, "takeover", owner="me", tenure=1, lane="front") for job in "ab"]
+    new = _of_mistake("loop", found("new"))
+    assert (_in_front(*known, new), _in_front(result("flood"), *known, new)) == ([], ["new"])
+
+
+def test_a_mistake_that_was_never_searched_goes_before_older_variants_of_a_known_one() -> None:
+    variant, new = found("variant"), _of_mistake("loop", found("new", submitted_unix_s=9))
+    assert _in_front(result("flood"), variant, new) == ["new", "variant"]
+
+
+def test_a_failure_like_some_that_were_searched_in_vain_is_sampled_before_a_known_bug() -> None:
+    in_vain = [found(f"{at}", state="not-certified", tenure=1, lane="front") for at in range(3)]
+    hard = (_of_mistake("loop", job) for job in (*in_vain, found("older"), found("hard")))
+    assert _sorted(result("flood"), found("known", "takeover"), *hard)[0] == ["hard", "known"]
+
+
 def test_the_failure_that_is_most_unlike_those_searched_is_the_next_sample() -> None:
     same = [found(f"same{at}", "takeover", "write-lost") for at in range(3)]
     odd = found("odd", "takeover", "replica-restart")

@@ -180,6 +180,9 @@ async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> Non
             older_than_unix_s = coordinator.storage.ledger.unix_s() - retention_s
             if deleted := await coordinator.frontend.registry.sweep(older_than_unix_s, is_kept):
                 logger.info("deleted %d traces that were past the retention", deleted)
+            is_first = coordinator.present()[:1] == [coordinator.session]
+            if is_first and (deleted := await coordinator.packs.sweep(older_than_unix_s)):
+                logger.info("deleted %d packs that were past the retention", deleted)
         except StoreError as error:
             logger.warning("old traces must wait: %s", error)
         except Exception:

@@ -190,7 +190,7 @@ def _by_turns(
     while turns:
         team = min(turns, key=lambda team: (of_teams[team] / weight[team], team))
         count, line = heapq.heappop(turns[team])
-        its_part = (len(going) + room) * weight[team] // sum(weight.values())
+        its_part = (len(going) + len(but_for) + room) * weight[team] // sum(weight.values())
         may_begin = len(admitted) < room or count < FIRST_FEW or of_teams[team] < its_part
         if may_begin and (job_id := next(queues[line], None)) is not None:
             admitted.append(job_id)

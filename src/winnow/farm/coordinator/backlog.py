@@ -202,7 +202,7 @@ class Backlog:
         elif self._explanations.take_job(job):
             pile.fruitless.discard(job.job)
             pile.results_s[job.job] = job.worker_s
-        elif job.lane == "front":
+        elif job.lane == "front" or (job.unpacked_from and not job.first_guess):
             pile.fruitless.add(job.job)
         alike = pile.waiting.setdefault(traits, {})
         alike.pop(job.job, None)

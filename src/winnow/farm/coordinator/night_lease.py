@@ -86,6 +86,7 @@ class NightLease:
         is_closed &= len(self._ended) <= _MOST_SHIFTS_IN_A_REPORT
         waited_s = asyncio.get_running_loop().time() - self._reported_s
         has_changed = self._ended or (run.shifts if run else 0) != self._reported.shifts
+        has_changed = has_changed or bool(run and run.has_shifts_news)
         is_due = waited_s >= REPORT_AFTER_S[0 if has_changed else 1] and not is_closed
         is_pressing = len(self._ended) >= _MOST_SHIFTS_IN_A_REPORT or (run and run.has_bad_news)
         if is_due or is_pressing or is_closed != self._reported.is_closed:
@@ -112,7 +113,7 @@ class NightLease:
         """Adds a report to the night's log, however long that takes."""
         accounts = [self._earlier]
         if self._run:
-            self._run.has_bad_news = False
+            self._run.has_shifts_news = self._run.has_bad_news = False
             accounts.append(self._run.account())
         account = replace(summed(accounts), is_closed=is_closed)
         ended = tuple(self._ended[:_MOST_SHIFTS_IN_A_REPORT])

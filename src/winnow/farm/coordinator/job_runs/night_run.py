@@ -7,7 +7,7 @@ no job, and lives only in this coordinator's memory. What must outlast the coord
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -16,11 +16,11 @@ from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun
 from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
 from winnow.farm.jobs import CAMPAIGNS, Campaign, Job, LeaseAccount
-from winnow.farm.messages import Audited, Fuzzed, Outcome, Place, Task, Work
+from winnow.farm.messages import Audited, Fuzzed, Outcome, Place, Task, Work, complaint_in
 from winnow.farm.night_accounts import account_of, summed
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_log import EndedShift
-from winnow.trace.outcome import OutcomeTally
+from winnow.trace.outcome import OutcomeTally, Reason
 
 # A free worker is offered to so many of the shifts that have lost theirs, before it gets a new one.
 _OFFERED_TO = 16
@@ -31,6 +31,7 @@ class _Shift:
     run: CampaignRun
     started_unix_s: float
     task_began_s: float = 0.0
+    account: LeaseAccount = field(default_factory=LeaseAccount)  # as of its latest news
 
 
 class NightRun(JobRun):
@@ -49,7 +50,10 @@ class NightRun(JobRun):
         self.slots = 0  # how many shifts it may have at once
         self.ended: list[EndedShift] = []
         self.clean_traces: list[str] = []
-        self.has_bad_news = False  # a run may speak against the build, and that is not yet saved
+        # Since the last report: a shift has had news, and a run has spoken against the build for a
+        # reason that none had before.
+        self.has_shifts_news = self.has_bad_news = False
+        self._bad_reasons: set[Reason] = set()
         self._first_seed = first_seed
         self._catalog = catalog
         self._farm_time = farm_time
@@ -67,8 +71,8 @@ class NightRun(JobRun):
         return len(self._at_work) + len(self._waiting)
 
     def account(self) -> LeaseAccount:
-        under_way = (self._record_of(each) for each in (*self._at_work.values(), *self._waiting))
-        return replace(summed([self._closed, *map(account_of, under_way)]), shifts=self.shifts)
+        under_way = (each.account for each in (*self._at_work.values(), *self._waiting))
+        return replace(summed([self._closed, *under_way]), shifts=self.shifts)
 
     def wants(self) -> tuple[int, int]:
         return self._wants()  # each shift pauses by itself if its workers keep vanishing
@@ -104,8 +108,12 @@ class NightRun(JobRun):
         return replace(task, job=self.job.part_of or "")
 
     def take_report(self, task: Task, runs: OutcomeTally, now_s: float) -> bool:
-        if self._at_work[task.id].run.take_report(task, runs, now_s):
-            self.has_bad_news |= bool(runs.count("violated", "unknown"))
+        shift = self._at_work[task.id]
+        if shift.run.take_report(task, runs, now_s):
+            shift.account, self.has_shifts_news = account_of(self._record_of(shift)), True
+            bad = {reason for reason in runs.runs if reason.ending in ("violated", "unknown")}
+            self.has_bad_news |= not bad <= self._bad_reasons
+            self._bad_reasons |= bad
         return False
 
     def note_vanished(self, task: Task, reason: str) -> None:
@@ -137,10 +145,12 @@ class NightRun(JobRun):
         shift.run.worker_s += self._now_s - shift.task_began_s
         if not shift.run.is_over:
             self._waiting[shift] = None
+            shift.account, self.has_shifts_news = account_of(self._record_of(shift)), True
             return
         record = replace(self._record_of(shift), ended_unix_s=self._farm_time())
         self._closed = summed([self._closed, account_of(record)])
         self.ended.append(EndedShift.of(record, name=task.job))
+        self.has_bad_news |= bool(record.outcomes and complaint_in(record.outcomes))
         self.clean_traces += shift.run.clean_traces
 
     def _record_of(self, shift: _Shift) -> Job:
