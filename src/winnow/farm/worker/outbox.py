@@ -165,16 +165,17 @@ class Outbox:
         async with self._packing:
             return
 
-    def _begin_to_pack(self, night: str) -> None:
-        """The traces that have piled up behind the night's first ones go into a pack too."""
-        self._flooded.setdefault(night, Counter())
-        for path in [each for each in self._untried if _job_of(each) == night]:
-            if path.stat().st_size < PACK_BYTES:
-                self._untried.remove(path)
-                receipt = Receipt(hashing.blob_id(path), None)
-                path.rename(path.with_suffix(".packable"))
-                self._answer(path, Taken(receipt))
-                self._pack_within(night, 0.0)
+    def _pack_after_all(self, path: Path) -> bool:
+        """Has a trace packed that has waited behind its night's first ones. True if it is."""
+        is_untried = path in self._untried
+        self._untried.discard(path)
+        if not (is_untried and _job_of(path) in self._flooded and path.stat().st_size < PACK_BYTES):
+            return False
+        receipt = Receipt(hashing.blob_id(path), None)
+        path.rename(path.with_suffix(".packable"))
+        self._answer(path, Taken(receipt))
+        self._pack_within(_job_of(path), RETRY_S)
+        return True
 
     async def _deliver(self, path: Path, turns: asyncio.Semaphore) -> None:
         campaign, trace = _job_of(path), ""
@@ -183,9 +184,8 @@ class Outbox:
             try:
                 # One job's traces go one at a time, so that a flood soon goes into packs.
                 async with self._turn_of_job[campaign], turns:
-                    if not path.exists():
+                    if self._pack_after_all(path):
                         break
-                    self._untried.discard(path)
                     trace = trace or await self._upload(campaign, path)
                     if taken := await offer(campaign, trace):
                         self._settle(path, taken)
@@ -230,7 +230,7 @@ class Outbox:
             self._quarantines_s.pop(path, None)
         self._answer(path, taken)
         if taken.wants_packs:
-            self._begin_to_pack(_job_of(path))
+            self._flooded.setdefault(_job_of(path), Counter())
 
     def _answer(self, path: Path, taken: Taken) -> None:
         if (waiting := self._answers.get(path)) and not waiting.done():
@@ -242,9 +242,8 @@ class Outbox:
             self._has_mail.set()
 
     async def _keep(self, path: Path, trace: bytes) -> None:
+        self._untried.add(path)
         await asyncio.to_thread(write_private, path, trace)
-        if path not in self._under_way and path.exists():
-            self._untried.add(path)
         self._has_mail.set()
 
 
