@@ -16,7 +16,8 @@ from winnow.trace.flaws import FlawError
 from winnow.trace.targets.target import Target
 
 TOPOLOGY_HELP = (
-    "A topology file, or fat-tree:N, leaf-spine:N, tree:N, ring:N or mesh:N for N switches. "
+    "A file in JSON, GraphML, GML, DOT or containerlab's YAML; Mininet's tree,depth=2,fanout=2; or "
+    "fat-tree:N, leaf-spine:N, tree:N, ring:N or mesh:N for N switches. "
     'Add ",hosts=H" to choose the count of hosts. '
     '"none" is for a target that brings its own switches.'
 )

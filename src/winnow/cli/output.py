@@ -4,6 +4,7 @@ With `--json`, stdout gets one JSON object and nothing else.
 """
 
 import re
+import json
 import sys
 from contextlib import suppress
 from dataclasses import dataclass
@@ -63,7 +64,13 @@ def example(*commands: str) -> str:
 
 
 def printable(text: str) -> str:
-    return _UNPRINTABLE.sub("\N{REPLACEMENT CHARACTER}", text)
+    """Replaces control characters, and escapes those that the locale's encoding lacks."""
+    plain = _UNPRINTABLE.sub("\N{REPLACEMENT CHARACTER}", text)
+    return plain.encode(_encoding(), "backslashreplace").decode(_encoding())
+
+
+def _encoding() -> str:
+    return getattr(sys.stdout, "encoding", None) or "utf-8"  # it may be closed, or be no file
 
 
 def note(text: str) -> None:
@@ -84,7 +91,8 @@ def tell_result(text: str, result: object) -> None:
     elif text:
         print(printable(text), flush=True)
     if invocation.wants_json:
-        print(msgspec.json.encode(result).decode(), flush=True)
+        encoded = msgspec.json.encode(result).decode()
+        print(encoded if _encoding() == "utf-8" else json.dumps(json.loads(encoded)), flush=True)
 
 
 def finish(text: str, result: object, status: Status = Status.DONE) -> NoReturn:

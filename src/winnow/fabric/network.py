@@ -147,7 +147,15 @@ class Network:
                 self.paths.note_host(host.name)
         for far_end in filter(None, self.wiring.far_ends[switch].values()):
             self._update_port(*far_end)
+        self._fail_over(now_s)
         return True
+
+    def _fail_over(self, now_s: float) -> None:
+        """Has each host that changes to another of its ports announce that, until it is heard."""
+        for host in self.wiring.fail_over():
+            self.paths.note_host(host.name)
+            self.new_ports.add((host.switch, host.port))
+            self.announce_hosts([(host.switch, host.port)], now_s)
 
     def move_host(self, host: str, switch: int, port: int, now_s: float) -> bool:
         """Plugs a host into another port, unless that is taken. A missing port is added first."""
@@ -178,12 +186,14 @@ class Network:
         if up:
             self.new_ports.add((switch, port))
             self.announce_hosts([(switch, port)], now_s)
+        self._fail_over(now_s)
         return True
 
     def announce_hosts(self, places: Iterable[Place], now_s: float) -> None:
         """Makes the host on each of these ports send a gratuitous ARP."""
         for switch, port in sorted(places):
-            if host := self._attached_host(switch, port):
+            host = self._attached_host(switch, port)
+            if host and host == self.wiring.hosts[host.name]:  # and not by a port that stands by
                 announcement = self.wiring.announcement_of(host.name)
                 self._note_arp(host, announcement)
                 self._enter((switch, port, announcement), now_s)
@@ -315,7 +325,8 @@ class Network:
                 self.revision += self.real_frames.note_delivery(host.name, frame)
                 if (answer := self.wiring.answer_of(host, frame)) is not None:
                     self._note_arp(host, answer)
-                    arrivals.append((switch, port, answer))
+                    sender = self.wiring.hosts[host.name]
+                    arrivals.append((sender.switch, sender.port, answer))
         return arrivals
 
     def _attached_host(self, switch: int, port: int) -> Host | None:

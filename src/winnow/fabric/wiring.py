@@ -31,8 +31,10 @@ def link_between(one: int, other: int) -> LinkEnds:
 
 class Wiring:
     def __init__(self, topology: Topology) -> None:
-        self.hosts = {host.name: host for host in topology.hosts}  # each where it is now
-        self.host_at = {(host.switch, host.port): host for host in topology.hosts}
+        # Each host at the port by which it sends now, and as it is on each of its ports.
+        self.hosts = {host.name: host.rows[0] for host in topology.hosts}
+        self.host_at = {(row.switch, row.port): row for row in topology.host_rows}
+        self._bonded = {host.name for host in topology.hosts if host.other_ports}
         self.link_count = len(topology.links)
         self.down_switches: set[int] = set()
         self.down_ends: set[Place] = set()  # both ports of each link that is down
@@ -181,6 +183,18 @@ class Wiring:
         those_down ^= {part}
         self._islands.clear()
         return True
+
+    def fail_over(self) -> list[Host]:
+        """Lets each host whose port has failed send by another, if it has one that is up, as an
+        active-backup bond does. Returns those hosts.
+        """
+        changed = []
+        for row in self.host_at.values() if self._bonded else ():
+            is_needed = row.name in self._bonded and not self.is_attached(self.hosts[row.name])
+            if is_needed and self.is_attached(row):
+                self.hosts[row.name] = row
+                changed.append(row)
+        return changed
 
     def move_host(self, name: str, switch: int, port: int) -> Host | None:
         """Plugs a host into another edge port. Returns the host as it was before the move, or None

@@ -59,7 +59,7 @@ def _by_its_row(setting: Setting) -> Line | None:
     if switch is not None and neighbour is not None:
         at_hand |= {"a": min(switch, neighbour), "b": max(switch, neighbour)}
     if host is not None and "port" in kind.required:
-        place = setting.terrain.places[host]
+        place = setting.terrain.pick_port(host, setting.variant)
         at_hand |= {"switch": place.switch, "port": place.port}
     if any(at_hand.get(name) is None for name in kind.required):
         return None
@@ -105,7 +105,7 @@ def _upgrade(setting: Setting) -> Line | None:
 
 def _move(setting: Setting) -> Line | None:
     host, free, terrain = setting.spot.host, setting.free_ports(), setting.terrain
-    if host is None or not free:
+    if host is None or host in terrain.bonded or not free:
         return None
     back = [port for port in free if port == terrain.former_places.get(host)]
     in_scene = [port for port in free if port.switch in setting.scene.switches]

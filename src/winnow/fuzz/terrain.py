@@ -42,8 +42,12 @@ class Terrain:
     def __init__(self, chance: random.Random, topology: Topology, find_route: RouteFinder) -> None:
         self.chance = chance
         self.places = {host.name: EdgePort(host.switch, host.port) for host in topology.hosts}
+        # The other ports of each host that has several. Such a host is never moved.
+        self.bonded = {host.name: host.other_ports for host in topology.hosts if host.other_ports}
         self.former_places: dict[str, EdgePort] = {}
         spare_ports = [EdgePort(spare.switch, spare.port) for spare in topology.spare_ports]
+        standing_by = {port for ports in self.bonded.values() for port in ports}
+        spare_ports = [port for port in spare_ports if port not in standing_by]
         self.edge_ports = list(dict.fromkeys([*self.places.values(), *spare_ports]))
         self._find_route = find_route
         self.switches = topology.switches
@@ -56,6 +60,10 @@ class Terrain:
             self._neighbours[link.a].append(link.b)
             self._neighbours[link.b].append(link.a)
         self._busy = chance.sample(list(self.places), min(len(self.places), _BUSY_HOSTS))
+
+    def pick_port(self, host: str, chance: random.Random) -> EdgePort:
+        others = self.bonded.get(host)
+        return chance.choice((self.places[host], *others)) if others else self.places[host]
 
     def ports_between(self, switch: int, neighbour: int) -> list[int]:
         return self._ports_between.get((switch, neighbour), [])

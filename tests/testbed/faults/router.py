@@ -69,7 +69,11 @@ def live_hops() -> list[tuple[Place, Place]]:
 def changes_for(switch: int) -> bytes:
     changes = b""
     for host in TOPOLOGY["hosts"]:
-        places = [(each["switch"], each["port"]) for each in (host, *host.get("also", ()))]
+        places = [
+            (each["switch"], each["port"])
+            for each in TOPOLOGY["hosts"]
+            if each["mac"] == host["mac"]
+        ]
         exits = dict(each for each in places if each not in dead_ports and each[0] in writers)
         reached = list(exits)
         for here in reached:
@@ -150,7 +154,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
                 for start in range(8, len(body), 64):
                     note_port(switch, body[start:])
                 welcome(switch, writer)
-            elif kind == PORT_STATUS:
+            elif kind == PORT_STATUS and "ignores-ports" not in HABITS:
                 note_port(switch, body[8:])
                 reroute()
             elif kind == PACKET_IN:

@@ -41,7 +41,7 @@ def test_a_printed_topology_reads_back_the_same(tmp_path: Path, spec: str) -> No
         ("[1, 2, 3]", "[1, 2, 3, 2]", 1, "switch 2 is listed twice"),
         ("[1, 2, 3]", "[1, 2, 3, -4]", 1, "no datapath id"),
         ('"b": 3,', '"b": 4,', 3, 'no switch 4 (add it to "switches")'),
-        ('"b": 3,', '"b": 1,', 3, "already share a link"),
+        ('"b": 3,', '"b": 1,', 3, "port 1 of switch 1 is taken"),
         ('"b": 3,', '"b": 2,', 3, "to itself"),
         ('"b": 3,', '"b": "3",', 3, '"links[1].b" must be a whole number, not text'),
         ('"b": 3,', "", 3, 'the key "b" is missing'),

@@ -1,6 +1,7 @@
 """Reads and writes the scenario file, in which each line is one JSON object that names an input."""
 
 import json
+import re
 from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated, Any
@@ -15,6 +16,7 @@ from winnow.trace.scenarios.line_checks import LineChecker, flaw
 from winnow.trace.scenarios.lines import LONGEST_JUMP_S, OPENING_FIELDS, Line, Ordering, Selector
 from winnow.trace.scenarios.rounds import MOST_ROUNDS, VARIANTS
 from winnow.trace.targets.target import Seconds, Target
+from winnow.trace.topologies.datapath_ids import with_plain_numbers
 from winnow.trace.topologies.topology import Topology
 
 # The fields of Line, Ordering and Selector whose keys in a scenario file are not their names.
@@ -132,8 +134,11 @@ def _keys(*fields: str) -> list[str]:
 
 
 def parse_line(text: str) -> Line:
+    if re.match(r"\s*\[\s*(\{|$)", text):
+        remedy = "write one object on each line, with no brackets around them and no commas between"
+        raise flaw("this is a JSON array", remedy)
     try:
-        document = msgspec.json.decode(text)
+        document = with_plain_numbers(msgspec.json.decode(text))
     except (msgspec.DecodeError, RecursionError) as error:
         detail = str(error).removeprefix("JSON is malformed: ")
         raise flaw(f"this is not JSON: {detail}", "write one whole object on each line") from error

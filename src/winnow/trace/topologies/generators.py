@@ -19,6 +19,7 @@ from winnow.trace.topologies.topology import EdgePort, Host, Link, Subnet, Topol
 MAX_SWITCHES = 10_000
 MAX_MESH_SWITCHES = 400
 MAX_HOSTS = 10_000
+HOSTS_OPTION = re.compile("hosts=[0-9]{1,9}|tagged|routed")
 
 _TENANTS = ("red", "blue", "green", "gold")
 _FIRST_VLAN = 100
@@ -97,24 +98,29 @@ def generate(spec: str) -> Topology:
     if name not in GENERATORS:
         remedy = suggestion(name, GENERATORS)
         raise BadInputError(f'{spec}: there is no such file, and no generator "{name}" ({remedy})')
-    words = sizes.split(",")
-    sizes = ",".join(word for word in words if word not in ("tagged", "routed"))
-    parsed = re.fullmatch(r"([0-9]{1,9})(?:,hosts=([0-9]{1,9}))?", sizes)
-    if not parsed:
+    size, *options = sizes.split(",")
+    if not (re.fullmatch("[0-9]{1,9}", size) and all(map(HOSTS_OPTION.fullmatch, options))):
         raise BadInputError(
             f"{spec}: give the count of switches, as in {name}:16 or {name}:16,hosts=8,tagged"
         )
-    size = int(parsed[1])
     largest = MAX_MESH_SWITCHES if name == "mesh" else MAX_SWITCHES
-    if not 1 <= size <= largest:
+    if not 1 <= int(size) <= largest:
         raise BadInputError(f"{spec}: choose between 1 and {largest} switches")
-    wiring = GENERATORS[name](size)
-    host_count = int(parsed[2]) if parsed[2] else max(4, min(32, len(wiring.edges)))
+    wiring, switches = GENERATORS[name](int(size)), range(1, int(size) + 1)
+    ports = {switch: itertools.count(1) for switch in switches}
+    links = tuple(Link(a, next(ports[a]), b, next(ports[b])) for a, b in wiring.pairs)
+    return with_hosts(Topology(tuple(switches), links), wiring.edges, options, spec)
+
+
+def with_hosts(bare: Topology, edges: Sequence[int], options: list[str], spec: str) -> Topology:
+    """Plugs hosts into these edge switches, as options such as "hosts=8" and "tagged" ask."""
+    counts = [int(each.removeprefix("hosts=")) for each in options if each.startswith("hosts=")]
+    host_count = counts[-1] if counts else max(4, min(32, len(edges)))
     if host_count > MAX_HOSTS:
         raise BadInputError(f"{spec}: choose at most {MAX_HOSTS} hosts")
-    topology = _build(size, wiring, host_count)
-    topology = _with_tags(topology) if "tagged" in words else topology
-    return _with_subnets(topology) if "routed" in words else topology
+    topology = _plug_in_hosts(bare, edges, host_count)
+    topology = _with_tags(topology) if "tagged" in options else topology
+    return _with_subnets(topology) if "routed" in options else topology
 
 
 def _with_tags(topology: Topology) -> Topology:
@@ -141,29 +147,29 @@ def _with_subnets(topology: Topology) -> Topology:
     return replace(topology, hosts=hosts, subnets=subnets)
 
 
-def _build(size: int, wiring: _Wiring, host_count: int) -> Topology:
-    ports_used: Counter[int] = Counter()
+def _plug_in_hosts(bare: Topology, edges: Sequence[int], host_count: int) -> Topology:
+    used = [end for link in bare.links for end in ((link.a, link.a_port), (link.b, link.b_port))]
+    used += ((spare.switch, spare.port) for spare in bare.spare_ports)
+    ports_used = Counter(dict(sorted(used)))  # the highest on each switch
 
     def next_port(switch: int) -> int:
         ports_used[switch] += 1
         return ports_used[switch]
 
-    links = tuple(Link(a, next_port(a), b, next_port(b)) for a, b in wiring.pairs)
     # Hosts and spare ports alternate along the edge, so both are spread over the whole network.
-    places = [
-        wiring.edges[index * len(wiring.edges) // (2 * host_count)]
-        for index in range(2 * host_count)
-    ]
+    places = [edges[index * len(edges) // (2 * host_count)] for index in range(2 * host_count)]
     tenants = _TENANTS[: max(2, host_count // 8) if host_count >= 4 else 1]
     hosts = tuple(
-        _host(number, EdgePort(switch, next_port(switch)), tenants[(number - 1) % len(tenants)])
+        numbered_host(
+            number, EdgePort(switch, next_port(switch)), tenants[(number - 1) % len(tenants)]
+        )
         for number, switch in enumerate(places[::2], start=1)
     )
     spare_ports = tuple(EdgePort(switch, next_port(switch)) for switch in places[1::2])
-    return Topology(tuple(range(1, size + 1)), links, hosts, spare_ports)
+    return replace(bare, hosts=hosts, spare_ports=bare.spare_ports + spare_ports)
 
 
-def _host(number: int, place: EdgePort, tenant: str) -> Host:
+def numbered_host(number: int, place: EdgePort, tenant: str) -> Host:
     mac = f"02:00:00:00:{number >> 8:02x}:{number & 0xFF:02x}"
     subnet, last_byte = divmod(number - 1, 250)
     ip = f"10.0.{subnet}.{last_byte + 1}"

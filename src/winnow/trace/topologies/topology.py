@@ -1,9 +1,9 @@
 """The records that describe a network: its switches, links, hosts and subnets."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Annotated
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from winnow.trace.flaws import limited
@@ -22,6 +22,12 @@ class Link(Struct, frozen=True, forbid_unknown_fields=True):
     b_port: PortNumber
 
 
+class EdgePort(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    switch: int
+    port: PortNumber
+    late: bool = False  # the switch gets this port only when a host first moves to it
+
+
 class Host(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     mac: Mac
@@ -30,6 +36,25 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True):
     port: PortNumber
     tenant: str = "default"
     vlan: VlanId | None = None  # the tag on the frames that it sends and takes
+    # A host takes frames on all its ports, and sends by one. A file has a row for each port.
+    other_ports: tuple[EdgePort, ...] | UnsetType = UNSET
+
+    @property
+    def rows(self) -> list["Host"]:
+        """The host as it would be on each one of its ports."""
+        ports = (EdgePort(self.switch, self.port), *(self.other_ports or ()))
+        return [replace(self, switch=it.switch, port=it.port, other_ports=UNSET) for it in ports]
+
+
+def joined_rows(rows: Iterable[Host]) -> tuple[Host, ...]:
+    """Makes one host of all the rows that differ only in their switches and ports."""
+    ports: dict[Host, list[EdgePort]] = {}
+    for row in rows:
+        ports.setdefault(replace(row, switch=0, port=1), []).append(EdgePort(row.switch, row.port))
+    return tuple(
+        replace(host, switch=first.switch, port=first.port, other_ports=tuple(others) or UNSET)
+        for host, (first, *others) in ports.items()
+    )
 
 
 class Subnet(Struct, frozen=True, forbid_unknown_fields=True):
@@ -37,12 +62,6 @@ class Subnet(Struct, frozen=True, forbid_unknown_fields=True):
 
     prefix: str  # "10.0.1.0/24"
     gateway_mac: Mac
-
-
-class EdgePort(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    switch: int
-    port: PortNumber
-    late: bool = False  # the switch gets this port only when a host first moves to it
 
 
 class HostStart(Struct, frozen=True, forbid_unknown_fields=True):
@@ -62,6 +81,10 @@ class Topology(Struct, frozen=True, forbid_unknown_fields=True):
     spare_ports: tuple[EdgePort, ...] = ()
     subnets: tuple[Subnet, ...] = ()
     reach: tuple[ReachRule, ...] = ()
+
+    @property
+    def host_rows(self) -> list[Host]:
+        return [row for host in self.hosts for row in (host.rows if host.other_ports else [host])]
 
     def names_for_hosts(self) -> set[str]:
         """The names that a reachability rule may use as its `from` or its `to`: those of all hosts
@@ -90,7 +113,7 @@ class Topology(Struct, frozen=True, forbid_unknown_fields=True):
             self,
             switches=tuple(switch for switch in self.switches if switch in switches),
             links=tuple(link for link in self.links if {link.a, link.b} <= switches),
-            hosts=tuple(host for host in self.hosts if host.switch in switches),
+            hosts=joined_rows(row for row in self.host_rows if row.switch in switches),
             spare_ports=tuple(port for port in self.spare_ports if port.switch in switches),
         )
         names = part.names_for_hosts()

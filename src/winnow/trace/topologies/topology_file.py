@@ -2,46 +2,110 @@
 
 import ipaddress
 import json
+import os
 import re
 import unicodedata
 from itertools import pairwise
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
+from winnow.trace.flaws import FlawError, Keys, check_choice, convert, listing, read_text
 from winnow.trace.positions import json_line
 from winnow.trace.targets.reach import check_traffic
-from winnow.trace.topologies.generators import GENERATORS, generate
-from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.datapath_ids import with_plain_numbers
+from winnow.trace.topologies.drawings import topology_of
+from winnow.trace.topologies.generators import GENERATORS, HOSTS_OPTION, generate, with_hosts
+from winnow.trace.topologies.mininet import SHAPES, generate_as_mininet
+from winnow.trace.topologies.other_formats import READERS
+from winnow.trace.topologies.topology import Topology, joined_rows
 
 NO_TOPOLOGY = "none"  # for a target that brings its own switches
 
 
 def load_topology(spec: str) -> Topology:
-    """Reads a topology from the file at this path, or generates one, as for `fat-tree:400`."""
+    """Reads a topology from the file at this path, or generates one, as for `fat-tree:400`. The
+    path of a file that has no hosts may be followed by a generator's options, such as `,hosts=8`.
+    """
     if spec == NO_TOPOLOGY:
         return Topology(switches=())
-    path = Path(spec)
-    if not path.exists() and (spec in GENERATORS or re.match(r"[\w-]+:", spec)):
-        return generate(spec)
-    text = read_text(path, "topology")
+    name, options = spec, list[str]()
+    while not _exists(name) and "," in name and HOSTS_OPTION.fullmatch(name.rpartition(",")[2]):
+        name, _, option = name.rpartition(",")
+        options.insert(0, option)
+    if not _exists(name):
+        if spec in GENERATORS or re.match(r"[\w-]+:", spec):
+            return generate(spec)
+        if spec in SHAPES or re.match(r"[\w-]+,", spec):
+            return generate_as_mininet(spec)
+        if _exists(file := name.partition(",")[0]):
+            raise BadInputError(f"{spec}: write the options of a file like {file},hosts=8,tagged")
+    topology = _read(Path(name))
+    if options and (topology.hosts or topology.subnets):
+        raise BadInputError(f"{spec}: this file has hosts or subnets already (give just its path)")
+    if options:
+        topology = with_hosts(topology, topology.switches, options, spec)
+        _check_drawn(topology, spec)
+    return topology
+
+
+def _exists(name: str) -> bool:
+    return os.path.exists(name)  # noqa: PTH110 - Path.exists raises on a long name
+
+
+def _read(path: Path) -> Topology:
+    text, ending = read_text(path, "topology"), path.suffix.lower()
+    if text.lstrip().startswith("{") or ending in ("", ".json"):
+        return _read_json(path, text)
+    if ending not in READERS:
+        kind = "scripts, such as Mininet's," if ending == ".py" else f"{ending} files"
+        endings = listing([".json", *READERS], "or")
+        raise BadInputError(f"{path}: {kind} are not read as topologies (use {endings})")
     try:
-        document = json.loads(text)
+        topology = topology_of(READERS[ending](text))
+    except FlawError as flaw:
+        raise BadInputError(f"{path}: {flaw}") from flaw
+    _check_drawn(topology, str(path))
+    return topology
+
+
+def _check_drawn(topology: Topology, source: str) -> None:
+    """Checks a topology that was not read from Winnow's own format, as if it had been."""
+    try:
+        _checked(json.loads(format_topology(topology)))
+    except FlawError as flaw:
+        raise BadInputError(f"{source}: {flaw}") from flaw
+
+
+def _read_json(path: Path, text: str) -> Topology:
+    try:
+        document = with_plain_numbers(json.loads(text))
     except json.JSONDecodeError as error:
         what = f"this is not JSON: {error.msg.lower()} (mend the syntax at column {error.colno})"
         raise BadInputError(f"{path}:{error.lineno}: {what}") from error
     except (ValueError, RecursionError) as error:
         raise BadInputError(f"{path}:1: this JSON is too deep or long for a topology") from error
     try:
-        topology = convert(document, Topology)
-        check_topology(topology)
-        _check_tenants(topology)
-        if not topology.switches:
-            raise FlawError(("switches",), "there are no switches (list at least one)")
+        return _checked(document)
     except FlawError as flaw:
         raise BadInputError(f"{path}:{json_line(text, flaw.keys)}: {flaw}") from flaw
+
+
+def _checked(document: object) -> Topology:
+    written = convert(document, Topology)
+    topology = replace(written, hosts=joined_rows(written.host_rows))
+    try:
+        check_topology(topology)
+    except FlawError as flaw:
+        if flaw.keys[0] == "hosts":  # the file counts rows, and not hosts
+            first_row = topology.hosts[int(flaw.keys[1])].rows[0]
+            flaw.keys = ("hosts", written.host_rows.index(first_row), *flaw.keys[2:])
+        raise
+    _check_tenants(written)
+    if not topology.switches:
+        raise FlawError(("switches",), "there are no switches (list at least one)")
     return topology
 
 
@@ -51,6 +115,7 @@ def format_topology(topology: Topology) -> str:
     Controllers read this file, and may refuse a key that they do not know. So VLANs, subnets and
     reachability rules are written only if the topology has any.
     """
+    topology = replace(topology, hosts=tuple(topology.host_rows))
     parts = [f'"switches": {json.dumps(topology.switches)}']
     extras = [key for key in ("subnets", "reach") if getattr(topology, key)]
     for key in ("links", "hosts", "spare_ports", *extras):
@@ -82,21 +147,18 @@ def check_topology(topology: Topology) -> None:
         if switch in users:
             raise FlawError(keys, f"switch {switch} is listed twice (remove one)")
         users[switch] = {}
-    linked: set[frozenset[int]] = set()
     for index, link in enumerate(topology.links):
         keys = ("links", index)
         if link.a == link.b:
             raise FlawError(keys, f"this link joins switch {link.a} to itself (change one end)")
-        if (ends := frozenset((link.a, link.b))) in linked:
-            raise FlawError(keys, f"switches {link.a} and {link.b} already share a link (keep one)")
-        linked.add(ends)
         plug_in(link.a, link.a_port, f"the link to switch {link.b}", keys)
         plug_in(link.b, link.b_port, f"the link to switch {link.a}", keys)
     # A spare port may be one that a host starts on, so these are checked before the hosts.
     for index, spare in enumerate(topology.spare_ports):
         plug_in(spare.switch, spare.port, None, ("spare_ports", index))
     for index, host in enumerate(topology.hosts):
-        plug_in(host.switch, host.port, f"host {host.name}", ("hosts", index))
+        for row in host.rows:
+            plug_in(row.switch, row.port, f"host {host.name}", ("hosts", index))
     _check_addresses(topology)
     names = dict.fromkeys(sorted(topology.names_for_hosts()))
     for index, rule in enumerate(topology.reach):
@@ -129,10 +191,16 @@ def _check_addresses(topology: Topology) -> None:
             ipaddress.IPv4Address(host.ip)
         except ValueError as error:
             what = f'"{host.ip}" is no IPv4 address (write it like 10.0.0.1)'
+            if ":" in host.ip:
+                what = f"IPv6 hosts are not supported (give {host.name} an address like 10.0.0.1)"
             raise FlawError(("hosts", index, "ip"), what) from error
         for key, value in (("name", host.name), ("mac", host.mac.lower())):
             if (key, value) in taken:
                 what = f'two hosts have the {key} "{value}" (give each its own)'
+                if key == "name":
+                    what += (
+                        '; the rows of a host on several ports differ only in "switch" and "port"'
+                    )
                 raise FlawError(("hosts", index, key), what)
             taken.add((key, value))
     networks: list[tuple[ipaddress.IPv4Network, int]] = []

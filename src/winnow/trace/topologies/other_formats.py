@@ -1,0 +1,172 @@
+"""Reads the topology files of other tools: GraphML, GML, DOT and containerlab's YAML.
+
+Their libraries take a while to load, so each is imported only when its format is read.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from msgspec import Struct
+
+from winnow.trace.flaws import FlawError, convert
+from winnow.trace.topologies.drawings import CableEnd, Drawing
+
+Cable = tuple[CableEnd, CableEnd]
+
+
+def _unreadable(format_name: str, error: Exception) -> FlawError:
+    detail = " ".join(str(error).split())[:300]
+    return FlawError((), f"this is not {format_name}: {detail} (mend the syntax)")
+
+
+def _drawing_of(nodes: dict[str, Any], cables: Iterable[Cable], is_directed: bool) -> Drawing:
+    """In a directed graph, an arrow and the one that points back are one cable."""
+    drawing, unanswered = Drawing(nodes), Counter[Cable]()
+    for one, other in cables:
+        if is_directed and unanswered[other, one]:
+            unanswered[other, one] -= 1
+        else:
+            unanswered[one, other] += 1
+            drawing.join(one, other)
+    return drawing
+
+
+def _by_networkx(format_name: str, parse: Callable[[], Any]) -> Drawing:
+    try:
+        graph = parse()
+    except Exception as error:  # its parsers raise many kinds, such as KeyError for a missing field
+        raise _unreadable(format_name, error) from error
+    nodes = {str(name): attributes for name, attributes in graph.nodes(data=True)}
+    cables = ((CableEnd(str(one)), CableEnd(str(other))) for one, other in graph.edges())
+    return _drawing_of(nodes, cables, graph.is_directed())
+
+
+def _read_graphml(text: str) -> Drawing:
+    from networkx import parse_graphml
+
+    # Parallel edges that share an id would replace each other, so each gets a key of its own.
+    new_key: Any = lambda _id: object()  # noqa: E731
+    return _by_networkx("GraphML", lambda: parse_graphml(text.strip(), edge_key_type=new_key))
+
+
+def _read_gml(text: str) -> Drawing:
+    from networkx import parse_gml
+
+    # Files with parallel edges, such as those of the Internet Topology Zoo, seldom declare them.
+    declared = re.sub(r"(?m)^\s*graph\s*\[", r"\g<0> multigraph 1 ", text, count=1)
+    return _by_networkx("GML", lambda: parse_gml(declared, label="id"))
+
+
+def _read_dot(text: str) -> Drawing:
+    from pydot.dot_parser import GraphParser
+    from pyparsing import ParseBaseException
+
+    try:
+        graph, *others = GraphParser.parser.parse_string(text, parse_all=True)
+    except (ParseBaseException, RecursionError) as error:
+        raise _unreadable("DOT", error) from error
+    if others:
+        raise FlawError((), "this file has several graphs (keep one)")
+    nodes: dict[str, dict[str, str]] = {}
+    cables = list(_dot_cables(graph.obj_dict, nodes))
+    return _drawing_of(nodes, cables, graph.get_type() == "digraph")
+
+
+def _dot_cables(graph: Any, nodes: dict[str, dict[str, str]]) -> Iterator[Cable]:
+    """Yields the edges of a graph and of its subgraphs, and adds their nodes to `nodes`."""
+    groups = (group for key in ("nodes", "edges", "subgraphs") for group in graph[key].values())
+    for part in sorted((it for group in groups for it in group), key=lambda it: it["sequence"]):
+        if part["type"] == "edge":
+            sides = []
+            for point in part["points"]:
+                inner: dict[str, dict[str, str]] = {}  # a side may be a group, as in `a -- {b c}`
+                yield from () if isinstance(point, str) else _dot_cables(point, inner)
+                sides.append(
+                    [_dot_end(point)] if isinstance(point, str) else [*map(CableEnd, inner)]
+                )
+                for end in sides[-1]:
+                    nodes.setdefault(end.node, {}).update(inner.get(end.node, {}))
+            yield from ((one, other) for one in sides[0] for other in sides[1])
+        elif part["type"] != "node":
+            yield from _dot_cables(part, nodes)
+        elif part["name"] not in ("node", "edge", "graph"):  # those set defaults
+            attributes = {key: str(value).strip('"') for key, value in part["attributes"].items()}
+            nodes.setdefault(_dot_end(part["name"]).node, {}).update(attributes)
+
+
+def _dot_end(written: str) -> CableEnd:
+    return CableEnd(*(word.strip('"') for word in re.findall(r'"[^"]*"|[^:]+', written)[:2]))
+
+
+class _LabEnd(Struct):
+    node: str
+    interface: str = ""
+
+
+class _LabLink(Struct):
+    endpoints: tuple[str | _LabEnd, ...] = ()  # a link to the lab's machine has none
+
+
+class _LabNode(Struct):
+    kind: str = ""
+    labels: dict[str, Any] = {}
+
+
+class _LabTopology(Struct):
+    nodes: dict[str, _LabNode | None]
+    links: tuple[_LabLink, ...] | None = None
+    defaults: _LabNode | None = None
+
+
+class _Lab(Struct):
+    topology: _LabTopology
+
+
+def _read_containerlab(text: str) -> Drawing:
+    """A node of the kind `linux` that has one cable is a host, unless its `role` label differs."""
+    import yaml
+
+    try:
+        lab = convert(yaml.safe_load(text), _Lab).topology
+    except (yaml.YAMLError, ValueError, RecursionError) as error:
+        raise _unreadable("YAML", error) from error
+    except FlawError as flaw:
+        raise FlawError((), f"this is no containerlab topology: {flaw}") from flaw
+    nodes = {name: node or _LabNode() for name, node in lab.nodes.items()}
+    drawing = Drawing({name: dict(node.labels) for name, node in nodes.items()})
+    for link in lab.links or ():
+        ends = [_lab_end(end) for end in link.endpoints]
+        outside = {end.node for end in ends} - nodes.keys()
+        if unknown := outside - {"host", "mgmt-net", "macvlan"}:
+            raise FlawError((), f'a link names "{min(unknown)}", which is no node (add it)')
+        if len(ends) not in (0, 2):
+            raise FlawError((), f"a link of {ends[0].node} has {len(ends)} endpoints (give it two)")
+        if ends and not outside:
+            drawing.join(*ends)
+    cables = Counter(end.node for cable in drawing.cables for end in cable)
+    usual_kind = lab.defaults.kind if lab.defaults else ""
+    leaves = {it for it in nodes if (nodes[it].kind or usual_kind) == "linux" and cables[it] == 1}
+    for cable in drawing.cables:
+        if len(hosts := leaves & {end.node for end in cable}) == 1:
+            drawing.nodes[hosts.pop()].setdefault("role", "host")
+    return drawing
+
+
+def _lab_end(end: str | _LabEnd) -> CableEnd:
+    return (
+        CableEnd(*end.split(":", 1)) if isinstance(end, str) else CableEnd(end.node, end.interface)
+    )
+
+
+# By the ending of a file's name.
+READERS: dict[str, Callable[[str], Drawing]] = {
+    ".graphml": _read_graphml,
+    ".xml": _read_graphml,
+    ".gml": _read_gml,
+    ".dot": _read_dot,
+    ".gv": _read_dot,
+    ".yml": _read_containerlab,
+    ".yaml": _read_containerlab,
+}
