@@ -104,6 +104,11 @@ def test_an_input_is_exported_as_it_is_read_and_has_words(name: str) -> None:
     assert "None" not in describe_line(line)
 
 
+def test_a_controller_that_turns_its_only_switch_away_is_still_judged(tmp_path: Path) -> None:
+    trace = run(tmp_path, router("refuses-twins"), *CASES["half-open"].lines, topology="ring:1")
+    assert verdict_of(trace) == "blackhole"
+
+
 def test_a_process_that_exits_on_a_full_disk_starts_again_with_room(tmp_path: Path) -> None:
     trace = run(tmp_path, router("exits-on-a-full-disk"), *CASES["disk-full"].lines)
     assert (verdict_of(trace), logged(trace)) == ("clean", [(0, "new"), (0, "new")])

@@ -8,7 +8,8 @@ from math import inf
 from socket import socket
 
 from winnow.fabric.openflow.wire import VERSION, is_of_another_version
-from winnow.protocols.southbound import SOUTHBOUND
+from winnow.protocols.southbound import SOUTHBOUND, class_of
+from winnow.protocols.interface import MessageClass
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.half_open import HalfOpenConnections
 from winnow.testbed.channels.poller import OpenWire
@@ -63,7 +64,7 @@ class ControlPort:
 
     @property
     def has_any(self) -> bool:
-        return bool(self._connections) or not self._wanted
+        return bool(self._connections or self.half_open.switches) or not self._wanted
 
     @property
     def may_be_loading(self) -> bool:
@@ -216,7 +217,8 @@ class ControlPort:
         """Resets a switch's connection. The switch dials again a moment later."""
         self._close(switch, reset=True)
         self._hung_up.append((self.poller.now_s + _REDIAL_S, switch))
-        self._hang_ups_s.append(self.poller.now_s)
+        if switch not in self.half_open.switches:
+            self._hang_ups_s.append(self.poller.now_s)
         while len(self._hang_ups_s) > _FLAPS * len(self._wanted):
             self._hang_ups_s.popleft()
 
@@ -337,6 +339,8 @@ class _Connection:
 
     def _hand_to_switch(self, message: bytes) -> None:
         port = self._port
+        if port.half_open.switches and class_of(message) is MessageClass.WRITE:
+            port.half_open.switches.discard(self._switch)
         port.exchange.network.receive(self._switch, port.replica, message, port.poller.now_s)
 
     def close(self, reset: bool) -> None:

@@ -31,10 +31,14 @@ class HalfOpenConnections:
         self._poller, self._network = exchange.poller, exchange.network
         self._connections: dict[Wire, _HalfOpen] = {}
         self._last_ended_s = -inf
+        # The switches whose last connection in use is half open. The replica may be turning their
+        # new ones away for that reason, which is then its own choice, and no lack of a connection.
+        self.switches: set[int] = set()
 
     def add(self, switch: int, wire: Wire) -> None:
         now_s = self._poller.now_s
         self._connections[wire] = _HalfOpen(switch, now_s, now_s + wire.keepalive_in_s)
+        self.switches.add(switch)
         if len(self._connections) > _MOST_CONNECTIONS:
             self.end(next(iter(self._connections)))
 
@@ -56,6 +60,7 @@ class HalfOpenConnections:
         wire.close(reset=True)
         if self._connections.pop(wire, None):
             self._last_ended_s = self._poller.now_s
+            self.switches &= {each.switch for each in self._connections.values()}
 
     def end_all(self) -> None:
         for wire in list(self._connections):
