@@ -3,8 +3,8 @@
 With `--json`, stdout gets one JSON object and nothing else.
 """
 
-import re
 import json
+import re
 import sys
 from contextlib import suppress
 from dataclasses import dataclass

@@ -157,6 +157,8 @@ def _reworded(complaint: str, document: object, shape: type) -> FlawError:
         return FlawError(keys, f'the key "{missing[1]}" is missing{place} (add it)')
     if mistyped := re.fullmatch(r"Expected `(.*)`, got `(.*)`", what):
         wanted, found = _plain(mistyped[1].split(" | ")), _plain([mistyped[2]])
+        if mistyped[2] == "float" and "int" in mistyped[1]:
+            found = str(value_at(document, keys)[1])
         return FlawError(keys, f"{_dotted(keys)} must be {wanted}, not {found}")
     _, value = value_at(document, keys)
     if isinstance(expected, inspect.LiteralType):

@@ -8,8 +8,8 @@ from math import inf
 from socket import socket
 
 from winnow.fabric.openflow.wire import VERSION, is_of_another_version
-from winnow.protocols.southbound import SOUTHBOUND, class_of
 from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import SOUTHBOUND, class_of
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.half_open import HalfOpenConnections
 from winnow.testbed.channels.poller import OpenWire

@@ -60,7 +60,7 @@ def plan_routers(topology: Topology) -> dict[int, RouterPlan]:
             (link.b, link.b_port, second, link.a, first),
         ):
             plans[near].links.append(LinkEnd(port, f"eth{port}", own, far, other, plans[far].asn))
-    places = {(each.switch, each.port) for each in topology.hosts}
+    places = {(each.switch, each.port) for each in topology.host_rows}
     for switch, port in sorted(places | {(it.switch, it.port) for it in topology.spare_ports}):
         plans[switch].edge_ports.append(EdgeEnd(port, f"eth{port}"))
     _require_room(topology, plans)

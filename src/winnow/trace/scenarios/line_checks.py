@@ -102,7 +102,7 @@ class LineChecker:
             raise flaw(f'"{key}" is out of place', "give it a settle of its own, as the first line")
         if line.part:
             self._check_part(line.part)
-        hosts = self._topology.with_hosts_at(line.starts).hosts
+        hosts = self._topology.with_hosts_at(line.starts).host_rows
         for each in line.starts:
             is_left_out = line.only and each.switch not in line.only
             if is_left_out and each.switch not in self._topology.switches:
@@ -136,7 +136,7 @@ class LineChecker:
             if line.a_port not in near:
                 what = f"port {line.a_port} of switch {line.a} does not lead to switch {line.b}"
                 raise flaw(what, f"use {listing(sorted(near), 'or')}")
-        ports = {each.port for each in topology.hosts if each.switch == line.switch}
+        ports = {each.port for each in topology.host_rows if each.switch == line.switch}
         ports |= {each.port for each in topology.spare_ports if each.switch == line.switch}
         if line.port is not None and line.port not in ports:
             remedy = f'it has {listing(sorted(ports))}; add others to the topology\'s "spare_ports"'

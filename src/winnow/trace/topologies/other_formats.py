@@ -126,7 +126,7 @@ class _Lab(Struct):
 
 def _read_containerlab(text: str) -> Drawing:
     """A node of the kind `linux` that has one cable is a host, unless its `role` label differs."""
-    import yaml
+    import yaml  # type: ignore[import-untyped]
 
     try:
         lab = convert(yaml.safe_load(text), _Lab).topology

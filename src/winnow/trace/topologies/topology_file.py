@@ -185,14 +185,14 @@ def _check_tenants(topology: Topology) -> None:
 
 
 def _check_addresses(topology: Topology) -> None:
-    taken: set[tuple[str, str]] = set()
+    taken: dict[tuple[str, str], str] = {}
     for index, host in enumerate(topology.hosts):
         try:
             ipaddress.IPv4Address(host.ip)
         except ValueError as error:
             what = f'"{host.ip}" is no IPv4 address (write it like 10.0.0.1)'
             if ":" in host.ip:
-                what = f"IPv6 hosts are not supported (give {host.name} an address like 10.0.0.1)"
+                what = "IPv6 hosts are not supported (give each an address like 10.0.0.1)"
             raise FlawError(("hosts", index, "ip"), what) from error
         for key, value in (("name", host.name), ("mac", host.mac.lower())):
             if (key, value) in taken:
@@ -201,8 +201,12 @@ def _check_addresses(topology: Topology) -> None:
                     what += (
                         '; the rows of a host on several ports differ only in "switch" and "port"'
                     )
+                else:
+                    what += (
+                        f"; they are {json.dumps(taken[key, value])} and {json.dumps(host.name)}"
+                    )
                 raise FlawError(("hosts", index, key), what)
-            taken.add((key, value))
+            taken[key, value] = host.name
     networks: list[tuple[ipaddress.IPv4Network, int]] = []
     for index, subnet in enumerate(topology.subnets):
         keys = ("subnets", index, "prefix")
