@@ -78,6 +78,11 @@ class Story:
             self.send(~0, ~replica, answer.encode(), back)
         return self
 
+    def dropping_what_is_sent_to(self, replica: int) -> "Story":
+        self.do(Line("drop", selector=Selector(receiver=replica))).call(replica, "", "changed")
+        self._records.append(events.Caught(self._now_us, self._inputs - 1, len(self._records) - 1))
+        return self
+
     def wait(self, seconds: float) -> "Story":
         self._tick(seconds)
         return self
@@ -178,6 +183,20 @@ def test_a_switch_with_no_master_gets_no_fault_that_breaks_several_replicas_call
     for lines in ((LOST, BACK, RESET), (LOST, SETTLE, BACK, RESET)):
         forms = with_shares().do(*lines).call_anew(1).ending_in(*NO_MASTER)
         assert {sum(line.channel == "sql" for line in form) for form in forms.values()} == {1}
+
+
+@pytest.mark.parametrize(("quiet_s", "loses_requests"), [(2.0, False), (0.0, True)])
+def test_no_request_is_lost_if_only_a_subscription_broke(
+    quiet_s: float, loses_requests: bool
+) -> None:
+    story = with_shares().call(1, "watch").wait(quiet_s).do(LOST, BACK)
+    forms = story.dropping_what_is_sent_to(1).ending_in(*NO_MASTER)
+    assert "deaf-rival" in forms and ("lost-requests" in forms) == loses_requests
+
+
+def test_a_greeting_that_is_repeated_is_no_request_that_was_made_twice() -> None:
+    story = with_shares().do(LOST, BACK, RESET).call_anew(1).wait(0.5).call_anew(1)
+    assert "lost-requests" in story.ending_in(*NO_MASTER)
 
 
 def test_an_accident_is_not_forced_if_its_replica_has_since_been_master_or_been_killed() -> None:

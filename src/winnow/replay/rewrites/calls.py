@@ -50,10 +50,7 @@ def broken_calls(recording: FailedRun) -> Iterator[Rewrite]:
     breaks = list(_breaks(recording))
     of_the_harm = [each for each in breaks if recording.is_about_the_harm(each.news)]
     if recording.has_lost_its_master:
-        for each in of_the_harm[:1]:
-            # If a failure's calls broke too, its recovery may only have brought that harm to light.
-            earlier = (it for it in of_the_harm if it.news is each.news.failure)
-            yield from _for_a_mastership(recording, next(earlier, each))
+        yield from _of_the_last_break(recording, of_the_harm) if of_the_harm else ()
         return
     # A frame can also go wrong by news of something else, which has changed its route.
     of_routes = [each for each in breaks if each.news.is_change and recording.witness.path]
@@ -67,6 +64,15 @@ def broken_calls(recording: FailedRun) -> Iterator[Rewrite]:
         for setting in _settings(recording, each.news):
             yield from (_within(recording, setting, it) for it in forms[:_FORMS_IN_A_SETTING])
         yield from forms[_FORMS_IN_A_SETTING:]
+
+
+def _of_the_last_break(recording: FailedRun, breaks: list[_Break]) -> Iterator[Rewrite]:
+    # If a failure's calls broke too, its recovery may only have brought that harm to light.
+    accident = next((each for each in breaks if each.news is breaks[0].news.failure), breaks[0])
+    faults = [each.fault for each in breaks if each.news is accident.news]
+    is_deafness = _broke_only_subscriptions(recording, faults)
+    forms = _for_a_mastership(recording, accident)
+    return (each for each in forms if each.name.startswith("deaf") or not is_deafness)
 
 
 def _breaks(recording: FailedRun) -> Iterator[_Break]:
@@ -99,6 +105,24 @@ def _new_calls(recording: FailedRun) -> list[_NewCall]:
     return sorted((*calls.values(), *spares), key=lambda call: call.at_s)
 
 
+def _broke_only_subscriptions(recording: FailedRun, faults: list[PastInput]) -> bool:
+    """Whether these faults are all drops, on connections over which nothing had lately been asked.
+    They can then have lost no request, and no answer.
+    """
+    breaking = [each for each in faults if each.line.do != "hold"]
+    for fault in breaking:
+        if not (fault.caught and (dropped := fault.caught.route)):
+            return False
+        asked_s = (
+            each.time_us / 1e6
+            for each in recording.requests
+            if each.route and each.route.connection == dropped.connection
+        )
+        if max(asked_s, default=fault.at_s) > fault.at_s - recording.grace_s / 8:
+            return False
+    return bool(breaking)
+
+
 def _for_a_mastership(recording: FailedRun, accident: _Break) -> Iterator[Rewrite]:
     """Only the switch's master loses it or gets it back, so that no other news makes any calls."""
     news, route, switch = accident.news, accident.call.route, recording.hurt_switch
@@ -120,7 +144,11 @@ def _for_a_mastership(recording: FailedRun, accident: _Break) -> Iterator[Rewrit
     if news.failure:
         down, up = replace(own, do="channel-down"), replace(own, do="channel-up")
         lines = news.failure.rewritten(down), news.rewritten(up)
-        for name, lost in (("lost-answers", answers), ("lost-requests", requests)):
+        for name, lost in (
+            ("lost-answers", answers),
+            ("lost-requests", requests),
+            ("deaf-replica", announcements),
+        ):
             extras = *before(news.number, SETTLE), *losing(lost, master), *make_way(rivals)
             yield form(name, extras=extras, lines=lines)
         return

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after, before
-from winnow.trace.events import Fate, Message
+from winnow.trace.events import Fate, Message, MessageRoute
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
 
@@ -71,14 +71,18 @@ def _retries(recording: FailedRun) -> Iterator[_Retry]:
     for each in recording.messages():
         if each.route and each.route.is_reply:
             answered_us[each.route.connection].append(each.time_us)
+    greetings: dict[MessageRoute | None, Message] = {}
     latest: dict[tuple[int, bytes], Message] = {}
     for request in recording.requests if recording.has_lost_its_master else ():
         first = latest.get((request.source, request.data), request)
         latest[request.source, request.data] = request
+        greetings.setdefault(request.route, request)
         form, gap_us = recording.fingerprinter.form_of(request), request.time_us - first.time_us
         answers_us = answered_us[first.route.connection] if first.route else []
         since, until = (bisect(answers_us, first.time_us + us) for us in (0, gap_us / 2))
         is_routine = since < until or recording.fingerprinter.is_like_chatter(form.kind)
+        # What opens a connection may be a greeting, which is repeated with each try to connect.
+        is_routine |= greetings[first.route] is first
         is_a_timeout = recording.moment_s < gap_us / 1e6 < recording.grace_s / 4
         if is_a_timeout and not is_routine and first.fate is not Fate.LOST:
             yield _Retry(first.time_us / 1e6, ~first.source, form.content, gap_us / 1e6)
