@@ -308,6 +308,13 @@ def test_a_replica_is_killed_just_before_the_write_that_it_never_made() -> None:
     assert awaited.first == held.then == Selector(3, "to-switch", "FLOW_MOD", 1, subtype="add")
 
 
+def test_a_change_just_before_the_kill_does_not_hide_the_start_that_caused_the_writes() -> None:
+    wipe = flow_mod(command=3)
+    story = Story(ALONE).send(~1, 3, wipe).send(~1, 3, flow_mod()).do(SETTLE, KILL, SETTLE, START)
+    lines = story.send(~1, 3, wipe).do(DOWN, KILL).ending_in(*DEAD_LINK)["unfinished-writing"]
+    assert [line.do for line in lines] == [KILL.do, START.do, KILL.do]
+
+
 def test_replicas_that_disagreed_are_set_apart_by_an_outage_that_only_one_sees() -> None:
     story = Story(ALONE, master=None).log(0, "root", "s1").do(SETTLE, DOWN, replace(UP, wait_s=1))
     down, up, reset, _ = story.log(0, "root", "s2").ending_in(*DEAD_LINK, "root")["split-view"]

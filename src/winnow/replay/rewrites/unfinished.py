@@ -93,20 +93,24 @@ def unfinished_writing(recording: FailedRun) -> Iterator[Rewrite]:
     if not (kill and recording.witness.path):
         return
     switch, replica = recording.witness.path[-1].switch, kill.line.replica
-    prompts = (it for it in recording.recent if it.is_change or it.line.replica == replica)
-    cause = next((it for it in prompts if it.number < kill.number), None)
+    # That work was for the last change, or for the replica's own return.
+    earlier = [each for each in recording.recent if each.number < kill.number]
+    own = [each for each in earlier if each.line.replica == replica]
+    causes = *own[:1], *[each for each in earlier if each.is_change][:1]
     sent = [it for it in recording.messages() if (~it.source, it.dest) == (replica, switch)]
     sent = [it for it in sent if class_of(it.data) not in _NOT_WORK]
     last = [it for it in sent if abs(it.time_us / 1e6 - kill.at_s) < recording.UNDER_WAY_S]
-    if cause and last:
-        reached = _kind_of(last[-1])
-        onward = dropwhile(lambda kind: kind != reached, map(_kind_of, sent))
-        if kind := next((each for each in onward if each != reached), None):
-            edges = _held_until(
-                recording, cause, replace(kind, switch=switch, replica=replica), kill
+    if not last:
+        return
+    reached = _kind_of(last[-1])
+    onward = dropwhile(lambda kind: kind != reached, map(_kind_of, sent))
+    if kind := next((each for each in onward if each != reached), None):
+        held = replace(kind, switch=switch, replica=replica)
+        for cause in causes:
+            edges = _held_until(recording, cause, held, kill)
+            yield Rewrite(
+                "unfinished-writing", numbers_of((cause.failure, cause, kill)), edges=edges
             )
-            inputs = numbers_of((cause.failure, cause, kill))
-            yield Rewrite("unfinished-writing", inputs, edges=edges)
 
 
 def unfinished_warmup(recording: FailedRun) -> Iterator[Rewrite]:
