@@ -17,14 +17,19 @@ from winnow.minimize.entries import (
     HITS_TO_CERTIFY,
     Reported,
 )
-from winnow.minimize.evidence.acceptance import LEAST_RATE, PROBABLY_SURE, REPLAYS_TO_CERTIFY
-from winnow.minimize.evidence.rates import DEPENDABLE, rate_of
+from winnow.minimize.evidence.acceptance import (
+    LEAST_RATE,
+    LEAST_RATE_OF_A_ROUND,
+    PROBABLY,
+    REPLAYS_TO_CERTIFY,
+)
+from winnow.minimize.evidence.rates import rate_of
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.passes.measuring import rounds_to_measure
 from winnow.minimize.reporting import MOST_REPLACED, report_of
 from winnow.minimize.scheduler import FEW_TRIES, ReplayScheduler
-from winnow.minimize.workbench import Workbench
+from winnow.minimize.workbench import FEW_EVENTS_TO_REPEAT, Workbench
 from winnow.trace.outcome import Reason
 
 # Every batch is one more chance to pass by luck, so a search may fail only so many.
@@ -36,8 +41,6 @@ LONE_REPLAYS = 2
 # A trace gets its batch once it is probably sure, and is reported at this chance of being so.
 _SURENESS_TO_REPORT = 0.95
 _HITS_BEFORE_A_BATCH = 3
-_MOST_LET_DOWNS = 3
-_FEW_EVENTS = 9  # which leaves room for a repeat, and for what undoes a round
 
 
 class Certifying:
@@ -53,24 +56,31 @@ class Certifying:
         trace repeated, if it misses too often and later rounds make up for that.
         """
         acceptance = self._bench.acceptance
-        # Forms that seem sure and then miss could follow each other for a long time.
-        let_downs = sum(it.has_batch and acceptance.is_unreliable(it) for it in acceptance.family)
-        if not acceptance.is_shaky and (let_downs < _MOST_LET_DOWNS or lead.has_batch):
+        if lead.events > FEW_INPUTS and (short := self._short_and_repeated()):
+            return short
+        if not acceptance.is_shaky:
             begun = (it for it in acceptance.family if it.has_batch and _hardly_differs(lead, it))
             for each in (*begun, lead):
                 is_weak = acceptance.is_unreliable(each) or self.may_need_the_load(each)
                 if not is_weak and self.may_have_batch(each):
                     return each
-        as_good = (it for it in acceptance.family if not acceptance.standard_for(it).rules_out(it))
         larger = (each for each in self._bench.evidence.leads if each.size > lead.size)
-        forms = [each for each in map(self.repeated, (lead, *as_good)) if self.may_have_batch(each)]
+        forms = [*filter(self.may_have_batch, map(self.repeated, acceptance.family))]
         if forms and not forms[0].repeats:
             # A failed batch bars all forms with fewer orderings, so those have their turn first.
             forms.sort(key=lambda each: each.size)
         # The search stays with a short form that has its batch, unless that should be repeated.
-        short = (each for each in forms if each.events <= max(lead.events, _FEW_EVENTS))
-        begun = (each for each in short if each.has_batch and each.repeats >= forms[0].repeats)
+        brief = (each for each in forms if each.events <= max(lead.events, FEW_EVENTS_TO_REPEAT))
+        begun = (each for each in brief if each.has_batch and each.repeats >= forms[0].repeats)
         return next(chain(begun, forms, filter(self.may_have_batch, larger)), lead)
+
+    def _short_and_repeated(self) -> Trial | None:
+        """The smallest failing trace in the form that repeats, if that would be a good result."""
+        acceptance = self._bench.acceptance
+        repeated = self.repeated(acceptance.smallest)
+        is_frequent = acceptance.rate_of_a_round(repeated) >= 2 * LEAST_RATE_OF_A_ROUND
+        is_good = repeated.repeats and repeated.events <= FEW_EVENTS_TO_REPEAT and is_frequent
+        return repeated if is_good and self.may_have_batch(repeated) else None
 
     def repeated(self, trial: Trial) -> Trial:
         """Returns the trace in the form that repeats, or unchanged if that is of no use."""
@@ -78,6 +88,7 @@ class Certifying:
             return trial
         repeated = self._bench.all_rounds.trial(trial.subsequence)
         is_of_use = repeated.misses <= max(1, trial.later_hits) and not repeated.is_unsound
+        is_of_use &= self._bench.has_had_a_second_round or not self._bench.replays_cut_short
         # If all the rounds of two replays that ran alone have missed, the bug needs the load.
         standings = (it for it in self._ledger.standings.values() if it.subsequence.repeat > 1)
         alone = [each.outcome for standing in standings for each in standing.alone]
@@ -112,19 +123,12 @@ class Certifying:
             replaced = self._standing_of(trial).replaced
             floods = sum(each.attempt.cause is Reason.FLOOD for each in replaced)
             return floods < MOST_REPLACED and trial.verdict != "flaky"
-        is_sure_form = trial in acceptance.family and not acceptance.is_unreliable(trial)
-        is_worth_it = (
-            is_sure_form
-            or DEPENDABLE.trusts(trial)
-            or (
-                min(map(rate_of, (evidence.kin(trial), acceptance.family))) >= LEAST_RATE
-                and not acceptance.is_hopeless
-            )
-        )
+        rate = rate_of(evidence.kin(trial)) if trial.repeats else acceptance.rate_of_a_round(trial)
+        is_worth_it = rate >= LEAST_RATE
         failed = self._failed_batches()
         is_more = trial.repeats and self._bench.has_had_a_second_round
         is_a_second_go = any(_adds_nothing_to(it, trial) and is_more <= it.repeats for it in failed)
-        is_barred = is_a_second_go or acceptance.is_barred(trial)
+        is_barred = is_a_second_go or acceptance.is_unfit(trial)
         return len(failed) < _MOST_FAILED_BATCHES and is_worth_it and not is_barred
 
     def _failed_batches(self) -> list[Trial]:
@@ -160,7 +164,7 @@ class Certifying:
         if trial.repeats and not trial.misses:
             count = _HITS_BEFORE_A_BATCH - 1 - trial.hits
         elif not acceptance.is_unreliable(trial):
-            is_in_doubt = acceptance.sureness_of(trial) < PROBABLY_SURE
+            is_in_doubt = acceptance.sureness_of(trial) < PROBABLY
             count = max(_HITS_BEFORE_A_BATCH - trial.hits, FEW_TRIES * is_in_doubt)
         return max(count, int(not self._standing_of(trial).hits))
 
@@ -185,7 +189,7 @@ class Certifying:
         if not count and (is_measured or trial.has_batch):
             self.ask_for_batch(trial, scheduler)
         if not (is_hurried or count):
-            count = self.tries_before_report(trial)
+            count = self.tries_before_report(trial) + sum(ask.in_batch for ask in scheduler.asks)
         scheduler.want(trial, count, "measurement", rounds)
 
     def ask_for_batch(self, trial: Trial, scheduler: ReplayScheduler) -> None:

@@ -1,16 +1,20 @@
 """Works out how long a certificate takes, and what can be certified in the time that is left."""
 
 import math
+from statistics import fmean, linear_regression
 
 from winnow.minimize.certifying import Certifying
-from winnow.minimize.entries import BATCH_SIZE
+from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY
 from winnow.minimize.evidence.rates import DEPENDABLE, rate_of
-from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.evidence.trials import ROUNDS_OF_A_RESULT, Trial
 from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.workbench import Workbench
 
 # With no time to measure it, a trace with less chance than this to be sure is repeated.
 _SURE_ENOUGH = 0.9
+_HARDLY_SLOWER = 1.4
+# Time is set aside for so many rounds that a replay needs more only with this chance.
+_CHANCE_OF_MORE_ROUNDS = 0.04
 
 
 class Deadline:
@@ -20,22 +24,24 @@ class Deadline:
     def in_a_hurry(self, slots: int, left_s: float = math.inf) -> Trial | None:
         """Picks the shortened trace to certify when the search is running out of time.
 
-        That is the simplest one that mostly reproduces the bug and can be certified in `left_s`
-        seconds. If there is no time to measure any, it is the one that has reproduced most often.
+        That is the simplest one that mostly reproduces the bug, and whose batch can end within
+        `left_s` seconds. A trace that is hardly quicker does not take a simpler one's place, since
+        such estimates rest on one or two replays.
         """
         certifying, leads = self._certifying, self._bench.evidence.leads
         has_seen_chance = any(each.misses for each in self._bench.first_rounds.leads)
         forms = (self._safest_form(each) if has_seen_chance else each for each in leads)
         hopeful = [it for it in forms if certifying.improves(it) and certifying.may_have_batch(it)]
         sound = [each for each in hopeful if each.has_batch or rate_of([each]) >= DEPENDABLE.bad]
-        for trial in sound:
-            if certifying.has_begun(trial) or self.time_to_certify_s(trial, slots) <= left_s:
-                return trial
-        if self._ledger.best is not None:
-            return None
-        quick = (it for it in sound or hopeful if self.batch_time_s(it, slots) <= 1.5 * left_s)
-        quick = (each for each in quick if self._bench.lengths_s(each)[1] <= left_s)
-        return max(quick, key=lambda each: each.hits - each.misses, default=None)
+        times_s = {each: self.batch_time_s(each, slots) for each in sound or hopeful}
+        if self._ledger.best is None and times_s:
+            # A batch that may end too late is still better than none.
+            possible = [each for each in times_s if self._bench.lengths_s(each)[1] <= left_s]
+            quickest_s = min(map(times_s.__getitem__, possible), default=math.inf)
+            if quickest_s <= 2 * left_s:
+                sound, left_s = sound or possible, max(left_s, _HARDLY_SLOWER * quickest_s)
+        fitting = (each for each in sound if certifying.has_begun(each) or times_s[each] <= left_s)
+        return next(fitting, None)
 
     def _safest_form(self, trial: Trial) -> Trial:
         """Returns the trace repeated, unless it is probably sure or has its batch already."""
@@ -75,7 +81,47 @@ class Deadline:
         before, within = self._certifying.lone_replays(trial)
         later_turns = math.ceil((BATCH_SIZE - within) / slots) - 1
         overlapping_s = later_turns * min(real_time_s, 3 * cost_s)
-        return (1 + before) * cost_s + (1 + within) * real_time_s + overlapping_s
+        usual_s = (1 + before) * cost_s + (1 + within) * real_time_s + overlapping_s
+        # Only a trace that has hit as it stands, with all of its rounds, may have a batch.
+        usual_s += cost_s * (trial.repeats and not (trial.hits or before))
+        return usual_s + self._lag_of_the_slowest_s(trial)
+
+    def _lag_of_the_slowest_s(self, trial: Trial) -> float:
+        """A replay that repeats goes on until it hits. So the slowest of a batch takes this much
+        longer than the hits so far did on average.
+        """
+        if not trial.repeats:
+            return 0.0
+        rate = self._bench.acceptance.rate_of_a_round(trial)
+        most_rounds = min(math.log(_CHANCE_OF_MORE_ROUNDS) / math.log(1 - rate), ROUNDS_OF_A_RESULT)
+        rounds = [each.rounds for each in trial.attempts if each.outcome == "reproduced"] or [1]
+        return max(0.0, most_rounds - fmean(rounds)) * self._round_s(trial)
+
+    def _round_s(self, trial: Trial) -> float:
+        """How much longer a further round of these inputs has made a replay, in real time."""
+        bench, grace_s = self._bench, self._bench.outline.grace_s
+        lengths = [
+            (each.rounds, each.seconds + each.skipped_s - grace_s * bool(each.violation))
+            for kin in bench.all_rounds.kin(trial)
+            for each in kin.attempts
+        ]
+        if len({rounds for rounds, _ in lengths}) > 1:
+            return max(0.0, linear_regression(*zip(*lengths, strict=True)).slope)
+        if lengths and (rounds := lengths[0][0]) > 1:
+            return max(0.0, lengths[0][1] - bench.outline.startup_s) / rounds
+        return trial.size.gaps_s + bench.pacing.input_cost_s * trial.size.inputs
+
+    def to_cut_short(self, left_s: float) -> list[int]:
+        """Returns the running replays that must begin no further round, since a batch that has
+        already passed would otherwise lack their logs when the time is up. They count as misses.
+        """
+        grace_s = self._bench.outline.grace_s
+        return [
+            number
+            for number, trial in self._bench.all_rounds.running.items()
+            if self._ledger.running[number].batch_hits >= HITS_TO_CERTIFY
+            if left_s <= 1.2 * grace_s + 3 * self._round_s(trial) + 2
+        ]
 
     def ample_batch_time_s(self, trial: Trial, slots: int) -> float:
         """The same with a margin, which is half of the time that is not spent asleep. A sleep takes

@@ -18,14 +18,11 @@ class Effort(NamedTuple):
     are_starts_dear: bool
     # The search goes by all the rounds of its replays if their first hit less often than this.
     least_first_round_rate: float
-    # Above this rate, it takes too many replays to tell whether an unlikely remedy has helped.
-    most_rate_to_remedy: float
-    long_shots: int  # how many unlikely remedies are tried on one set of inputs
-    tries_to_measure: int  # before the rate of unreliable inputs is stated
-    contenders: int  # how many traces that may prove sure are replayed at a time
-    replays_of_contenders: int  # after so many in all, only likely ones get more
-    # The search goes back to a short trace with more inputs at these odds that it does better.
-    odds_to_go_back: float
+    tries_to_measure: int  # before the rate of an unreliable trace is stated
+    replays_to_restore: int  # in all, to find a cure among what was dropped
+    replays_of_remedies: int  # in all
+    # A remedy is tried if it has this chance for each replay that it takes to see it miss.
+    least_worth_of_a_remedy: float
     most_inputs_to_cut: int  # of a trace to which it goes back from one that needs its rounds
     sets_of_orderings: int  # how many are tried with the same faults
     # A trace keeps its network if that has no more switches than this. It keeps its faults and
@@ -37,12 +34,10 @@ class Effort(NamedTuple):
 _IF_CHEAP = Effort(
     are_starts_dear=False,
     least_first_round_rate=0.35,
-    most_rate_to_remedy=0.88,
-    long_shots=40,
-    tries_to_measure=16,
-    contenders=20,
-    replays_of_contenders=130,
-    odds_to_go_back=200,
+    tries_to_measure=8,
+    replays_to_restore=160,
+    replays_of_remedies=90,
+    least_worth_of_a_remedy=0.005,
     most_inputs_to_cut=sys.maxsize,
     sets_of_orderings=80,
     few_enough_switches=0,
@@ -51,12 +46,10 @@ _IF_CHEAP = Effort(
 _IF_DEAR = Effort(
     are_starts_dear=True,
     least_first_round_rate=0.5,
-    most_rate_to_remedy=0.6,
-    long_shots=6,
-    tries_to_measure=6,
-    contenders=3,
-    replays_of_contenders=20,
-    odds_to_go_back=12,
+    tries_to_measure=4,
+    replays_to_restore=96,
+    replays_of_remedies=16,
+    least_worth_of_a_remedy=0.025,
     most_inputs_to_cut=40,
     sets_of_orderings=35,
     few_enough_switches=20,

@@ -3,11 +3,13 @@
 from collections.abc import Set
 
 from winnow.minimize.entries import HITS_TO_CERTIFY, Entry, Finished
-from winnow.minimize.evidence.acceptance import REPLAYS_TO_CERTIFY
+from winnow.minimize.evidence.acceptance import PROBABLY, REPLAYS_TO_CERTIFY
 from winnow.minimize.evidence.rates import counts_of
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger
+from winnow.minimize.passes import needed
 from winnow.minimize.reporting import best_uncertified
+from winnow.minimize.scheduler import ReplayScheduler
 from winnow.minimize.workbench import Workbench
 from winnow.trace.words import describe_doubt
 
@@ -53,6 +55,30 @@ def has_unjudged_cuts(bench: Workbench, lead: Trial) -> bool:
         and each.size.inputs >= len(inputs) - 2  # a failure goes with its recovery
         for each in evidence.trials.values()
     )
+
+
+def why_no_smaller(bench: Workbench, result: Trial, scheduler: ReplayScheduler) -> str:
+    """Says why a search that has tried all that it might leaves no further input out of its result.
+
+    Each of these sentences is a claim, so it is worked out from the replays that would bear it out.
+    """
+    acceptance, helpers = bench.acceptance, bench.acceptance.helpers & result.inputs
+    suspicions = acceptance.explanations.suspicions(bench.ingredients.of_inputs(helpers))
+    if any(suspicions < PROBABLY):
+        return "a shorter trace came back less often, but some of these inputs may be needless"
+    cuts = map(bench.evidence.trial, needed.without_each_input(bench))
+    prior, least = needed.CHANCE_OF_A_NEEDLESS_INPUT, needed.LEAST_CHANCE_OF_A_NEEDLESS_INPUT
+    for cut in (each for each in cuts if acceptance.helpers <= each.inputs):
+        if cut.hits:
+            return "with fewer inputs it needs many more orderings"
+        chance = acceptance.chance_after(prior, scheduler.misses_against(cut), bench.anchor)
+        if chance >= least or (cut.later_hits and bench.first_rounds_to_refute(cut)):
+            return "no input could go in the replays that were tried"
+    if helpers:
+        return "with fewer inputs it comes back less often"
+    if result.repeats and not acceptance.lead.repeats:
+        return "its first round needs each input"
+    return "no recorded input can go" if result.subsequence.extras else "no input can go"
 
 
 def why_inconclusive(bench: Workbench) -> str:

@@ -42,9 +42,10 @@ def report_of(
     plain = _near_kin(bench, trial, first_rounds=True)
     is_shaky = trial.repeats or bench.acceptance_of(trial).is_unreliable(trial)
     is_random = is_shaky and has_missed_by_chance([it for each in plain for it in each.attempts])
-    # With dear starts, a larger trace that has never missed is not always measured.
-    untested = (not each.misses for each in bench.first_rounds.leads)
-    is_final_word = is_final and not (bench.effort.are_starts_dear and any(untested))
+    # A longer trace may have done better, though the search did not find out why.
+    beat = bench.acceptance.explanations.chance_to_beat
+    better = (beat(it.subsequence, trial.subsequence) >= 0.5 for it in bench.first_rounds.leads)
+    is_final_word = is_final and not any(better)
     # What is certified of a random bug is the luckiest of several, so its own rate flatters it.
     measured = kin if is_random and not trial.repeats else [trial]
     passing = ([at for at, it in each.logged.items() if _has_passed(it)] for each in near)

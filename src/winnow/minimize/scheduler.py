@@ -21,14 +21,13 @@ started only while the lead has a fair chance to outlast those before them.
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
+from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.minimize.entries import ALONE, Started
-from winnow.minimize.evidence.acceptance import NEARLY_DEPENDABLE
-from winnow.minimize.evidence.rates import BEST_RATE, Standard, rate_of
 from winnow.minimize.evidence.trials import (
     MOST_TRIES,
     ROUNDS_AS_ONE_MISS,
@@ -42,14 +41,9 @@ from winnow.replay.attempt import Subsequence
 NEEDED_WIDTH = 12
 # But the cuts of a long trace add up, and its search is the one that keeps a user waiting longest.
 _WIDTH_OF_LONG_CUTS = 45
-# A proposal is dropped below this chance. An input that stays in a result for no reason misleads
-# its reader more than a switch or an ordering does, so it takes more misses to keep one.
-_LEAST_CHANCE, _LEAST_CHANCE_OF_FEWER_INPUTS = 0.02, 0.005
 # The chance that the lead must have of outlasting all that has been asked for: for one more
 # proposal of the same stage to be started, and for the next stage.
 _CHANCE_FOR_A_PROPOSAL, _CHANCE_FOR_A_STAGE = 0.1, 0.4
-# It takes many more replays to prove a remedy that has hit, so that must be fairly likely to work.
-LEAST_CHANCE_OF_A_REMEDY = 0.08
 FEW_TRIES = 3
 _USUAL_SLOTS = 16
 _ROUNDS_AS_LONG_AS_A_REPLAY = 6
@@ -58,13 +52,14 @@ _ROUNDS_AS_LONG_AS_A_REPLAY = 6
 class Proposal(NamedTuple):
     candidate: Subsequence
     chance: float = 0.0  # that it will replace the lead, before any replay of it
-    # It has to hit more often in its first round than the lead does, and need not be simpler.
+    # Only its first rounds count, since it is meant to do better there than the lead does.
     is_remedy: bool = False
     tries: int | None = None  # for a measurement: so many in all, whatever their outcomes
     rounds: int = 1  # in each of those tries
     # What the other proposals show still holds if this one replaces the lead, so they do not wait.
     is_aside: bool = False
     kind: str = ""  # a name for the log, if not that of its pass
+    least: float = 0.02  # it is dropped once its misses have brought its chance below this
 
 
 Pass = Callable[[Workbench, Trial], Iterable[Proposal]]
@@ -206,44 +201,27 @@ class ReplayScheduler:
             return (
                 _Question(proposal.chance, lacking, lacking, proposal.rounds) if is_open else None
             )
-        acceptance = self._bench.acceptance_of(trial)
-        is_possible = trial is not lead and (proposal.is_remedy or trial.size < lead.size)
-        if not is_possible or acceptance.is_barred(trial):
+        acceptance = self._acceptance
+        if trial.hits or trial.size >= lead.size:
             return None
-        is_a_form = trial.subsequence.inputs == lead.subsequence.inputs
-        if is_a_form and trial.hits and (proposal.is_remedy or not acceptance.is_shaky):
-            return None  # whether it is sure is for the pass `contenders` to find out
-        standard = acceptance.standard_for(trial)
-        if is_a_form and not trial.hits:
-            # After a failed batch, a remedy is of use even if it does only as well as the lead.
-            must_be_sure = proposal.is_remedy and not self._evidence.flaky
-            standard = Standard(BEST_RATE if must_be_sure else acceptance.rate, bad=0.01)
-        elif proposal.is_remedy:
-            standard = self._remedying(lead)
-        covering = [] if proposal.is_remedy or trial.hits else self._covering(trial)
-        misses = trial.misses + sum(each.misses for each in covering)
-        chance = standard.chance(proposal.chance, trial.hits, misses)
-        is_a_cut = trial.size.inputs < lead.size.inputs
-        least = _LEAST_CHANCE_OF_FEWER_INPUTS if is_a_cut else _LEAST_CHANCE
-        if proposal.is_remedy and trial.hits and not self._acceptance.is_hopeless:
-            least = LEAST_CHANCE_OF_A_REMEDY
-        if chance < least:
+        like = self._bench.anchor if trial.size.inputs < lead.size.inputs else lead
+        # Its chance now, and after each further miss that would still leave it one.
+        counts = range(self.misses_against(trial), 2 * MOST_TRIES)
+        chances = (acceptance.chance_after(proposal.chance, count, like) for count in counts)
+        hopes = [*takewhile(lambda chance: chance >= proposal.least, chances)]
+        if not hopes or acceptance.is_barred(trial):
             return None
-        if trial.hits:
-            # Its replays double from plan to plan, so that few are wasted if it was only lucky.
-            needed = MOST_TRIES if proposal.is_remedy else standard.tries_to_trust(trial)
-            lacking = min(needed, MOST_TRIES) - trial.tries
-            first = min(lacking, trial.hits + 1 if chance > _CHANCE_FOR_A_PROPOSAL else 1)
-            at_most = min(lacking, max(first, FEW_TRIES))
-            return _Question(min(chance, 0.8), first, at_most) if lacking > 0 else None
-        to_give_up = math.ceil(math.log(chance / (1 - chance) / least) / standard.blame(0, 1))
-        coming = sum(each.running + self._asked[each] for each in covering)
-        lacking = min(to_give_up - coming, MOST_TRIES - trial.tries)
-        rounds = 1 if proposal.is_remedy else self._rounds_for(trial, lacking)
+        lacking = len(hopes) - sum(it.running + self._asked[it] for it in self._covering(trial))
+        rounds = self._rounds_for(trial, lacking)
         starts = math.ceil(lacking / (1 + (rounds - 1) // ROUNDS_AS_ONE_MISS))
-        # Its last try waits, since a miss of some other trace will often settle the question.
-        at_most = max(min(starts, 1), starts - 1 if chance < 2 * _CHANCE_FOR_A_PROPOSAL else 0)
-        return _Question(chance, min(starts, 1), at_most, rounds)
+        return _Question(hopes[0], min(starts, 1), min(starts, FEW_TRIES), rounds)
+
+    def misses_against(self, trial: Trial) -> int:
+        """How many misses speak against a trace that has never hit: its own and those of kin."""
+        trials = trial, *self._covering(trial)
+        if self._bench.has_had_a_second_round and self._bench.are_rounds_in_vain:
+            return sum(each.misses - each.later_tries for each in trials)
+        return sum(each.missed_rounds for each in trials)
 
     def _covering(self, trial: Trial) -> list[Trial]:
         """Returns the other traces whose misses speak against this one too: they have the same
@@ -257,20 +235,9 @@ class ReplayScheduler:
         """How many rounds a replay of this trace should have, if it is to tell as much as so many
         replays that miss. One that has hit in a later round must show what it does in a first.
         """
-        is_worth_it = (
-            self._bench.effort.are_starts_dear or self._acceptance.rate < NEARLY_DEPENDABLE
-        )
-        if trial.repeats or trial.later_hits or misses <= 2 or not is_worth_it:
-            return 1
         most = self._bench.most_rounds(trial.subsequence)
-        return min(1 + ROUNDS_AS_ONE_MISS * (misses - 1), most)
-
-    def _remedying(self, lead: Trial) -> Standard:
-        """Returns the test for other inputs that are meant to do better than those of `lead`.
-
-        They are worth following if they may raise the rate of reproduction by a half (from 30%
-        to 80%, say), or to nearly every time.
-        """
-        rate = 0.3 if lead.repeats else rate_of(self._acceptance.family)
-        good = min(rate + 0.5, 0.99)
-        return Standard(good, bad=min(rate, 0.85 * good))
+        if trial.repeats:
+            return most
+        if trial.later_hits or misses <= 1 or not self._acceptance.is_shaky:
+            return 1
+        return min(1 + ROUNDS_AS_ONE_MISS * misses, most)

@@ -37,11 +37,12 @@ from winnow.minimize.entries import (
     Started,
 )
 from winnow.minimize.evidence.acceptance import NEAR_MISS, REPLAYS_TO_CERTIFY
-from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, FEW_ORDERINGS, Trial
 from winnow.minimize.finishing import (
     has_unjudged_cuts,
     last_entries,
     why_inconclusive,
+    why_no_smaller,
     why_not_certified,
 )
 from winnow.minimize.ledger import SearchLedger, Standing
@@ -74,6 +75,7 @@ class SearchPlan(Struct, frozen=True):
     entries: list[Entry] = []  # record these, and then plan again
     start: list[Ask] = []  # the best first
     stop: list[int] = []  # running attempts that are no longer wanted
+    cut_short: list[int] = []  # running attempts that are to end after their present round
 
 
 class Search:
@@ -139,7 +141,7 @@ class Search:
             return SearchPlan(entries=entries)
         stop = self._overtaken(lead)
         self._unwanted.update(stop)
-        return SearchPlan(start=scheduler.asks, stop=stop)
+        return SearchPlan([], scheduler.asks, stop, self._deadline.to_cut_short(self._left_s))
 
     def progress(self) -> SearchProgress:
         """What the search was doing when `plan` was last called, and the size of its best trace
@@ -276,21 +278,15 @@ class Search:
         if not self._limits.is_local:
             certifying.finish_failing_batches(scheduler)
         if doing := scheduler.run(stages_for(self._bench, lead), lead):
-            is_likely = (
-                scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH and lead.events <= FEW_INPUTS
-            )
+            is_plain = lead.ordering_count <= FEW_ORDERINGS or self._bench.is_small_enough(lead)
+            is_likely = is_plain and scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH
             # A batch that may well fail waits for the remedies, since a search may fail only a few.
             is_safe = finalist.repeats or not self._bench.acceptance.is_unreliable(finalist)
-            if is_likely and is_safe and not self._limits.is_local:
+            if is_likely and is_safe and lead.events <= FEW_INPUTS and not self._limits.is_local:
                 self._ask_for_a_result(finalist, scheduler)
             return self._busy(doing, lead)
-        is_smallest = lead.size.inputs == self._bench.evidence.leads[0].size.inputs
-        why = "no input can go" if is_smallest else "with fewer inputs it comes back less often"
-        if is_smallest and finalist.repeats:
-            # Given all of the result's rounds, fewer inputs might do.
-            why = "no input could go in the rounds that were tried"
-            why = why if lead.repeats else "its first round needs each input"
-        if finalist.subsequence.inputs != lead.subsequence.inputs:
+        why = why_no_smaller(self._bench, finalist, scheduler)
+        if finalist.size.inputs > lead.size.inputs:
             why = _NOT_THE_SMALLEST
         elif has_unjudged_cuts(self._bench, lead):
             why = f"shorter traces could not be judged: {why_inconclusive(self._bench)}"

@@ -25,8 +25,10 @@ from winnow.minimize.cutting.input_groups import InputGroups
 from winnow.minimize.cutting.peeling import Peeler
 from winnow.minimize.effort import effort_for
 from winnow.minimize.entries import Ended, Entry, Started
-from winnow.minimize.evidence.acceptance import MANY_ORDERINGS, NEARLY_DEPENDABLE, Acceptance
-from winnow.minimize.evidence.rates import DECIDED, DEPENDABLE
+from winnow.minimize.evidence.acceptance import MANY_ORDERINGS, Acceptance
+from winnow.minimize.evidence.explanations import RateExplanations, record_of
+from winnow.minimize.evidence.ingredients import Ingredients
+from winnow.minimize.evidence.rates import DECIDED, DEPENDABLE, rate_of
 from winnow.minimize.evidence.trials import FEW_INPUTS, Evidence, Trial
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
@@ -38,6 +40,7 @@ _MOST_ROUNDS, _MOST_INPUTS_IN_ROUNDS = 9, 120
 # If so many replays could not go on to a second round, and none could, rounds are not asked for.
 _TRIES_OF_A_SECOND_ROUND = 3
 _LEAST_RATE_TO_TELL = 0.2  # from none at all, within the replays that one trace may have
+FEW_EVENTS_TO_REPEAT = 9  # which leaves room for the repeat, and for what undoes a round
 _FEW_SWITCHES = 20  # they add next to nothing to the cost of a replay
 
 
@@ -55,10 +58,12 @@ class Workbench:
         self.all_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged), True)
         self.guesses: list[Subsequence] | None = None  # the first candidates, once they are made
         self.openings: list[Subsequence] | None = None  # those in the words of the trace's author
+        self.ingredients = Ingredients(self.candidates)
         self._acceptances: dict[Evidence, Acceptance] = {}
+        self._explanations: dict[bool, RateExplanations] = {}  # the latest, by whether rounds count
         self._groups: InputGroups | None = None
         self.has_had_a_second_round = False
-        self._replays_cut_short = 0
+        self.replays_cut_short = 0
 
     def _staged(self, scene: Subsequence) -> Subsequence:
         """Moves a short trace that is replayed as an experiment on to a small network.
@@ -76,32 +81,44 @@ class Workbench:
         self.first_rounds.record(entry)
         self.all_rounds.record(entry)
         if not isinstance(entry, Started) or entry.in_batch:
-            self._acceptances.clear()
+            self._forget_conclusions()
 
     def _learn(self, played: Subsequence, attempt: Attempt) -> None:
         if played.repeat == 1:
             self.pacing.learn(played, attempt)
         else:
             self.has_had_a_second_round |= attempt.rounds > 1
-            self._replays_cut_short += attempt.rounds == 1 and attempt.violation is None
+            self.replays_cut_short += attempt.rounds == 1 and attempt.violation is None
 
     def forgive(self) -> None:
         self.first_rounds.forgive()
         self.all_rounds.forgive()
-        self._acceptances.clear()
+        self._forget_conclusions()
 
-    @property
+    def _forget_conclusions(self) -> None:
+        self._acceptances.clear()
+        for name in ("evidence", "have_rounds_misled", "are_rounds_in_vain", "anchor"):
+            vars(self).pop(name, None)
+
+    @cached_property
     def evidence(self) -> Evidence:
         """The way of counting replays that the search goes by for now."""
-        repeated = self.acceptance_by(self.all_rounds).lead
-        plain = self.acceptance_by(self.first_rounds)
-        if repeated is None or not self.has_had_a_second_round:
+        if not (self.all_rounds.leads and self.has_had_a_second_round) or self.have_rounds_misled:
             return self.first_rounds
-        if plain.lead is None or plain.rate < self.effort.least_first_round_rate:
+        plain = self.acceptance_by(self.first_rounds)
+        if not plain.lead.hits or plain.rate < self.effort.least_first_round_rate:
             return self.all_rounds
         # Only cheap replays can cut a long trace down in good time.
-        is_long = plain.lead.size.inputs > repeated.size.inputs + FEW_INPUTS
+        is_long = plain.lead.size.inputs > self.all_rounds.leads[0].size.inputs + FEW_INPUTS
         return self.all_rounds if is_long and self.effort.are_starts_dear else self.first_rounds
+
+    @cached_property
+    def have_rounds_misled(self) -> bool:
+        """Whether some trace has hit only because an earlier round did the work of an input. Any
+        other trace may then do so too, and so the search goes by first rounds alone.
+        """
+        by_faults = {each.faults: each for each in self.all_rounds.leads}
+        return any(self.first_rounds_to_refute(each) == 0 for each in by_faults.values())
 
     @property
     def acceptance(self) -> Acceptance:
@@ -109,10 +126,23 @@ class Workbench:
 
     def acceptance_by(self, evidence: Evidence) -> Acceptance:
         if evidence not in self._acceptances:
-            leads = evidence.leads if evidence.counts_later_rounds else ()
-            refuted = {each for each in leads if self.first_rounds_to_refute(each) == 0}
-            self._acceptances[evidence] = Acceptance(evidence, self.effort.odds_to_go_back, refuted)
+            self._acceptances[evidence] = Acceptance(evidence, self._explain)
         return self._acceptances[evidence]
+
+    def _explain(self, smallest: Trial) -> RateExplanations:
+        """Most replays lack an input of the smallest trace, and so change no explanation."""
+        first, inputs = self.first_rounds.trial(smallest.subsequence), smallest.inputs
+        others = (it for it in self.first_rounds.trials.values() if it is not first and it.attempts)
+        telling = (each for each in others if each.hits or inputs <= each.inputs)
+        records = [record_of(each, smallest) for each in (first, *telling)]
+        if len(inputs) > FEW_INPUTS and not any(each.misses for each in records):
+            del records[1:]  # nothing needs explaining, and a table of long traces is slow to weigh
+        latest = self._explanations.get(smallest.repeats)
+        if latest is None or latest.records != records:
+            latest = self._explanations[smallest.repeats] = RateExplanations(
+                self.ingredients, records
+            )
+        return latest
 
     def first_rounds_to_refute(self, trial: Trial) -> int | None:
         """How many more first rounds must miss to show that a trace lacks an input, whose work is
@@ -120,13 +150,23 @@ class Workbench:
 
         None if there is no such doubt, or no trace with more inputs to go back to.
         """
-        inputs, plain = set(trial.subsequence.inputs), self.first_rounds
-        larger = next((it for it in plain.leads if inputs.issubset(it.subsequence.inputs)), None)
-        if larger is None or not len(inputs) < larger.size.inputs <= self.effort.most_inputs_to_cut:
+        plain = self.first_rounds
+        larger = next((each for each in plain.leads if trial.inputs <= each.inputs), None)
+        if larger is None or larger.size.inputs > self.effort.most_inputs_to_cut:
             return None
-        rate = min(max(self.acceptance_by(plain).rate, _LEAST_RATE_TO_TELL), NEARLY_DEPENDABLE)
-        misses = sum(len(each.attempts) for each in plain.kin(trial))
-        return max(0, math.ceil(2 * DECIDED / -math.log(1 - rate)) - misses)
+        if any(each.inputs <= trial.inputs for each in plain.leads):
+            return None
+        kin = plain.kin(trial)
+        hits, misses = sum(it.later_hits for it in kin), sum(it.later_misses for it in kin)
+        rate = max((hits + 0.5) / (hits + misses + 2), _LEAST_RATE_TO_TELL)
+        first_misses = sum(len(each.attempts) for each in kin)
+        return max(0, math.ceil(2 * DECIDED / -math.log(1 - rate)) - first_misses)
+
+    @property
+    def least_chance_of_a_remedy(self) -> float:
+        """The more often a trace hits as it is, the more replays it takes to see a remedy miss."""
+        rate = self.acceptance.rate_of_a_round(self.acceptance.smallest)
+        return self.effort.least_worth_of_a_remedy / (1 - rate)
 
     def evidence_of(self, trial: Trial) -> Evidence:
         return self.all_rounds if trial.repeats else self.first_rounds
@@ -140,39 +180,61 @@ class Workbench:
 
         Until some replay has reproduced the bug, it is the whole trace.
         """
-        return self.acceptance.lead or self.evidence.trial(self.candidates.whole)
+        return self.acceptance.lead if self.evidence.leads else self.evidence.whole
 
     @cached_property
     def peeler(self) -> Peeler:
         return Peeler(self.outline, self.pacing.last_timer_s, self.shrinks_topology)
 
-    @property
+    @cached_property
+    def faults(self) -> dict[tuple[int, ...], list[int]]:
+        """Each recorded failure with its recovery, and the numbers of those as ingredients."""
+        groups = InputGroups(self.first_rounds.whole, self.pacing, is_noisy=False)
+        pairs = groups.grouped_by(lambda each: each.number)
+        return {pair: self.ingredients.of_inputs(pair) for pair in pairs}
+
+    @cached_property
     def anchor(self) -> Trial:
         """The first trace with the lead's inputs that did as well, and costs about as little.
 
         Cuts and remedies are built on this one. So they do not change, and are not tried anew, each
         time that the lead loses a few switches or timing constraints.
         """
-        lead = self.lead
+        lead, acceptance = self.lead, self.acceptance
         as_cheap = (
             each
-            for each in self.acceptance.equals
+            for each in (acceptance.forms if acceptance.is_shaky else acceptance.family)
             if each.size.switches <= max(2 * lead.size.switches, _FEW_SWITCHES)
             and each.size.gaps_s <= 1.5 * lead.size.gaps_s + self.pacing.last_timer_s
             and each.ordering_count <= max(2 * lead.ordering_count, MANY_ORDERINGS)
         )
-        return min(as_cheap, key=lambda each: each.first_hit_rank, default=lead)
+        least_rate = 0.7 * acceptance.rate_of_a_round(lead)
+        in_order = sorted(as_cheap, key=lambda each: each.first_hit_rank)
+        return next((it for it in in_order if acceptance.rate_of_a_round(it) >= least_rate), lead)
+
+    @cached_property
+    def are_rounds_in_vain(self) -> bool:
+        """Whether later rounds are no further chance to hit: they cannot be played, or the bug
+        hangs on a choice that the controller makes as it starts.
+        """
+        if not self.has_had_a_second_round:
+            return self.replays_cut_short >= _TRIES_OF_A_SECOND_ROUND
+        repeated = (self.all_rounds.trials.get(it.subsequence) for it in self.first_rounds.leads)
+        later = [it for each in repeated if each for it in each.attempts if it.rounds > 1]
+        hits = sum(each.outcome == "reproduced" for each in later)
+        long_misses = sum(each.rounds >= _MOST_ROUNDS and not each.violation for each in later)
+        rounds = sum(each.rounds - 1 for each in later)
+        return long_misses > 1 and 6 * (hits + 1) < rounds * rate_of(self.first_rounds.leads)
 
     def most_rounds(self, candidate: Subsequence) -> int:
         """For how many rounds a search may play this shortened trace on one controller."""
         count = min(_MOST_ROUNDS, _MOST_INPUTS_IN_ROUNDS // (len(candidate.inputs) or 1))
-        is_in_vain = self._replays_cut_short >= _TRIES_OF_A_SECOND_ROUND
-        if count < 3 or not candidate.inputs or (is_in_vain and not self.has_had_a_second_round):
+        if count < 3 or not candidate.inputs or self.are_rounds_in_vain:
             return 1
         return count if can_repeat(self.candidates.lines_of(candidate).values()) else 1
 
     def groups_of(self, lead: Trial) -> InputGroups:
-        is_noisy = self.acceptance.has_outdone_any or self.acceptance.rate < DEPENDABLE.bad
+        is_noisy = bool(self.acceptance.helpers) or self.acceptance.rate < DEPENDABLE.bad
         groups = self._groups
         if groups is None or groups.lead is not lead or groups.is_noisy != is_noisy:
             groups = self._groups = InputGroups(lead, self.pacing, is_noisy)
@@ -180,11 +242,14 @@ class Workbench:
 
     def is_small_enough(self, trial: Trial) -> bool:
         """Whether this trace keeps its orderings as they are. Those of a strong fault belong
-        together: each of them adds a little to the rate, and too little to measure.
+        together: each of them adds a little to the rate, and too little to measure. And a bug that
+        seldom comes cannot afford to lose one.
         """
         added = set(trial.subsequence.added)
         is_strong = any(not added.isdisjoint(each.edges) for each in self.outline.rewrites)
-        return trial.events <= (FEW_INPUTS if is_strong else self.effort.few_enough_events)
+        is_strong |= bool(trial.subsequence.extras) and self.effort.are_starts_dear
+        most_events = FEW_EVENTS_TO_REPEAT if trial.repeats else self.effort.few_enough_events
+        return trial.events <= (FEW_INPUTS if is_strong else most_events)
 
     def lengths_s(self, trial: Trial) -> tuple[float, float]:
         """Returns the mean length of this trace's replays that reproduced the bug, as two figures:

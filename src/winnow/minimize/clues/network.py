@@ -48,6 +48,7 @@ class SwitchPicker:
         self._place = [each for each in switches_of_place(witness.place) if each in self._graph]
         self._routes = lru_cache(maxsize=256)(self._find_routes)
         self._best_route = lru_cache(maxsize=256)(self._find_best_route)
+        self._is_forced = lru_cache(maxsize=1024)(self._has_a_longer_way_round)
 
     def with_hosts_at(self, starts: Collection[HostStart]) -> "SwitchPicker":
         picker = copy(self)  # the graph is dear to make, and is shared
@@ -117,9 +118,19 @@ class SwitchPicker:
         return self._best_route(tuple(map(frozenset, tenants.values())), tuple(_in_force(lines)))
 
     def _find_best_route(self, tenants: Tenants, faults: tuple[Line, ...]) -> list[int]:
-        routes, at_the_end = self._routes(tenants), self._without_faults(faults)
-        is_forced = (each for each in routes if len(self._way_round(at_the_end, each)) > len(each))
-        return next(is_forced, routes[0] if routes else [])
+        routes = self._routes(tenants)
+        forced = (each for each in routes if self._is_forced(tuple(each), self._near(each, faults)))
+        return next(forced, routes[0] if routes else [])
+
+    def _near(self, route: list[int], faults: tuple[Line, ...]) -> tuple[Line, ...]:
+        """The faults at or beside a route. Others hardly change the way round it, so without them
+        the answer for one cut of a long trace holds for most other cuts too.
+        """
+        near = _beside(self._graph, route).union(route)
+        return tuple(it for it in faults if not near.isdisjoint((it.a, it.b, it.switch)))
+
+    def _has_a_longer_way_round(self, route: tuple[int, ...], faults: tuple[Line, ...]) -> bool:
+        return len(self._way_round(self._without_faults(faults), [*route])) > len(route)
 
     def _find_routes(self, tenants: Tenants) -> list[list[int]]:
         routes = []

@@ -7,7 +7,7 @@ wait that takes their place.
 
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import pairwise
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -39,6 +39,7 @@ class Pacing:
         # Until replays tell better, an input is taken to cost half of what a burst of them did.
         self._timed_inputs = _INPUTS_TO_TIME
         self._timed_s = self._timed_inputs * self.end_s / max(1, len(began_s)) / 2
+        self._steps_of = lru_cache(maxsize=4)(self._find_steps)
 
     @property
     def input_cost_s(self) -> float:
@@ -76,10 +77,9 @@ class Pacing:
         """
         old_gaps_s, ends = {gap.before: gap.seconds for gap in lead.gaps}, {*kept, END}
         wanted_s, last_kept, old_s, elapsed_s = {}, None, 0.0, 0.0
-        for previous, number in pairwise((None, *lead.inputs, END)):
-            assert number is not None
+        for previous, number, busy_s in self._steps_of(lead):
             old_s += old_gaps_s.get(number, 0.0)
-            elapsed_s += max(old_gaps_s.get(number, 0.0), _SLACK * self._busy_s(previous, number))
+            elapsed_s += max(old_gaps_s.get(number, 0.0), _SLACK * busy_s)
             if number in ends:
                 recorded_s = 1.2 * (self._at_s(number) - self._at_s(last_kept))
                 filler_s = min(elapsed_s, recorded_s) if previous != last_kept else 0.0
@@ -100,6 +100,11 @@ class Pacing:
             later = (each for each in kept if gap.before != END and each >= gap.before)
             seconds[next(later, END)] += gap.seconds
         return tuple(Gap(before, round(seconds[before], 2)) for before in sorted(seconds))
+
+    def _find_steps(self, lead: Subsequence) -> list[tuple[int | None, int, float]]:
+        """Lists each input of a trace with the next, and with the seconds between them."""
+        pairs = zip((None, *lead.inputs), (*lead.inputs, END), strict=True)
+        return [(previous, number, self._busy_s(previous, number)) for previous, number in pairs]
 
     def _at_s(self, number: int | None) -> float:
         if number is None:

@@ -86,12 +86,8 @@ class InputGroups:
 
     @cached_property
     def each_less_one(self) -> list[list[int]]:
-        """Lists of inputs to try: all but one, for each input in turn, and then all but one failure
-        and its recovery, for each such pair.
-        """
-        groups = dict.fromkeys([*self.singles.groups, *self.pairs.groups])
-        del groups[TIME,]
-        return [[each for each in self.inputs if each not in group] for group in groups]
+        """Lists of inputs to try: all but one, for each input in turn."""
+        return [[each for each in self.inputs if each != gone] for gone in self.inputs]
 
     def suspicion_of(self, group: Iterable[int]) -> float:
         return max(self.inputs[each].suspicion * self.inputs[each].had_effect for each in group)

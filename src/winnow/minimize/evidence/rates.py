@@ -20,8 +20,6 @@ from winnow.minimize.evidence.trials import Trial
 DECIDED = math.log(12)
 # The estimate for a candidate that has never missed.
 BEST_RATE = 0.98
-# What is expected of a candidate that has all that its bug needs, as imaginary hits and misses.
-_A_HIGH_RATE = 4.0, 0.5
 
 
 class Standard(NamedTuple):
@@ -32,12 +30,6 @@ class Standard(NamedTuple):
     def blame(self, hits: int, misses: int) -> float:
         of_hit, of_miss = self.bad / self.good, (1 - self.bad) / (1 - self.good)
         return hits * math.log(of_hit) + misses * math.log(of_miss)
-
-    def chance(self, prior: float, hits: int, misses: int) -> float:
-        """The chance that a shortened trace still has all that the bug needs, after `hits` replays
-        that reproduced the bug and `misses` that did not. `prior` is that chance before any replay.
-        """
-        return prior / (prior + (1 - prior) * math.exp(self.blame(hits, misses)))
 
     def is_proved_by(self, trial: Trial) -> bool:
         return self.blame(trial.hits, trial.misses) <= -self.proof
@@ -56,13 +48,6 @@ class Standard(NamedTuple):
         its replays without passing.
         """
         return self.blame(trial.hits, trial.misses) > (-self.proof if trial.is_spent else DECIDED)
-
-    def tries_to_trust(self, trial: Trial) -> int:
-        """How many replays a shortened trace will have had in all when it passes this test, if
-        every further one reproduces the bug.
-        """
-        lacking = self.proof + self.blame(trial.hits, trial.misses)
-        return trial.tries + max(0, math.ceil(lacking / -self.blame(1, 0)))
 
 
 DEPENDABLE = Standard(good=0.97, bad=0.71)
@@ -90,33 +75,3 @@ def rate_of(trials: Iterable[Trial]) -> float:
     """
     hits, tries = counts_of(trials)
     return min(BEST_RATE, (hits + 2 * BEST_RATE) / (tries + 2))
-
-
-def odds_of_being_better(one: Trial, others: Iterable[Trial]) -> float:
-    """How much likelier the outcomes of one trace are if it has a high rate of its own than if it
-    has the same rate as the others. This is a Bayes factor, and it is 0 if its rate is no higher.
-    """
-    (hits, tries), (their_hits, their_tries) = counts_of([one]), counts_of(others)
-    if hits * (their_tries + 2) <= (their_hits + 1) * tries:
-        return 0.0
-    if_own = _log_chance_of(hits, tries - hits, *_A_HIGH_RATE)
-    if_same = _log_chance_of(hits, tries - hits, 1 + their_hits, 1 + their_tries - their_hits)
-    return math.exp(if_own - if_same)
-
-
-def _log_chance_of(hits: int, misses: int, known_hits: float, known_misses: float) -> float:
-    """The chance of these outcomes at a rate of which only so many hits and misses are known."""
-
-    def log_beta(one: float, other: float) -> float:
-        return math.lgamma(one) + math.lgamma(other) - math.lgamma(one + other)
-
-    return log_beta(known_hits + hits, known_misses + misses) - log_beta(known_hits, known_misses)
-
-
-def proven_rate(trial: Trial) -> float:
-    """Ranks traces by the rate that each has at least, which is two standard errors under its own.
-
-    It is on Anscombe's arcsine scale, where the error does not depend on the rate.
-    """
-    hits, tries = counts_of([trial])
-    return math.asin(math.sqrt((hits + 3 / 8) / (tries + 3 / 4))) - 2 / math.sqrt(4 * tries + 2)

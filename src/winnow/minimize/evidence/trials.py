@@ -11,6 +11,7 @@ from bisect import insort
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from winnow.trace.scenarios.rounds import VARIANTS
 
 # Up to this many inputs, a reader can take a candidate in, and every way to improve it is tried.
 FEW_INPUTS = 12
+FEW_ORDERINGS = 4  # hardly any race needs more
 # No candidate is replayed more often than this, apart from the five replays of a certificate.
 MOST_TRIES = 24
 # A subsequence that is always inconclusive must not hold the search up for ever.
@@ -34,7 +36,7 @@ ROUNDS_AS_ONE_MISS = 2
 ROUNDS_OF_A_RESULT = VARIANTS
 
 
-@dataclass(eq=False, slots=True)
+@dataclass(eq=False)
 class Trial:
     """One shortened version of the trace being minimized, and what its replays have shown."""
 
@@ -69,6 +71,10 @@ class Trial:
     logged: dict[int, Attempt] = field(default_factory=dict)  # those whose logs are kept, by number
     hit_numbers: list[int] = field(default_factory=list)
 
+    @cached_property
+    def inputs(self) -> frozenset[int]:
+        return frozenset(self.subsequence.inputs)
+
     @property
     def as_result(self) -> Subsequence:
         """What is replayed to certify it."""
@@ -93,8 +99,18 @@ class Trial:
         if self.hits:
             return len(self.attempts)
         unanswered = (self.inconclusive + self.charges) // _INCONCLUSIVE_AS_ONE_MISS
-        in_rounds = 0 if self.later_hits else self.later_misses // ROUNDS_AS_ONE_MISS
-        return len(self.attempts) + unanswered + in_rounds
+        return len(self.attempts) + unanswered + self.later_tries
+
+    @property
+    def later_tries(self) -> int:
+        """For how many replays its later rounds count, as long as none of its rounds has hit."""
+        return 0 if self.later_hits else self.later_misses // ROUNDS_AS_ONE_MISS
+
+    @property
+    def missed_rounds(self) -> int:
+        """Its misses, as so many replays of one round. This is for a trace that has never hit."""
+        later = sum(each.rounds - 1 for each in self.attempts) if self.repeats else 0
+        return self.misses + later // ROUNDS_AS_ONE_MISS
 
     @property
     def first_hit(self) -> Attempt:
@@ -180,6 +196,7 @@ class Evidence:
         self._candidates = candidates
         self._by_faults: dict[Faults, list[Trial]] = defaultdict(list)
         self._by_identity: dict[str, Trial] = {}
+        self._kinds: dict[int, str] = {}
         self._logged: set[int] = set()
         self._in_batches: set[int] = set()
 
@@ -189,6 +206,14 @@ class Evidence:
             return trial
         size, faults = self._candidates.size_of(candidate), self._candidates.faults_of(candidate)
         return Trial(candidate, size, faults, len(self.trials), self.counts_later_rounds)
+
+    @property
+    def whole(self) -> Trial:
+        return self.trial(self._candidates.whole)
+
+    def running_for(self, kind: str) -> list[int]:
+        """The numbers of the running replays that one pass has asked for."""
+        return [number for number in self.running if self._kinds[number] == kind]
 
     def kin(self, trial: Trial) -> list[Trial]:
         """Returns all the traces tried that have the same inputs as this one, whatever their
@@ -238,6 +263,7 @@ class Evidence:
         trial.pending[started.number] = None
         trial.started += 1
         self.started_by[started.kind] += 1
+        self._kinds[started.number] = started.kind
         if started.in_batch:
             self._in_batches.add(started.number)
         if played == trial.as_result:

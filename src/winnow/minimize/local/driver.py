@@ -30,6 +30,7 @@ from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search
 from winnow.replay.attempt import for_a_batch
+from winnow.replay.driver import enough_marker
 from winnow.trace.crashes import without_last_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_trace
@@ -90,6 +91,8 @@ class Driver:
                 plan = self._search.plan(slots)
                 self._record(plan.entries)
                 self._stop(plan.stop)
+                for number in plan.cut_short:
+                    enough_marker(self._folder.log_path(number)).touch()
                 self._start(self._with_room_for_lone_replays(plan.start))
                 watch()
                 if not (plan.entries or plan.stop):

@@ -18,8 +18,8 @@ from winnow.trace.saving import check_output, sync
 
 _HEADING_START = b'{"trace":'
 _STARTED = re.compile(rb'^{"entry":"started","number":(\d+)', re.MULTILINE)
-# The name of a replay's log, or of the draft that a killed replay has left of it.
-_LOG_NAME = re.compile(r"\.?attempt-(\d+)\.trace(\.\d+\.partial)?")
+# The name of a replay's log, of the draft that a killed replay has left, or of its `enough_marker`.
+_LOG_NAME = re.compile(r"\.?attempt-(\d+)\.trace(\.\d+\.partial|\.enough)?")
 
 
 class WorkFolder:

@@ -19,6 +19,7 @@ from winnow.minimize.passes import (
     network,
     opening,
     orderings,
+    restoring,
     simplifying,
     steadying,
 )
@@ -32,6 +33,8 @@ CUTTING: Stage = (
     [
         measuring.control,
         measuring.follow_up,
+        restoring.contenders,
+        restoring.likely_cures,
         steadying.stronger_faults,
         network.far_fewer_switches,
         needed.less_time,
@@ -41,19 +44,26 @@ CUTTING: Stage = (
 WEEDING: Stage = "checking each input", [needed.each_less_one, simplifying.simpler_faults]
 SIMPLIFYING: Stage = (
     "checking each input",
-    [orderings.none, simplifying.plainer_setting, needed.each_less_one_with_time],
+    [
+        simplifying.as_before,
+        orderings.none,
+        needed.each_less_one_with_time,
+        simplifying.plainer_setting,
+    ],
 )
+BUILDING_UP: Stage = "shrinking the orderings", [orderings.built_up, orderings.an_input_instead]
+CUTTING_DOWN: Stage = "shrinking the orderings", [orderings.cut_down]
+LAST_CHECK: Stage = "checking each input", [needed.each_less_one_for_sure]
 MEASURING: Stage = "measuring its rate", [measuring.measurement]
 STEADYING: Stage = (
     "making it dependable",
-    [steadying.remedies, opening.further_guesses, measuring.contenders],
+    [
+        restoring.what_was_dropped,
+        steadying.remedies,
+        opening.further_guesses,
+        steadying.another_form,
+    ],
 )
-BUILDING_UP: Stage = (
-    "shrinking the orderings",
-    [measuring.contenders, orderings.built_up, orderings.an_input_instead],
-)
-CUTTING_DOWN: Stage = "shrinking the orderings", [orderings.cut_down]
-LAST_CHECK: Stage = "checking each input", [needed.each_less_one_on_time]
 
 
 def stages_for(bench: Workbench, lead: Trial) -> list[Stage]:
@@ -63,9 +73,9 @@ def stages_for(bench: Workbench, lead: Trial) -> list[Stage]:
     if bench.acceptance.is_hopeless:
         # Cuts would tell next to nothing, so only remedies are tried before the search gives up.
         return [CHECKING, STEADYING]
-    inputs, order = [CUTTING, WEEDING, SIMPLIFYING], [BUILDING_UP, CUTTING_DOWN, LAST_CHECK]
-    if not (lead.repeats or bench.acceptance.is_shaky):
-        return [CHECKING, *inputs, *order]
+    inputs, order = [CUTTING, WEEDING, SIMPLIFYING], [BUILDING_UP, CUTTING_DOWN]
+    if not bench.acceptance.is_shaky:
+        return [CHECKING, *inputs, *order, LAST_CHECK, MEASURING]
     if steadying.should_come_first(bench, lead):
-        return [CHECKING, MEASURING, STEADYING, *inputs, *order]
-    return [CHECKING, *inputs, MEASURING, STEADYING, *order]
+        return [CHECKING, STEADYING, *inputs, LAST_CHECK, *order, MEASURING]
+    return [CHECKING, *inputs, LAST_CHECK, *order, MEASURING, STEADYING]

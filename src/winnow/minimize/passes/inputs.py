@@ -49,7 +49,7 @@ def _imagined_causes(bench: Workbench, lead: Trial) -> ImaginedCauses | None:
     evidence, anywhere = bench.evidence, _on_any_network(lead)
     if bench.pacing.end_s < LONG_TRACE_S or lead.size.inputs <= FEW_INPUTS:
         return None
-    if bench.acceptance.has_outdone_any or _surplus_of_misses(bench, lead) is not None:
+    if bench.acceptance.helpers or _surplus_of_misses(bench, lead) is not None:
         return None
     if sum(each.charges > 0 for each in evidence.trials.values()) > _MOST_SPOILT_TRIALS:
         return None
@@ -99,7 +99,8 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     trials = [
         each
         for each in bench.evidence.trials.values()
-        if (not acceptance.is_misleading(each) if each.hits else each.has_setting_of(lead))
+        if each.hits or each.has_setting_of(lead)
+        if each.hits or acceptance.helpers.issubset(each.subsequence.inputs)
     ]
     missed = [each for each in trials if each.rank > lead.rank and not each.hits and each.misses]
     surplus = _surplus_of_misses(bench, lead)
@@ -110,7 +111,7 @@ def _fine_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     elif len(missed) > FEW_TRIES + len(bench.evidence.running):
         # The hits of larger candidates mislead, as they do if the trace holds a second cause.
         trials = [each for each in trials if not each.hits or each.size.inputs < lead.size.inputs]
-    standard = acceptance.standard_for_inputs(lead.size.inputs - 1)
+    standard = acceptance.standard
     last_hit = max((each.rank for each in bench.evidence.leads), default=lead.rank)
     fruitless = max(surplus or 0, sum(each.misses for each in missed if each.rank > last_hit))
     weighing = trials, standard, pacing.input_cost_s / pacing.empty_cost_s, fruitless

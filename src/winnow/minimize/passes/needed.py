@@ -14,7 +14,10 @@ from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Gap, Subsequence
 
-_FEW_ENOUGH_TO_TRY_EACH = 5
+FEW_ENOUGH_TO_TRY_EACH = 5
+# The chance that one more input of a short trace can go, and that at which it is taken to be
+# needed. A needless input misleads a reader more than a needless switch or ordering does.
+CHANCE_OF_A_NEEDLESS_INPUT, LEAST_CHANCE_OF_A_NEEDLESS_INPUT = 0.15, 0.001
 
 
 def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -36,46 +39,69 @@ def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 
     What the cuts of a long trace show adds up, so they do not wait for each other.
     """
-    if lead.size.inputs > _FEW_ENOUGH_TO_TRY_EACH:
+    if lead.size.inputs > FEW_ENOUGH_TO_TRY_EACH:
         is_long = lead.size.inputs > FEW_INPUTS
-        yield from (each._replace(is_aside=is_long) for each in inputs.cuts(bench, bench.anchor))
+        for cut in inputs.cuts(bench, bench.anchor):
+            if not (helpers := bench.acceptance.helpers).issubset(cut.candidate.inputs):
+                cut = cut._replace(candidate=_with_only(bench, helpers.union(cut.candidate.inputs)))
+            yield cut._replace(is_aside=is_long)
         return
     # If several inputs could each go alone, they can probably all go.
     alike = (each for each in bench.evidence.leads if each.size.inputs <= lead.size.inputs + 1)
     common = set(lead.subsequence.inputs).intersection(*(it.subsequence.inputs for it in alike))
-    if 0 < len(common) < lead.size.inputs:
-        yield Proposal(_with_only(bench, common), chance=0.7, tries=1)
+    # So can a recovery whose failure has gone.
+    undoes = {number: bench.candidates.inputs[number].failure for number in common}
+    for kept in {it for it in common if undoes[it] is None or undoes[it] in common}, common:
+        if 0 < len(kept) < lead.size.inputs:
+            yield Proposal(_with_only(bench, kept), chance=0.6, least=0.2)
 
 
 def each_less_one(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the best trace so far without each input in turn, and without each failure and its
-    recovery. This is the last check, since the estimates of what is needed can be wrong.
+    """Proposes the best trace so far without each input in turn, since the estimates of what is
+    needed can be wrong. For a bug that always comes, that is one replay of each.
     """
-    for kept in bench.groups_of(bench.anchor).each_less_one:
-        yield Proposal(_with_only(bench, kept), chance=0.15 if kept else 0.01)
-    yield from (Proposal(each, chance=0.15) for each in each_less_one_extra(lead.subsequence))
+    yield from (Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT) for each in without_each_input(bench))
+    if lead.size.inputs == 1:
+        yield Proposal(_with_only(bench, ()), chance=0.01, is_remedy=True, tries=1)
 
 
 def each_less_one_with_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes the same with ample time and all the timing constraints, since an input may be
-    needed only because it stands in for those.
+    needed only because it stands in for those. A miss of this also confirms the one before.
     """
     for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
         paced = cut_of(bench, bench.anchor, [*kept, TIME])
         patient = with_time_at_the_end(paced, bench.pacing.last_timer_s / 2)
-        yield Proposal(patient if patient.added else replace(patient, orderings=None), chance=0.02)
+        yield Proposal(patient if patient.added else replace(patient, orderings=None), chance=0.025)
 
 
-def each_less_one_on_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the same with just the waits that are left in the end, if there are any.
+def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes the same until so many replays have missed that the input is surely needed.
 
-    More time can overshoot a window, so the misses with more time say nothing against these.
+    It also tries the trace in its last form, if that has waits or a remedy. More time can overshoot
+    a window, and a remedy can do the work of an input, so the other misses say nothing against it.
     """
+    for each in without_each_input(bench):
+        yield Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT, least=LEAST_CHANCE_OF_A_NEEDLESS_INPUT)
+    if lead.size.inputs == 1:
+        yield Proposal(_with_only(bench, ()), chance=0.01, is_remedy=True, tries=2)
     is_likely_to_stay = lead.ordering_count <= 2 or lead.tries >= FEW_TRIES
-    if lead.subsequence.gaps and is_likely_to_stay:
+    tries = 2 if lead.subsequence.gaps else int(not bench.anchor.covers(lead))
+    if tries and is_likely_to_stay:
         for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
             gaps = bench.pacing.own_gaps(lead.subsequence, kept)
-            yield Proposal(replace(cut_of(bench, lead, kept), gaps=gaps), chance=0.02, tries=2)
+            yield Proposal(replace(cut_of(bench, lead, kept), gaps=gaps), chance=0.02, tries=tries)
+
+
+def without_each_input(bench: Workbench) -> Iterator[Subsequence]:
+    """Yields the best trace so far without each of its inputs in turn.
+
+    The inputs that a strong fault has added belong together, and stay unless they are too many.
+    """
+    for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
+        yield _with_only(bench, kept)
+    if bench.lead.events > FEW_INPUTS:
+        yield from each_less_one_extra(bench.lead.subsequence)
 
 
 def _with_only(bench: Workbench, kept: Iterable[int]) -> Subsequence:

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
-from winnow.minimize.evidence.acceptance import OWN_WORDS
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.passes.guessing import detour, first_guesses
 from winnow.minimize.passes.inputs import cuts
@@ -19,6 +18,7 @@ from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
 
 TRIES_OF_THE_WHOLE = 8
+OWN_WORDS = "own_words"
 # Each replica takes each part in two of these, and the second time with other waits.
 _ROUNDS_OF_A_GUESS = 6
 
@@ -52,7 +52,7 @@ def further_guesses(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         short = [each for each in guessed if len(each.inputs) <= bench.effort.most_inputs_to_cut]
         for each in short:
             # The last is the likeliest to have all that a first round needs, but for luck.
-            tries = bench.effort.tries_to_measure // 2 if each is short[-1] else 1
+            tries = round(4 / bench.acceptance.rate_of_a_round(lead)) if each is short[-1] else 1
             yield Proposal(each, chance=0.05, is_remedy=True, tries=tries, is_aside=True)
 
 

@@ -7,13 +7,12 @@ from none, and only then cut down from all.
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import islice
 
 from msgspec.structs import replace
 
 from winnow.minimize.cutting.cutter import Cutter, Parts, best_cuts
-from winnow.minimize.evidence.acceptance import LIKELY_REMEDY, MANY_ORDERINGS
-from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.evidence.acceptance import MANY_ORDERINGS
+from winnow.minimize.evidence.trials import FEW_INPUTS, FEW_ORDERINGS, Trial
 from winnow.minimize.passes.simplifying import in_likely_setting, is_hopeful
 from winnow.minimize.scheduler import Proposal
 from winnow.minimize.workbench import Workbench
@@ -23,8 +22,7 @@ from winnow.replay.graph import END, Edge, sorted_edges
 Ordering = Edge | Gap
 
 # Up to this many orderings are each left out alone, side by side. More are left out in groups.
-_FEW_ORDERINGS = 12
-_TRIES_AGAINST_LUCK = 4
+_MOST_TO_TRY_EACH = 12
 
 
 def none(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -35,13 +33,12 @@ def none(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """
     candidate = lead.subsequence
     forms = [replace(keeping(lead, ()), extras=()), replace(candidate, orderings=(), gaps=())]
-    if bench.is_small_enough(lead) and (candidate.extras or candidate.added):
+    if bench.is_small_enough(lead) and (candidate.extras or candidate.added or lead.repeats):
         return
-    if lead.size.has_recorded_orderings and lead.ordering_count > _FEW_ORDERINGS:
+    if lead.size.has_recorded_orderings and lead.ordering_count > _MOST_TO_TRY_EACH:
         forms.append(replace(candidate, style="written"))
     for each in dict.fromkeys(forms):
-        kind = LIKELY_REMEDY if candidate.added else ""
-        yield Proposal(in_likely_setting(bench, lead, each), 0.5, is_aside=True, kind=kind)
+        yield Proposal(in_likely_setting(bench, lead, each), 0.5, is_aside=True)
     if any(map(_is_aimed, lead.binding)) and _is_open(bench, lead):
         likeliest = in_likely_setting(bench, lead, next(each_alone(lead)))
         yield Proposal(likeliest, chance=0.4, is_aside=True, kind=built_up.__name__)
@@ -53,10 +50,6 @@ def built_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """
     if _is_open(bench, lead):
         aimed = keeping(lead, filter(_is_aimed, orderings_of(lead)))
-        # What was enough before a fault was rewritten or an input left out probably still is.
-        earlier = (set(_listed(it)) for it in bench.evidence.leads if not it.size.unlisted)
-        for kept in islice((each for each in earlier if each < set(orderings_of(lead))), 1):
-            yield Proposal(in_likely_setting(bench, lead, keeping(lead, kept)), 0.9, tries=1)
         for each in (*each_alone(lead), aimed):
             yield Proposal(in_likely_setting(bench, lead, each), chance=0.15)
 
@@ -83,7 +76,7 @@ def an_input_instead(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     for each in (*larger[:2], *larger[-1:]) if lead.ordering_count > MANY_ORDERINGS else ():
         for kept in [], [*filter(_is_aimed, orderings_of(each))]:
             if each.size.inputs + len(kept) <= FEW_INPUTS:
-                yield Proposal(keeping(each, kept), chance=0.03, is_remedy=True)
+                yield Proposal(keeping(each, kept), chance=0.03, is_remedy=True, tries=1)
 
 
 def cut_down(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -99,7 +92,7 @@ def cut_down(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         if each.subsequence.orderings is not None and each.size.switches == lead.size.switches
         if each.hits or lead.subsequence.seeds in ((), each.subsequence.seeds)
     ]
-    if len(orderings) > _FEW_ORDERINGS:
+    if len(orderings) > _MOST_TO_TRY_EACH:
         yield from _in_groups(bench, lead, trials)
         return
     own = [each for each in trials if each.kind == cut_down.__name__]
@@ -113,10 +106,6 @@ def cut_down(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     if len(common) < len(orderings):
         yield Proposal(keeping(lead, common), chance=0.65)
         if is_hopeful(bench, keeping(lead, common)):
-            return
-        # Then one of them probably hit by luck, which a few more replays will show.
-        if unsure := [each for each in spotless if each.tries < _TRIES_AGAINST_LUCK]:
-            yield from (Proposal(it.subsequence, 0.1, tries=it.tries + 1) for it in unsure)
             return
     lacking = (set(orderings).difference(_listed(each)) for each in own if each.misses)
     needed = set().union(*(each for each in lacking if len(each) == 1))
@@ -138,7 +127,7 @@ def _in_groups(bench: Workbench, lead: Trial, trials: list[Trial]) -> Iterator[P
     priors: dict[tuple[Ordering, ...], float] = {
         (each,): min(0.5, (1.2 if clue[0] else 0.2) / counts[clue]) for each, clue in clues.items()
     }
-    cutter = Cutter(Parts(priors, _listed), trials, bench.acceptance.without_an_ordering)
+    cutter = Cutter(Parts(priors, _listed), trials, bench.acceptance.standard)
     yield from (Proposal(it.subsequence, 0.2, tries=it.tries + 1) for it in trials if it.running)
     yield from (Proposal(keeping(lead, kept), chance / 2) for kept, chance in best_cuts([cutter]))
 
@@ -160,8 +149,10 @@ def _is_open(bench: Workbench, lead: Trial) -> bool:
     of events the bug needs.
     """
     # In a bug that comes by chance, each ordering would take dozens of replays to judge.
-    is_by_chance = lead.repeats or bench.acceptance.is_shaky
-    has_few_enough = (is_by_chance and lead.ordering_count <= 4) or bench.is_small_enough(lead)
+    is_by_chance = bench.acceptance.is_shaky
+    has_few_enough = (
+        is_by_chance and lead.ordering_count <= FEW_ORDERINGS
+    ) or bench.is_small_enough(lead)
     kinds = built_up.__name__, cut_down.__name__
     spent = sum(each.kind in kinds for each in bench.evidence.kin(lead))
     has_budget = spent < bench.effort.sets_of_orderings

@@ -11,7 +11,7 @@ together, and each keeps its number and its id. Moves of hosts are rewritten in 
 trace: see `clues/moves.py`.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator
 
 from msgspec.structs import replace
@@ -26,6 +26,22 @@ from winnow.replay.attempt import Subsequence
 from winnow.trace.scenarios.kinds import FAILURE_OF, simpler_forms, subject_of, undo_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import simpler_seeds
+
+
+def as_before(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes the best inputs so far in the simplest form in which a longer trace has hit. The
+    orderings, faults and switches that were enough for that one probably still are.
+    """
+    longer = (each for each in bench.evidence.leads if lead.inputs < each.inputs)
+    listed = (each for each in longer if each.size.inputs <= FEW_INPUTS and not each.size.unlisted)
+    if simplest := min(listed, key=lambda each: each.size[1:], default=None):
+        candidate, inputs = simplest.subsequence, lead.subsequence.inputs
+        edges = (
+            it for it in candidate.orderings or () if it.line not in simplest.inputs - lead.inputs
+        )
+        gaps = bench.pacing.own_gaps(candidate, inputs)
+        shorter = replace(candidate, inputs=inputs, orderings=tuple(edges), gaps=gaps)
+        yield Proposal(bench.candidates.tidied(shorter), chance=0.6, is_aside=True, least=0.3)
 
 
 def plainer_setting(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -84,7 +100,15 @@ def simpler_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     if candidate.orderings:
         candidate = replace(candidate, orderings=(), added=candidate.orderings)
     if lead.size.inputs <= FEW_INPUTS and not bench.effort.are_starts_dear:
-        yield from (Proposal(each, chance=0.2) for each in _rewritten(bench, candidate))
+        # A rewrite that has missed is not tried again for each input that goes.
+        missed: Counter[tuple[int, Line]] = Counter()
+        for trial in bench.first_rounds.trials.values():
+            if trial.kind == simpler_faults.__name__ and not (trial.hits or trial.later_hits):
+                missed.update(dict.fromkeys(trial.faults[1], len(trial.attempts)))
+        for each in _rewritten(bench, candidate):
+            new = set(bench.candidates.faults_of(each)[1]).difference(lead.faults[1])
+            if all(missed[rewrite] < 2 + bench.acceptance.is_shaky for rewrite in new):
+                yield Proposal(each, chance=0.2)
 
 
 def _rewritten(bench: Workbench, lead: Subsequence) -> Iterator[Subsequence]:

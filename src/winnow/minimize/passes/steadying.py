@@ -1,9 +1,15 @@
 """Tries to make a shortened trace reproduce its bug every time, if it does so only now and then.
 
-A *remedy* adds what the trace may lack: a stronger fault, a constraint on the order of events,
-time, or an input that was left out. All remedies run side by side, and most drop out at their first
-miss. A search tries only so many in all. If none does clearly better, the controller decides by
-chance: the result then repeats, or says so.
+A *remedy* is a change that the trace may need: a stronger fault, a message that comes late, other
+seeds, more time. The list is fixed by the trace, and all run side by side. Each drops out at its
+first miss, and the others get twice the replays in the next turn:
+
+    turn                      1    2    3    4    5
+    remedies that are left   20   13    9    5    2      for a bug that comes three times in four
+    replays of each           1    1    2    2    4
+
+A search has a fixed number of replays for this. If no remedy does clearly better by then, the
+controller decides by chance: the result repeats, or says so.
 """
 
 from collections.abc import Iterator
@@ -13,171 +19,177 @@ from msgspec.structs import replace
 
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
-from winnow.minimize.evidence.acceptance import LEAST_RATE, LIKELY_REMEDY, MANY_ORDERINGS, STRONGER
-from winnow.minimize.evidence.rates import counts_of, rate_of
-from winnow.minimize.evidence.trials import MOST_TRIES, Trial
+from winnow.minimize.evidence.acceptance import MANY_ORDERINGS
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes.orderings import each_alone, keeping
 from winnow.minimize.passes.stronger import stronger
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
 from winnow.replay.derive.late import late_edges
-from winnow.replay.graph import Edge
+from winnow.replay.graph import Edge, sorted_edges
 from winnow.trace.scenarios.rounds import VARIANTS
 from winnow.trace.seeds import simpler_seeds
 
-_MOST_STRONGER_FORMS = 6
+# A remedy with this chance goes on after a miss, and when the replays for remedies are used up.
+_PROMISING = 0.3
+_MOST_SWITCHES = 64
+_REPLAYS_OF_STRONGER_FAULTS = 24
 
 
 def should_come_first(bench: Workbench, lead: Trial) -> bool:
-    """Whether to make the best trace so far more reliable before shrinking it any further.
-
-    A trace that reproduces the bug only every other time is hard to shrink, so it is mended first.
-    If that did nothing, it is not tried again until the trace is half the size, or cannot shrink
-    any more.
+    """Whether to make the best trace so far more reliable before shrinking it any further. One that
+    reproduces the bug less than every other time is hard to shrink.
     """
-    similar = (each for each in bench.evidence.leads if each.size.inputs < 2 * lead.size.inputs)
-    shaky = {each.faults for each in similar if _mostly_misses(each)}
-    is_short = lead.size.inputs <= MAX_INPUTS_WITH_HISTORY
-    return is_short and shaky == {lead.faults}
-
-
-def _mostly_misses(lead: Trial) -> bool:
-    """Whether this trace's replays mostly pass, and have done so at least a few times.
-
-    A replay that ends in another violation is not counted, since that is the doing of inputs that
-    have yet to be left out.
-    """
-    misses = sum(each.violation is None for each in lead.attempts)
-    return misses >= FEW_TRIES and misses > lead.hits
+    is_rare = bench.acceptance.rate_of_a_round(lead) < 0.45
+    return is_rare and lead.size.inputs <= FEW_INPUTS and not bench.effort.are_starts_dear
 
 
 def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes faults that force what the recording owed to chance, as soon as the best trace so
-    far has missed or has dozens of timing constraints. They cost few replays, and often work.
+    """Proposes faults that force what the recording owed to chance, the replicas and waits of a
+    later round that hit, and one seed for all replicas. These cost few replays and often work, so
+    they are tried as soon as the best trace so far has missed or has dozens of timing constraints.
     """
-    if lead.size.inputs > MAX_INPUTS_WITH_HISTORY:
+    candidate, is_shaky = bench.anchor.subsequence, bench.acceptance.is_shaky
+    is_swamped = lead.ordering_count > MANY_ORDERINGS
+    if lead.size.inputs > MAX_INPUTS_WITH_HISTORY or not (is_shaky or is_swamped):
         return
-    candidate = bench.anchor.subsequence
-    if lead.ordering_count > MANY_ORDERINGS:
+    if is_swamped:
         candidate = replace(candidate, style="written", orderings=None)
-    elif not (lead.repeats or bench.acceptance.is_shaky):
-        return
-    forms = stronger(bench, candidate)
-    proposals = (Proposal(each, 0.15, is_remedy=True, kind=STRONGER) for each in forms)
-    yield from _within(bench, {STRONGER}, _MOST_STRONGER_FORMS, proposals)
+    forms = [*lucky_rounds(bench, lead), *stronger(bench, candidate)]
+    if is_shaky and lead.size.inputs <= FEW_INPUTS:
+        forms += one_seed_for_all(bench, lead)
+    room = _REPLAYS_OF_STRONGER_FAULTS - bench.first_rounds.started_by[stronger_faults.__name__]
+    if is_shaky:
+        yield from _contest(bench, lead, dict.fromkeys(forms, stronger_faults.__name__), room)
+    elif room > 0:
+        yield from (Proposal(each, 0.15, is_remedy=True, tries=1) for each in forms)
 
 
 def remedies(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes all the other remedies, the likeliest first."""
-    rate = 0.0 if lead.repeats else rate_of(bench.acceptance.family)
-    if rate < 0.5:
-        yield from (each._replace(kind=LIKELY_REMEDY) for each in lucky_rounds(bench, lead))
-    is_worth_long_shots = rate <= bench.effort.most_rate_to_remedy
-    if bench.effort.are_starts_dear and not is_worth_long_shots:
-        return
-    for likely in (what_was_dropped, larger_leads):
-        yield from (each._replace(kind=likely.__name__) for each in likely(bench, lead))
-    if lead.size.inputs > MAX_INPUTS_WITH_HISTORY and bench.acceptance.is_hopeless:
-        patient = more_time(bench, bench.anchor)
-        yield from (Proposal(it, 0.06, is_remedy=True, kind=more_time.__name__) for it in patient)
-    if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY and is_worth_long_shots:
-        makers = one_seed_for_all, one_ordering, more_time, late_messages, aimed_input
-        long_shots = (
-            Proposal(
-                each,
-                chance=0.06 if bench.evidence.flaky else 0.025,
-                is_remedy=True,
-                kind=make.__name__,
-            )
-            for make in makers
-            for each in make(bench, bench.anchor)
-        )
-        kinds = {make.__name__ for make in makers}
-        yield from _within(bench, kinds, bench.effort.long_shots, long_shots)
+    makers = _MAKERS if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY else (more_time,)
+    kinds = {each: make.__name__ for make in makers for each in make(bench, lead)}
+    spent = sum(bench.first_rounds.started_by[make.__name__] for make in _MAKERS)
+    return _contest(bench, lead, kinds, bench.effort.replays_of_remedies - spent)
 
 
-def _within(
-    bench: Workbench, kinds: set[str], count: int, proposals: Iterator[Proposal]
+def _contest(
+    bench: Workbench, lead: Trial, kinds: dict[Subsequence, str], room: int
 ) -> Iterator[Proposal]:
-    """Yields the first `count` proposals, but no new one once a search has tried thrice as many."""
-    trials = bench.first_rounds.trials
-    has_room = sum(each.kind in kinds for each in trials.values()) < 3 * count
-    return (each for each in islice(proposals, count) if has_room or each.candidate in trials)
+    """Proposes the next turn's replays of these remedies, and at most about `room` new ones."""
+    beat, chances = bench.acceptance.explanations.chance_to_beat, {}
+    for trial in map(bench.first_rounds.trial, kinds):
+        if trial.subsequence != lead.subsequence and trial.hits >= FEW_TRIES * trial.misses:
+            chances[trial] = round(beat(trial.subsequence, lead.subsequence), 6)
+    # A remedy can only be shown to do better if the lead has had about as many replays.
+    if most_hits := max((each.hits for each in chances if not each.misses), default=0):
+        tries = min(most_hits, bench.effort.tries_to_measure)
+        yield Proposal(lead.subsequence, is_remedy=True, tries=tries, kind="control")
+    for trial in sorted(chances, key=chances.__getitem__, reverse=True):
+        candidate, chance = trial.subsequence, chances[trial]
+        has_room = room > 0 or trial.hits > FEW_TRIES
+        is_in_the_running = has_room and chance >= bench.least_chance_of_a_remedy
+        if chance >= _PROMISING or (is_in_the_running and not trial.misses):
+            count = min(max(trial.hits, 1), 2 + round(14 * chance))
+            room -= max(count - trial.running, 0)
+            yield Proposal(candidate, chance, True, trial.tries + count, kind=kinds[candidate])
 
 
-def lucky_rounds(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes to begin with the replicas and the waits of a round that has reproduced the bug."""
-    kin = (each for each in bench.all_rounds.kin(lead) if each.size.switches <= lead.size.switches)
-    hits = ((each.subsequence, it) for each in kin for it in each.attempts)
+def another_form(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """After a failed batch, proposes the same inputs with one recorded ordering more. Only such a
+    trace may have another batch, and it is a better result than one with further inputs.
+    """
+    candidate = lead.subsequence
+    failed = [each for each in bench.evidence.flaky if each.subsequence.inputs == candidate.inputs]
+    if failed and candidate.orderings is not None:
+        had = {edge for each in failed for edge in each.orderings or ()}
+        recorded = bench.acceptance.explanations.recorded_orderings.get(candidate.style, ())
+        for edge in [each for each in recorded if each not in had][-2:]:
+            more = replace(candidate, orderings=sorted_edges((*candidate.orderings, edge)))
+            if not (trial := bench.evidence.trial(more)).hits:
+                yield Proposal(more, chance=0.5, tries=min(trial.tries + 2, 2 * FEW_TRIES))
+
+
+def earlier_forms(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
+    """Yields the short traces that have never missed, and are played in another way than the lead:
+    in another style or variant, or with added faults.
+    """
+
+    def way_of(candidate: Subsequence) -> object:
+        return candidate.style, candidate.variant, candidate.extras, candidate.added
+
+    ways = {way_of(lead.subsequence)}
+    for each in bench.first_rounds.leads:
+        if each.size.inputs <= FEW_INPUTS and way_of(each.subsequence) not in ways:
+            ways.add(way_of(each.subsequence))
+            yield each.subsequence
+
+
+def lucky_rounds(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
+    """Yields the trace with the replicas and the waits of a later round that reproduced the bug."""
+    hits = ((each.subsequence, it) for each in bench.all_rounds.kin(lead) for it in each.attempts)
     variants = dict.fromkeys(
-        replace(candidate, variant=(candidate.variant + attempt.rounds - 1) % VARIANTS)
+        (candidate.variant + attempt.rounds - 1) % VARIANTS
         for candidate, attempt in hits
-        if attempt.outcome == "reproduced" and attempt.rounds > 1
+        if lead.repeats and attempt.outcome == "reproduced" and attempt.rounds > 1
     )
-    yield from (Proposal(each, 0.1, is_remedy=True) for each in islice(variants, FEW_TRIES))
+    return (replace(bench.anchor.subsequence, variant=it) for it in islice(variants, FEW_TRIES))
 
 
-def what_was_dropped(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes to give an unreliable trace back the recorded timing constraints, random seeds or
-    switches that shrinking took from it.
+def fuller_setting(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
+    """Yields the trace with the faults, seeds, switches or order of events that were recorded.
 
     On a larger network each step takes the controller longer, which may make a race easier to win.
     """
-    earliest = bench.anchor.subsequence
-    recorded = replace(earliest, orderings=None, seeds=None)
-    for each in (recorded, replace(recorded, style="recorded", extras=())):
-        yield Proposal(each, chance=0.3, is_remedy=True)
-    if earliest.switches:
-        wider = bench.candidates.on_switches(earliest, SwitchPicker.with_neighbours)
-        for each in wider, bench.candidates.tidied(replace(earliest, switches=None)):
-            yield Proposal(each, chance=0.1, is_remedy=True)
+    candidate, candidates = lead.subsequence, bench.candidates
+    yield min(bench.acceptance.forms, key=lambda each: each.first_hit_rank).subsequence
+    yield replace(candidate, seeds=None)
+    if candidate.style != "recorded" or candidate.extras:
+        yield replace(candidate, orderings=None, style="recorded", extras=())
+    if candidate.switches:
+        for choose in SwitchPicker.as_recorded, SwitchPicker.with_neighbours:
+            wider = candidates.on_switches(candidate, choose)
+            if candidates.size_of(wider).switches <= _MOST_SWITCHES:
+                yield wider
 
 
-def larger_leads(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes larger traces, in case an input that makes the bug likelier was left out.
-
-    Such an input may be in the next larger trace that reproduced the bug, or have gone in together
-    with the inputs that are left. At any rate it is in the largest trace that is cheap to replay.
-    """
-    is_desperate = bool(bench.evidence.flaky) or rate_of(bench.acceptance.family) < 0.5
-    larger = [
-        each.subsequence
-        for each in bench.first_rounds.leads
-        if each.size[:2] > lead.size[:2] and (is_desperate or not bench.is_dear(each, lead))
-    ]
-    bursts = {bench.candidates.inputs[number].burst for number in lead.subsequence.inputs}
-    padded = {each.number for each in bench.outline.inputs if each.burst in bursts}
-    padded.update(*(each.inputs for each in larger[-1:]))
-    with_bursts = bench.candidates.tidied(Subsequence(tuple(sorted(padded))))
-    for candidate in (*larger[:1], with_bursts, *larger[-1:]):
-        yield Proposal(candidate, chance=0.2, is_remedy=True)
-    kin = bench.evidence.kin(lead)
-    if counts_of(kin)[1] >= MOST_TRIES / 2 and rate_of(kin) < 1.2 * LEAST_RATE:
-        yield Proposal(bench.candidates.whole, chance=0.03, is_remedy=True)
-
-
-def one_ordering(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+def one_ordering(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
     """Yields the trace with none of its timing constraints, and then with each likely one alone.
 
     One recorded constraint may win the race while the others spoil it, or all may spoil it.
     """
-    return chain([keeping(first, ())], each_alone(first))
+    if lead.subsequence.orderings is None and lead.ordering_count > 1:
+        yield from chain([keeping(lead, ())], each_alone(lead))
 
 
-def one_seed_for_all(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+def one_seed_for_all(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
     """Yields copies of the trace in which all replicas get the same one of its random seeds.
 
     The bug may need the seed of the replica that leads, and another may lead next time.
     """
-    named = bench.candidates.seeds_of(first.subsequence)
-    for seeds in simpler_seeds(named):
-        if len(seeds) == len(named):
-            yield replace(first.subsequence, seeds=seeds)
+    recorded = bench.outline.seeds
+    for seeds in simpler_seeds(recorded):
+        if len(seeds) == len(recorded):
+            yield replace(lead.subsequence, seeds=seeds)
 
 
-def aimed_input(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
-    return with_last_input_aimed(bench, first)
+def aimed_input(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
+    return (_also_with(lead, it.added[0]) for it in with_last_input_aimed(bench, bench.anchor))
+
+
+def late_messages(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
+    return (_also_with(lead, each.added[0]) for each in with_late_messages(bench.anchor))
+
+
+def _also_with(lead: Trial, edge: Edge) -> Subsequence:
+    """Adds a timing constraint to a trace. An aim takes the place of its input's aim and wait."""
+    candidate, listed = lead.subsequence, lead.subsequence.orderings
+    if listed and edge.rule == "aim":
+        listed = tuple(
+            it for it in listed if it.line != edge.line or it.rule not in ("aim", "wait")
+        )
+    return replace(candidate, orderings=listed, added=sorted_edges((*candidate.added, edge)))
 
 
 def with_last_input_aimed(bench: Workbench, trial: Trial) -> Iterator[Subsequence]:
@@ -190,10 +202,6 @@ def with_last_input_aimed(bench: Workbench, trial: Trial) -> Iterator[Subsequenc
     for kind in dict.fromkeys(edge.then for edge in _classes_of_messages(trial) if edge.then):
         aim = Edge("aim", trial.subsequence.inputs[-1], first=kind, seconds=patience_s)
         yield replace(trial.subsequence, orderings=None, added=(aim,))
-
-
-def late_messages(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
-    return with_late_messages(first)
 
 
 def with_late_messages(trial: Trial) -> Iterator[Subsequence]:
@@ -218,14 +226,24 @@ def _classes_of_messages(trial: Trial) -> list[Edge]:
     return late_edges([it.history for it in (*hits[:1], *trial.attempts[:1]) if it.history])[:14]
 
 
-def more_time(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+def more_time(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
     """Yields copies of the trace with other waits, in case the bug depends on a timer.
 
     The replay may be ending just as that timer is about to fire, or its inputs may be closer
     together than they were. Or a wait is so long that the timer now and then fires too early.
     """
-    candidate, grace_s = first.subsequence, bench.pacing.last_timer_s
+    candidate, grace_s = lead.subsequence, bench.pacing.last_timer_s
     yield with_time_at_the_end(candidate, 1.5 * grace_s)
     gaps = bench.pacing.gaps_at_same_pace(bench.candidates.whole, candidate.inputs, 4 * grace_s)
     yield replace(candidate, gaps=gaps)
     yield with_time_at_the_end(replace(candidate, gaps=()), 1.5 * grace_s)
+
+
+_MAKERS = (
+    earlier_forms,
+    fuller_setting,
+    one_ordering,
+    more_time,
+    late_messages,
+    aimed_input,
+)

@@ -300,7 +300,7 @@ class MinimizeRun(LoggedRun):
 
         A flood counts against a certificate and leaves no log to check, so it takes two machines.
         """
-        self._flooded_on.add(witness.machine)
+        self._flooded_on.add(witness.voice)
         return len(self._flooded_on) > 1 or self._census.trusts_one_machine
 
     def _count_attempt(self, replay: Replay, replayed: Replayed) -> bool:
