@@ -376,7 +376,8 @@ class Dispatcher:
         if isinstance(run, MinimizeRun):
             slots = math.ceil(self.scheduler.slots_for(held_job.claim) / held_job.claim.cores)
             with run.taking_the_blame():
-                unwanted = self.throttle.review(run, slots, now_s, held_job.claim.urgent > 0)
+                is_pressing = held_job.claim.urgent > 0 or held_job.is_urgent
+                unwanted = self.throttle.review(run, slots, now_s, is_pressing)
                 for each in held_job.assignments.values() if unwanted else ():
                     if isinstance(each.task.work, Replay) and each.task.work.number in unwanted:
                         self._stop(each, "the search no longer wants it")
@@ -397,6 +398,7 @@ class Dispatcher:
         """Carries on with the jobs whose plans have been finished in the background."""
         for run in list(self.throttle.under_way):
             self._review(self._held_jobs[run.job.job], now_s)
+        self._plan_the_late(now_s)
         self.place_idle(now_s)
 
     def _plan_the_late(self, now_s: float) -> None:

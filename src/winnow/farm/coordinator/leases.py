@@ -10,7 +10,7 @@ coordinator keeps to its own machines, and workers seldom have to change coordin
 
 For each half second that the job is short of workers, it leases one more. If that does not help,
 or if it has lost a worker, it is *open*: any machine may serve it, and so joins its lease. So a
-lease can delay a job only briefly. Machines that were never used are given up once they are spare.
+lease can delay a job only briefly. It gives the further machines up once it has enough again.
 """
 
 import math
@@ -25,9 +25,10 @@ from winnow.farm.machines.pools import voice_of
 FURTHER_MACHINES = 3
 PATIENCE_S = 0.5
 OPEN_AFTER_S = 2.0
+KEEP_A_SPARE_S = 5.0  # if it has fetched the trace
 # A machine's load is the part of its workers that its jobs can expect. One that calls other
-# coordinators counts as so much more loaded, and one that is idle as so much less.
-LOAD_IF_FOREIGN, LOAD_IF_IDLE = 0.5, -0.5
+# coordinators counts as so much more loaded, and one that is idle or has the trace as so much less.
+LOAD_IF_FOREIGN, LOAD_IF_IDLE, LOAD_IF_FETCHED = 0.5, -0.5, -0.5
 
 
 class MachineMarket:
@@ -44,14 +45,16 @@ class MachineMarket:
         self.machines = [*filter(self.scheduler.is_shared, self.scheduler.sizes)]
         self._calling, self._loads = calling, {}
 
-    def best_for(self, claim: Claim, leased: list[str]) -> str | None:
+    def best_for(self, claim: Claim, leased: list[str], with_its_trace: set[str]) -> str | None:
         loads = self._loads = self._loads or self._work_out_loads()
         voices = {*map(voice_of, leased)}
         known = voices if len(voices) < MACHINES_TO_CERTIFY else ()
-        others = (machine for machine in loads if machine not in leased)
-        best = min(
-            others, key=lambda it: (claim.bars(it), voice_of(it) in known, loads[it]), default=None
-        )
+
+        def drawbacks(machine: str) -> tuple[bool, bool, float]:
+            load = loads[machine] + LOAD_IF_FETCHED * (machine in with_its_trace)
+            return claim.bars(machine), voice_of(machine) in known, load
+
+        best = min((it for it in loads if it not in leased), key=drawbacks, default=None)
         if best is not None:
             # A job that has just come has no share yet, but will take about as much as any other.
             usual = self.scheduler.workers / len(self.scheduler.claims)
@@ -83,16 +86,16 @@ class MachineLease:
         self._scheduler = market.scheduler
         self._used: set[str] = set()  # the machines that have had a task of the job
         self._short_since_s = math.inf
-        self._grown_s = -math.inf
+        self._grown_s = self._now_s = -math.inf
 
     def note_task(self, machine: str) -> None:
         self._used.add(machine)
         if machine not in self._claim.machines and self._scheduler.is_shared(machine):
-            self._short_since_s = math.inf
+            self._short_since_s, self._grown_s = math.inf, self._now_s
             self._set([*self._claim.machines, machine], is_open=False)
 
     def review(self, now_s: float) -> None:
-        claim, scheduler = self._claim, self._scheduler
+        claim, scheduler, self._now_s = self._claim, self._scheduler, now_s
         is_short = claim.waiting and (claim.lacking or claim.owed_s > STAY_FOR_S)
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         short_s, slots = now_s - self._short_since_s, scheduler.slots_for(claim)
@@ -100,13 +103,14 @@ class MachineLease:
         is_shut_out = claim.waiting > 0 and all(map(claim.bars, machines))
         must_grow = is_shut_out or min(short_s, now_s - self._grown_s) >= PATIENCE_S
         if must_grow and short_s < OPEN_AFTER_S:
-            further = self._market.best_for(claim, machines)
+            further = self._market.best_for(claim, machines, self._used)
             if further is not None and not claim.bars(further):
                 machines, self._grown_s = [*machines, further], now_s
-        elif not claim.waiting and machines and machines[-1] not in self._used:
-            machines = machines[:-1] if self._are_enough(machines[:-1], slots) else machines
+        elif not is_short and machines and self._are_enough(machines[:-1], slots):
+            kept_s = KEEP_A_SPARE_S if machines[-1] in self._used else PATIENCE_S
+            machines = machines[:-1] if now_s - self._grown_s >= kept_s else machines
         while not self._are_enough(machines, slots):
-            machines.append(self._market.best_for(claim, machines) or "")
+            machines.append(self._market.best_for(claim, machines, self._used) or "")
         is_held_up = claim.is_resuming or claim.overdue_s > 0 or claim.stands_still
         self._set(machines, is_held_up or short_s >= (PATIENCE_S if claim.urgent else OPEN_AFTER_S))
 

@@ -55,6 +55,8 @@ TICK_S = 0.1
 TICK_S_FOR_EACH_JOB, LONGEST_TICK_S = 0.001, 0.25
 # Calls that come faster than this are taken together, and so are the writes that follow from them.
 ANSWER_EVERY_S = 0.004
+# All coordinators read each bulletin, so on a busy farm few are sent between the ticks.
+BULLETIN_PAUSE_S_FOR_EACH_JOB = 0.0004
 ROLL_EVERY_S = 0.5  # how often a coordinator tells the workers that it is there
 # A coordinator reads the ledger when a bulletin tells of a new write, and in any case this often.
 READ_EVERY_S = 2.0
@@ -124,6 +126,7 @@ class Coordinator:
         # The ledger's version, as far as the other coordinators have told us.
         self._newest_write = EMPTY
         self._own_bulletin = b""  # the latest, which need not be decoded when it comes back
+        self._announced_s = -math.inf
         self._at_work: set[str] = set()  # the coordinators and stores that were there last time
 
     @property
@@ -187,7 +190,8 @@ class Coordinator:
                     self.worker_time.count(call.spent_s)
                     self.dispatcher.hear(call, _now_s())
             self.dispatcher.take_late_plans(_now_s())
-            if self.dispatcher.needs_others_workers:
+            pause_s = len(self.dispatcher.scheduler.claims) * BULLETIN_PAUSE_S_FOR_EACH_JOB
+            if _now_s() >= self._announced_s + pause_s and self.dispatcher.needs_others_workers:
                 self._announce(self._with_standing(self.dispatcher.bulletin(_now_s()), _now_s()))
             self._act()
             await asyncio.sleep(ANSWER_EVERY_S)
@@ -215,7 +219,7 @@ class Coordinator:
                 newest_write=self.catalog.newest_write,
                 nights_given_up=self._night_duties.homes.given_up(),
             )
-            self._own_bulletin = msgspec.msgpack.encode(bulletin)
+            self._own_bulletin, self._announced_s = msgspec.msgpack.encode(bulletin), _now_s()
             self._publish(messages.BULLETINS, self._own_bulletin)
 
     def _with_standing(self, bulletin: Bulletin, now_s: float) -> Bulletin:

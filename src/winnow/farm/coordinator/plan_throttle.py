@@ -3,8 +3,8 @@
 Each minimization has to *plan*, that is, to choose its next replays, which takes milliseconds of
 CPU. It normally plans as soon as it has no replay left to ask for, since a worker that had to wait
 would go to another job and load another trace. When planning takes too much of the time, jobs
-choose more replays in advance, and so plan less often. Only if that is not enough do they have to
-wait for their turn.
+choose the replays that they need further in advance, and so plan less often, and they choose few
+that are only speculative. Only if that is not enough do they have to wait for their turn.
 
 One plan can also take seconds. So plans are made in other threads, and the event loop waits for one
 only briefly. If it takes longer, that job alone stands still until its plan is ready.
@@ -25,6 +25,10 @@ EASY_PART, MOST_PART = 0.15, 0.4
 LEEWAY_S = 0.1
 # Most plans are ready within this time, and their job then keeps the worker that has just answered.
 WAIT_FOR_A_PLAN_S = 0.02
+# More would only take the interpreter from the event loop. One alone could hold up all other jobs.
+PLANS_AT_ONCE = 2
+# A plan costs in proportion to its replays, and those beyond this many hardly shorten a search.
+SLOTS_UNDER_STRAIN = 16
 
 # It gives the numbers of the running replays that the job no longer wants.
 Planning = Callable[[], list[int]]
@@ -33,7 +37,7 @@ Planning = Callable[[], list[int]]
 class PlanningThreads:
     def __init__(self, on_late_plan: Callable[[], object]) -> None:
         """`on_late_plan` is called in any thread, once a plan that was not waited for is ready."""
-        self._threads = futures.ThreadPoolExecutor(max_workers=2)
+        self._threads = futures.ThreadPoolExecutor(max_workers=PLANS_AT_ONCE)
         self._on_late_plan = on_late_plan
 
     def start(self, planning: Planning) -> futures.Future[list[int]]:
@@ -56,7 +60,7 @@ class PlanThrottle:
 
     @property
     def has_time(self) -> bool:
-        return self._credit_s[MOST_PART] > -LEEWAY_S
+        return self._credit_s[MOST_PART] > -LEEWAY_S and len(self.under_way) < PLANS_AT_ONCE
 
     def earn(self, now_s: float) -> None:
         """Adds to the CPU time that jobs may spend on choosing replays, for the time that has
@@ -79,6 +83,8 @@ class PlanThrottle:
         if run in self.under_way:
             return self._take_if_ready(run)
         strain = min(max(-self._credit_s[EASY_PART] / LEEWAY_S, 0.0), 1.0)
+        strain = 1.0 if self.late or self.under_way else strain
+        slots -= round(strain * max(slots - SLOTS_UNDER_STRAIN, 0)) * (run.job.priority != "urgent")
         if not run.should_plan(slots, now_s, strain):
             self.late.pop(run, None)
             return []

@@ -189,6 +189,8 @@ class Scheduler:
         lessees = self.lessees_of(place.machine) if place and is_shared else []
         own_lessees = [claim for claim in lessees if claim.session == self.session]
         warm = self.own.get(warm_job or "")
+        if warm and place and is_shared and not (warm.is_open or place.machine in warm.machines):
+            warm = None
         chosen = self._neediest(place, own_lessees, is_own=True, is_shared=is_shared)
         if warm is not None and warm.waits_for(place) and not warm.must_yield_to(chosen):
             chosen = warm

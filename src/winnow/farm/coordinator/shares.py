@@ -69,7 +69,8 @@ class Shares:
         self._share_out(capacity, capacity, jobs, "group", "lane", "key")
         unclaimed = max(capacity - _demand_of(jobs), 0)
         for claim in jobs:
-            self.expected[claim.key] += unclaimed / len(jobs)
+            possible = claim.share + unclaimed / len(jobs)
+            self.expected[claim.key] = max(self.expected[claim.key], possible)
 
     def _share_out(self, capacity: float, even: float, claims: list[Claim], *levels: str) -> None:
         """Divides `capacity` equally by each of the fields in `levels`, one after the other.

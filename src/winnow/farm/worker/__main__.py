@@ -18,7 +18,7 @@ from winnow.farm.messages import WORKER_PROTOCOL, new_session, worker_session
 from winnow.farm.records.roster import Presence, keep_present
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import Storage
-from winnow.farm.tasks import keep_running
+from winnow.farm.tasks import keep_running, start_watched, stop
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.disk import gather_folders_of_cores, watch_disk
 from winnow.farm.worker.installer import Installer
@@ -87,15 +87,17 @@ async def work(
         )
     host = socket.gethostname()[:64]
     presence = Presence(name[:100], host, __version__, machine, WORKER_PROTOCOL, tuple(cores))
+    duties = keep_running(
+        outbox.deliver(at_once=len(performers)),
+        keep_present(storage.bus, presence),
+        watch_disk(folder, agent.note_fitness),
+        blobs.watch(agent.note_reach),
+    )
+    on_duty = start_watched(duties)  # also while the agent is leaving
     try:
-        await keep_running(
-            outbox.deliver(at_once=len(performers)),
-            keep_present(storage.bus, presence),
-            watch_disk(folder, agent.note_fitness),
-            blobs.watch(agent.note_reach),
-            agent.serve(performers),
-        )
+        await keep_running(agent.serve(performers, outbox.hand_in_all))
     finally:
+        await stop(on_duty)
         await asyncio.gather(*(each.close() for each in performers.values()))
 
 

@@ -13,7 +13,7 @@ import logging
 import math
 import random
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 
@@ -31,6 +31,8 @@ logger = logging.getLogger(__name__)
 ROLL_LASTS_S = 1.5
 LOOK_FOR_A_COORDINATOR_S = 0.2
 FINDING_PATIENCE_S = 10.0
+# Its tasks take up to 6 s to stop before this, and it is killed 15 s after SIGTERM.
+LEAVE_WITHIN_S = 7.0
 
 _decoder: msgspec.msgpack.Decoder[ToAgent] = msgspec.msgpack.Decoder(ToAgent)
 _order_decoder = msgspec.msgpack.Decoder(tuple[str, Order])
@@ -52,8 +54,15 @@ class Agent:
         self._workers[worker.session] = worker
         return worker
 
-    async def serve(self, performers: Mapping[Worker, Performer]) -> None:
-        """Has each worker's performer carry out its tasks, until it is cancelled."""
+    async def serve(
+        self,
+        performers: Mapping[Worker, Performer],
+        hand_in_traces: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
+    ) -> None:
+        """Has each worker's performer carry out its tasks, until it is cancelled.
+
+        Then it stops them, and hands in what they have, since this machine may never come back.
+        """
         await self._bus.subscribe(messages.ROLL, self._on_roll)
         await self._bus.subscribe(messages.agent_subject(self.session), self._on_message)
         serving = (worker.serve(performer) for worker, performer in performers.items())
@@ -62,9 +71,25 @@ class Agent:
         try:
             await working
         finally:
-            await stop(calling)
             # The tasks have stopped by now, and the coordinators can hand them out again at once.
-            await self._call(self._workers.values())
+            try:
+                await self._call(self._workers.values())
+                await self._take_leave(hand_in_traces)
+            finally:
+                await stop(calling)
+
+    async def _take_leave(self, hand_in_traces: Callable[[], Awaitable[None]]) -> None:
+        """Waits until the farm has all its answers and traces, unless no coordinator is heard."""
+        handing_in, until_s = asyncio.ensure_future(hand_in_traces()), _now_s() + LEAVE_WITHIN_S
+        try:
+            await asyncio.wait([handing_in], timeout=0.05)
+            while not handing_in.done() or any(it.holds_a_task for it in self._workers.values()):
+                if _now_s() > until_s or self._any_coordinator() is None:
+                    logger.warning("it leaves before the farm has taken all that it has")
+                    return
+                await asyncio.sleep(0.05)
+        finally:
+            handing_in.cancel()
 
     def note_fitness(self, is_fit: bool) -> None:
         for worker in self._workers.values():

@@ -123,6 +123,11 @@ class Worker:
     def is_leaving(self) -> bool:
         return self._rest_until_s == math.inf
 
+    @property
+    def holds_a_task(self) -> bool:
+        """A task that has ended is held until a coordinator has taken its outcome."""
+        return self._held is not None
+
     async def serve(self, performer: Performer) -> None:
         """Has the performer carry out its tasks. If this is cancelled, it stops its task first."""
         self._performer = performer

@@ -105,6 +105,14 @@ class Outbox:
             self._due_s[night] = 0.0
             self._has_mail.set()
 
+    async def hand_in_all(self) -> None:
+        """Returns once the farm has taken or refused every trace. `deliver` must be running."""
+        kinds = "trace", "packable", "sealed", "draft"
+        while self._packing.locked() or any([*self._folder.glob(f"*.{it}")] for it in kinds):
+            for night in [*self._due_s]:
+                self.hurry(night)
+            await asyncio.sleep(0.05)
+
     async def deliver(self, at_once: int = 1) -> None:
         """Uploads the outbox's traces and offers them to a coordinator, until it is cancelled."""
         turns = asyncio.Semaphore(at_once)

@@ -8,7 +8,6 @@ replayed. Both follow from the trace alone, so two honest machines give the same
 Two machines survey at once. If their outlines differ, a third is asked, and so on until two agree.
 """
 
-import hashlib
 from dataclasses import dataclass
 
 import msgspec
@@ -24,15 +23,22 @@ class Account:
     """What one worker has made of the trace."""
 
     maker: Place
-    digest: bytes  # of its outline
+    outline: Outline
     study: str | None
 
     @classmethod
     def of(cls, maker: Place, outline: Outline, study: str | None) -> "Account":
-        # Two machines' libraries may round the last bit of a guess differently.
-        inputs = tuple(replace(it, suspicion=round(it.suspicion, 6)) for it in outline.inputs)
-        in_order = msgspec.to_builtins(replace(outline, inputs=inputs), order="deterministic")
-        return cls(maker, hashlib.sha256(msgspec.msgpack.encode(in_order)).digest(), study)
+        return cls(maker, outline, study)
+
+    def agrees_with(self, other: "Account") -> bool:
+        return self.outline == other.outline or _rounded(self.outline) == _rounded(other.outline)
+
+
+def _rounded(outline: Outline) -> bytes:
+    """Two machines' libraries may round the last bit of a guess differently."""
+    inputs = tuple(replace(it, suspicion=round(it.suspicion, 6)) for it in outline.inputs)
+    in_order = msgspec.to_builtins(replace(outline, inputs=inputs), order="deterministic")
+    return msgspec.msgpack.encode(in_order)
 
 
 class Surveys:
@@ -80,7 +86,7 @@ class Surveys:
 
     def witness_of(self, account: Account) -> Account | None:
         """An earlier survey that confirms this one. With nobody else to ask, it confirms itself."""
-        others = (each for each in self._accounts if each.digest == account.digest)
+        others = (each for each in self._accounts if each.agrees_with(account))
         return next(others, None if self._needs_two else account)
 
     @property
