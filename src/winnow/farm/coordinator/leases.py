@@ -25,10 +25,11 @@ from winnow.farm.machines.pools import voice_of
 FURTHER_MACHINES = 3
 PATIENCE_S = 0.5
 OPEN_AFTER_S = 2.0
+TOLERATED_LACK = 0.2  # of its share. On busy machines its workers come and go by that much
 KEEP_A_SPARE_S = 5.0  # if it has fetched the trace
 # A machine's load is the part of its workers that its jobs can expect. One that calls other
 # coordinators counts as so much more loaded, and one that is idle or has the trace as so much less.
-LOAD_IF_FOREIGN, LOAD_IF_IDLE, LOAD_IF_FETCHED = 0.5, -0.5, -0.5
+LOAD_IF_FOREIGN, LOAD_IF_IDLE, LOAD_IF_FETCHED = 1.0, -0.5, -0.5
 
 
 class MachineMarket:
@@ -96,7 +97,9 @@ class MachineLease:
 
     def review(self, now_s: float) -> None:
         claim, scheduler, self._now_s = self._claim, self._scheduler, now_s
-        is_short = claim.waiting and (claim.lacking or claim.owed_s > STAY_FOR_S)
+        is_behind = claim.owed_s > STAY_FOR_S * max(claim.share / 2, 1)
+        is_lacking = claim.lacking > TOLERATED_LACK * claim.share and claim.owed_s > -STAY_FOR_S
+        is_short = claim.waiting and (claim.urgent or is_lacking or is_behind)
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         short_s, slots = now_s - self._short_since_s, scheduler.slots_for(claim)
         machines = [*filter(scheduler.is_shared, claim.machines)]

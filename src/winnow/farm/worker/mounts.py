@@ -123,7 +123,7 @@ class Mounts:
         return [word for place in places for word in (*by_place[place], str(place))]
 
     def _is_shown(self, path: Path) -> bool:
-        return any(path.is_relative_to(folder) for folder in self._shown)
+        return any(path.parts[: len(folder.parts)] == folder.parts for folder in self._shown)
 
 
 def _show_entry_by_entry(folder: Path, by_place: dict[Path, list[str]]) -> None:
