@@ -133,6 +133,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [What an attempt costs a coordinator](what-an-attempt-costs.md)
 - [Gaps between a worker's tasks](gaps-between-tasks.md)
 - [Machines on lease](machines-on-lease.md)
+- [Scheduling by machine](scheduling-by-machine.md)
 - [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
 - [Less code in the farm](less-code-in-the-farm.md)

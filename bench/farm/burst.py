@@ -1,7 +1,7 @@
 """Many full-size failures arrive at once at real stores and coordinators, with stand-in machines.
 
     python -m bench.farm.burst --machines 19 --jobs 40
-    python -m bench.farm.burst --machines 250 --jobs 500 --coordinators 10 --ingest 10 --lose-zone
+    python -m bench.farm.burst --machines 250 --jobs 500 --teams 8 --coordinators 10 --ingest 10
 
 Each machine has its own key and connections. Its replays only take time, but its traces, logs and
 answers are as large as real ones, and the searches are real. With --config it uses a farm that is
@@ -9,6 +9,7 @@ running, whose machines must have been started with `bench.farm.fleet`.
 """
 
 import argparse
+import math
 import multiprocessing
 import os
 import random
@@ -23,7 +24,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from statistics import median
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from bench.disguise import disguised
 from bench.farm.rig import Rig, cpu_s, local_farm, machine, percentile, running_farm
@@ -35,43 +36,70 @@ from winnow.farm.operate.local import LocalFarm
 
 TRACE_BYTES, LOG_BYTES, DETAIL_BYTES = 2_800_000, 70_000, 5000
 INPUTS, SUSPECTS, CAUSES = 2000, 12, 3
-GET_READY_S = 4.0
+LARGE_BY = 6  # as a trace of a million events is
 SENDERS = 16  # in each process
 HISTORIES = 60  # so many jobs' histories are read
 
 
+Kind = Literal["failure", "large", "urgent", "saved"]
+
+
 class Upload(NamedTuple):
     due_unix_s: float
-    number: int | None  # of its job. The others are only saved
+    kind: Kind
+    seed: int = 0
+    team: int = 0
 
 
 class Sent(NamedTuple):
+    upload: Upload
     job: str | None
     wait_s: float
 
 
-def _failure(number: int, replay_s: float, padding: bytes) -> bytes:
-    suspects = random.Random(number).sample(range(INPUTS), SUSPECTS)
-    bug = Bug(INPUTS, (frozenset(suspects[:CAUSES]),))
+def _trace_of(upload: Upload, replay_s: float, padding: bytes) -> bytes:
+    scale = LARGE_BY if upload.kind == "large" else 1
+    suspects = random.Random(upload.seed).sample(range(scale * INPUTS), SUSPECTS)
+    bug = Bug(scale * INPUTS, (frozenset(suspects[:CAUSES]),))
     planted = Planted(
         bug, replay_s, suspects=tuple(suspects), log_bytes=LOG_BYTES, detail_bytes=DETAIL_BYTES
     )
-    return standin_trace(planted, f"look{number}", os.urandom(8).hex(), padding)
+    name = os.urandom(8).hex()
+    return standin_trace(planted, f"look{upload.seed}", name, padding[: scale * TRACE_BYTES])
 
 
-def _send(folder: Path, replay_s: float, uploads: Sequence[Upload]) -> list[Sent]:
-    rig, padding = Rig(LocalFarm(folder)), os.urandom(TRACE_BYTES)
-    clients, plain = [rig.new_client() for _ in range(SENDERS)], _failure(0, replay_s, padding)
-    traces = {it: _failure(it, replay_s, padding) for _, it in uploads if it is not None}
+def _send(
+    folder: Path, tokens: list[str], replay_s: float, uploads: Sequence[Upload]
+) -> list[Sent]:
+    rig, padding = Rig(LocalFarm(folder)), os.urandom(LARGE_BY * TRACE_BYTES)
+    plain = _trace_of(Upload(0, "saved"), replay_s, padding)
+    traces = {it: _trace_of(it, replay_s, padding) for it in uploads if it.kind != "saved"}
+    clients = {it: rig.new_client(tokens[it.team]) for it in traces}
+    savers = [rig.new_client() for _ in range(SENDERS)]
 
     def send(upload: Upload) -> Sent:
-        trace = disguised(plain) if upload.number is None else traces.pop(upload.number)
+        trace, client = traces.get(upload) or disguised(plain), clients.get(upload)
+        if client and upload.kind == "urgent":
+            client.priority = "urgent"
         time.sleep(max(upload.due_unix_s - time.time(), 0))
-        receipt = random.choice(clients).submit(trace, minimize=upload.number is not None)
-        return Sent(receipt.job, time.time() - upload.due_unix_s)
+        receipt = (client or random.choice(savers)).submit(trace, minimize=client is not None)
+        return Sent(upload, receipt.job, time.time() - upload.due_unix_s)
 
     with ThreadPoolExecutor(SENDERS) as pool:
         return list(pool.map(send, uploads))
+
+
+def _uploads(options: argparse.Namespace, began_unix_s: float) -> list[list[Upload]]:
+    """Those with a job, of which three in four are the first team's, and those with none."""
+    kinds: list[Kind] = [*("failure",) * options.jobs, *("large",) * options.large]
+    failures = [
+        Upload(began_unix_s, kind, options.seed + at, 0 if at % 4 else at // 4 % options.teams)
+        for at, kind in enumerate(kinds)
+    ]
+    failures += [Upload(began_unix_s + at_s, "urgent") for at_s in options.urgent]
+    count = round(options.ingest * 1e9 / 60 * options.ingest_s / TRACE_BYTES)
+    moments_s = sorted(random.uniform(0, options.ingest_s) for _ in range(count))
+    return [failures, [Upload(began_unix_s + at_s, "saved") for at_s in moments_s]]
 
 
 def _cpu_by_role_s(rig: Rig, fleets: list[subprocess.Popen[bytes]]) -> Counter[str]:
@@ -109,7 +137,7 @@ def _report_jobs(rig: Rig, jobs: list[Job], began_unix_s: float) -> None:
     times_s: defaultdict[str, list[float]] = defaultdict(list)
     machines = []
     for job in jobs:
-        times_s["wait"].append((job.ended_unix_s or float("inf")) - began_unix_s)
+        times_s["wait"].append((job.ended_unix_s or math.inf) - began_unix_s)
     for job in random.sample(jobs, min(len(jobs), HISTORIES)):
         attempts = rig.client.history(job.job).attempts
         machines.append(len({row.machine for row in attempts}))
@@ -148,22 +176,32 @@ def _report_transfers(rig: Rig) -> None:
 
 
 def measure(rig: Rig, fleets: list[subprocess.Popen[bytes]], options: argparse.Namespace) -> None:
-    began_unix_s, senders = time.time() + GET_READY_S, options.senders
-    failures = [Upload(began_unix_s, options.seed + number) for number in range(options.jobs)]
-    count = round(options.ingest * 1e9 / 60 * options.ingest_s / TRACE_BYTES)
-    moments_s = sorted(random.uniform(0, options.ingest_s) for _ in range(count))
-    others = [Upload(began_unix_s + at_s, None) for at_s in moments_s]
-    parts = [some[at::senders] for some in (failures, others) if some for at in range(senders)]
+    tokens = [os.urandom(20).hex() for _ in range(options.teams)]
+    for team, token in enumerate(tokens):
+        rig.client.make_token(
+            f"bench-{token[:8]}", "submit", token, f"team{team}" if team else None
+        )
+    began_unix_s, senders = time.time() + options.ready_s, options.senders
+    uploads = filter(None, _uploads(options, began_unix_s))
+    parts = [some[at::senders] for some in uploads for at in range(senders)]
     if options.lose_zone:
-        threading.Timer(GET_READY_S + options.lose_zone, _lose_a_zone, (rig, fleets)).start()
+        threading.Timer(options.ready_s + options.lose_zone, _lose_a_zone, (rig, fleets)).start()
     with ProcessPoolExecutor(len(parts), multiprocessing.get_context("spawn")) as pool:
-        sending = pool.map(partial(_send, rig.farm.folder, options.replay_s), parts)
+        sending = pool.map(partial(_send, rig.farm.folder, tokens, options.replay_s), parts)
         time.sleep(max(began_unix_s - time.time(), 0))
         before_s = _cpu_by_role_s(rig, fleets)
         sent = [each for part in sending for each in part]
     jobs = _wait_for(rig, {it.job for it in sent if it.job}, began_unix_s + options.limit_s)
     spent_s, replays = _cpu_by_role_s(rig, fleets) - before_s, sum(job.replays for job in jobs)
-    _report_jobs(rig, jobs, began_unix_s)
+    upload_of = {it.job: it.upload for it in sent}
+    _report_jobs(rig, [it for it in jobs if upload_of[it.job].kind == "failure"], began_unix_s)
+    for kind in ("large", "urgent"):
+        if some := [
+            (it, upload_of[it.job].due_unix_s) for it in jobs if upload_of[it.job].kind == kind
+        ]:
+            started_s = max((job.started_unix_s or math.inf) - due_s for job, due_s in some)
+            ended_s = max((job.ended_unix_s or math.inf) - due_s for job, due_s in some)
+            print(f"{kind}: the slowest started after {started_s:.1f} s, and took {ended_s:.1f}")
     _report_transfers(rig)
     print(f"the failures were in after {max(it.wait_s for it in sent if it.job):.1f} s")
     if waits_s := [it.wait_s for it in sent if not it.job]:
@@ -184,6 +222,10 @@ def main() -> None:
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--config", type=Path, help="the folder of a farm that is running")
     parser.add_argument("--jobs", type=int, default=40)
+    parser.add_argument("--large", type=int, default=0, help="further jobs, six times as large")
+    parser.add_argument("--urgent", type=float, nargs="*", default=[], metavar="AFTER_S")
+    parser.add_argument("--teams", type=int, default=1)
+    parser.add_argument("--ready-s", type=float, default=5, help="for the senders to get ready")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--replay-s", type=float, default=1.4)
     parser.add_argument("--senders", type=int, default=1, help="processes for each kind of upload")

@@ -27,10 +27,10 @@ class Rig:
         self.farm = farm
         self.client = self.new_client()
 
-    def new_client(self) -> Client:
+    def new_client(self, token: str = "") -> Client:
         """Each stays with one coordinator, chosen at random."""
         config, authority = self.farm.config(), self.farm.config_folder / "authority.pem"
-        return Client(config.urls, config.token("admin"), str(authority))
+        return Client(config.urls, token or config.token("admin"), str(authority))
 
     def nodes(self, role: str) -> list[Node]:
         return [node for node in self.farm.nodes() if node.role == role]

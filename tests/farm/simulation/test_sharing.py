@@ -63,7 +63,8 @@ def _workers_of(world: World, jobs: list[str], last_s: float) -> float:
 
 
 def _running_by_team(world: World) -> Counter[str]:
-    assert (coordinator := world.coordinators[0].coordinator)
+    coordinator = world.coordinators[0].coordinator
+    assert coordinator is not None
     running = Counter[str]()
     for share in view_of(coordinator).shares:
         running[share.team] += share.running
@@ -162,8 +163,13 @@ def test_a_search_keeps_its_workers_between_rounds_and_then_gives_them_back_to_t
 def test_on_a_large_farm_workers_seldom_change_coordinators(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    world, tasks, refer, referrals = World(seed=1), _note_tasks(monkeypatch), Dispatcher._refer, []
-    monkeypatch.setattr(Dispatcher, "_refer", lambda *given: referrals.append(refer(*given)))  # type: ignore[func-returns-value]
+    world, tasks, refer, referrals = (
+        World(seed=1),
+        _note_tasks(monkeypatch),
+        Dispatcher._refer,
+        list[None](),
+    )
+    monkeypatch.setattr(Dispatcher, "_refer", lambda *given: referrals.append(refer(*given)))
 
     async def story() -> None:
         await _start(world, machines=24, cores=16)
