@@ -46,6 +46,7 @@ def traces_of_bug(
     yield FailingTrace(name, client.fetch(first), first)
     blobs = {"original": job.trace} if with_original and job.result else {}
     failures = client.bug(bug.bug).failures if bug.failures > 1 else []
+    failures = [each for each in failures if not each.is_packed]
     others = _latest_of_each_other_shape(failures, bug) if other_shapes else []
     sources: dict[str, Source] = {}
     for other in others[:other_shapes]:

@@ -110,6 +110,8 @@ def sort_leftovers(
     left = client.bug(bug.bug)
     with_jobs = (each.job for each in left.failures if not each.is_packed)
     others = {job: client.status(job) for job in with_jobs if job != left.bug.job}
+    if in_packs := sum(each.count for each in left.failures if each.is_packed):
+        told.append(f"Left in packs, and not replayed: {counted(in_packs, 'duplicate')}.")
     traces = {job.job: job.trace or "" for job in others.values()}
     # The retention may have deleted an original, but it keeps every result.
     kept = {job.job: job.result for job in others.values() if job.result}

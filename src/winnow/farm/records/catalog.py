@@ -151,6 +151,8 @@ class Catalog:
         self._database.execute("PRAGMA journal_mode = OFF")
         self._database.execute(f"PRAGMA cache_size = -{MEMORY_KIB}")
         self._database.executescript(_SCHEMA)
+        # It is never committed. Each commit would write its pages to that file, for nothing.
+        self._database.execute("BEGIN")
         # For each job whose latest record, at this version, only changed its count of replays: the
         # version of its last record that changed more.
         self._counts: dict[tuple[str, int], int] = {}
