@@ -4,16 +4,18 @@ import json
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from winnow.fuzz.campaign import fuzz
 from winnow.onboarding.checkup import check_up
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
-from winnow.trace.events import Caught, Input, Message, Trace
+from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target_file import load_target
-from winnow.trace.topologies.topology_file import load_topology
+from winnow.trace.topologies.topology import Link
+from winnow.trace.topologies.topology_file import format_topology, load_topology
 
 TARGETS = Path(__file__).parents[3] / "targets"
 SETTLE = {"do": "settle"}
@@ -124,3 +126,35 @@ def test_a_session_that_ignores_its_link_comes_back_after_a_flap(tmp_path: Path)
     trace = run(tmp_path, target, "ring:2", *flap, SETTLE | {"wait": 12})
     assert "BGP OPEN" in labels_since_the_first_input(trace, 1, 2)
     assert (trace.summary.violation, trace.summary.unjudged) == (None, "")
+
+
+@pytest.mark.parametrize(("first", "then"), [(2, 3), (3, 2)])
+def test_an_ordering_decides_which_neighbour_hears_a_withdrawal_first(
+    tmp_path: Path, first: int, then: int
+) -> None:
+    label = "BGP UPDATE withdraw 10.0.0.1/32"
+    ends = {"first": first, "then": then}
+    order = {key: {"from": 1, "to": router, "contains": label} for key, router in ends.items()}
+    down = {"do": "port-down", "switch": 1, "port": 3, "order": [{**order, "since": 0}]}
+    records = run(tmp_path, TARGETS / "bird", "ring:3,hosts=3", down, SETTLE | {"wait": 1}).records
+    delivered = (
+        records[each.message] if isinstance(each, Outcome) else each
+        for each in records
+        if isinstance(each, Message | Outcome) and each.fate is Fate.DELIVERED
+    )
+    heard = (it for it in delivered if isinstance(it, Message) and it.label == label)
+    assert [~it.dest for it in heard if it.source == ~1][:2] == [first, then]
+
+
+def test_each_of_two_parallel_links_carries_a_session_of_its_own(tmp_path: Path) -> None:
+    pair = load_topology("ring:2,hosts=2")
+    twice = replace(pair, links=(*pair.links, Link(1, 7, 2, 7)))
+    (topology := tmp_path / "twice.json").write_text(format_topology(twice))
+    flaps = [
+        each
+        for port in (1, 7)
+        for do in ("link-down", "link-up")
+        for each in ({"do": do, "a": 1, "b": 2, "a_port": port}, SETTLE | {"wait": 5})
+    ]
+    summary = run(tmp_path, TARGETS / "bird", str(topology), *flaps).summary
+    assert (summary.inputs, summary.violation, summary.unjudged) == (4, None, "")
