@@ -24,6 +24,7 @@ nav:
       - docs/several-processes.md
       - docs/images.md
       - docs/networks.md
+      - docs/routers.md
       - docs/policy.md
       - docs/farm.md
       - docs/nights.md

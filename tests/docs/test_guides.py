@@ -30,6 +30,7 @@ LINKED = (
 COPIED = ("targets",)
 # The system's program that a page needs, by a word in its commands.
 PROGRAMS_NEEDED_FOR = {name: name for name in ("curl", "jq", "tshark", "ovs-testcontroller")} | {
+    "targets/frr": "/usr/lib/frr/bgpd",
     "targets/gannet": "javac",
     "targets/osprey": "etcd",
     "targets/ovn": "ovn-northd",

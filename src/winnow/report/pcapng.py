@@ -17,11 +17,12 @@ from ipaddress import IPv4Address
 
 from winnow.report.listing import text_of
 from winnow.trace.events import Connection, Fate, Message, Node, Outcome, Record, StateChange, Trace
-from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.layout import Layout, machines_in
 from winnow.trace.targets.processes import PEER_PORT as PEER_CHANNEL
 from winnow.trace.words import describe_violation
 
 OPENFLOW_PORT = 6653
+_BGP_PORT, _BFD_PORT = 179, 3784
 PEER_PORT = 47000
 
 _FIRST_SWITCH = int(IPv4Address("10.0.0.1"))
@@ -78,11 +79,17 @@ class _Wire:
     """
 
     def __init__(self, trace: Trace) -> None:
-        switches, machines = trace.header.topology.switches, machine_count(trace.header.target)
+        switches, machines = (
+            trace.header.topology.switches,
+            machines_in(trace.header.target, trace.header.topology),
+        )
         self._addresses = {switch: _FIRST_SWITCH + at for at, switch in enumerate(switches)}
-        self._addresses |= {~replica: _FIRST_REPLICA + replica for replica in range(machines)}
-        others = [name for name in Layout(trace.header.target).channels if name != PEER_CHANNEL]
+        self._addresses |= {~replica: _FIRST_REPLICA + replica for replica in machines}
+        channels = Layout(trace.header.target).channels
+        others = [name for name in channels if name != PEER_CHANNEL]
         self._ports = {name: PEER_PORT + at for at, name in enumerate(others, start=1)}
+        self._ports |= {name: _BGP_PORT for name, it in channels.items() if it.framing == "bgp"}
+        self._of_bfd = {name for name, it in channels.items() if it.framing == "bfd"}
         # By client, server, and the number of a connection between processes.
         self._open: dict[tuple[Node, Node, int], tuple[_End, _End]] = {}
         self._dialled: Counter[Node] = Counter()
@@ -114,6 +121,10 @@ class _Wire:
 
     def _message(self, message: Message, comment: str) -> Iterator[tuple[bytes, str]]:
         route = message.route
+        if route and route.channel in self._of_bfd:
+            source, dest = self._addresses[message.source], self._addresses[message.dest]
+            yield _datagram(source, dest, _BFD_PORT, message.data[:_MOST_PAYLOAD_BYTES]), comment
+            return
         is_reply = route.is_reply if route else message.source < message.dest
         ends = (message.source, message.dest)
         client, server = reversed(ends) if is_reply else ends
@@ -172,8 +183,12 @@ def _segment(sender: _End, receiver: _End, flags: int, payload: bytes = b"") -> 
 
 def _syslog(source: int, text: str) -> bytes:
     payload = _SYSLOG_NOTICE + text[:_MOST_COMMENT_CHARS].encode("ascii", "backslashreplace")
-    head = struct.pack(">HHHH", _SYSLOG_PORT, _SYSLOG_PORT, 8 + len(payload), 0)
-    return _frame(source, _WINNOW, _UDP, head + payload)
+    return _datagram(source, _WINNOW, _SYSLOG_PORT, payload)
+
+
+def _datagram(source: int, dest: int, port: int, payload: bytes) -> bytes:
+    head = struct.pack(">HHHH", port, port, 8 + len(payload), 0)
+    return _frame(source, dest, _UDP, head + payload)
 
 
 def _frame(source: int, dest: int, protocol: int, body: bytes) -> bytes:

@@ -25,7 +25,7 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.scenarios.shapes import name_in
-from winnow.trace.targets.layout import machine_count
+from winnow.trace.targets.layout import machines_in
 from winnow.trace.words import describe_line, describe_node, describe_violation
 
 _WINNOW, _REPLICAS, _SWITCHES = 1, 2, 3
@@ -57,7 +57,7 @@ def perfetto_of(trace: Trace) -> bytes:
 class _Tracks:
     def __init__(self, trace: Trace) -> None:
         self._trace = trace
-        machines = [~number for number in range(machine_count(trace.header.target))]
+        machines = [~number for number in machines_in(trace.header.target, trace.header.topology)]
         nodes = [*machines, *trace.header.topology.switches]
         self._places = {
             node: (_REPLICAS if node < 0 else _SWITCHES, thread)

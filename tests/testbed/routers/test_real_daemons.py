@@ -1,6 +1,9 @@
 """FRR and BIRD, one for each switch, with Winnow as the wire."""
 
 import json
+import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -12,10 +15,11 @@ from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Trace
 from winnow.trace.file import read_trace
+from winnow.trace.scenarios.lines import Action, Line
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology import Link
-from winnow.trace.topologies.topology_file import format_topology, load_topology
+from winnow.trace.topologies.topology_file import load_topology
 
 TARGETS = Path(__file__).parents[3] / "targets"
 SETTLE = {"do": "settle"}
@@ -146,15 +150,26 @@ def test_an_ordering_decides_which_neighbour_hears_a_withdrawal_first(
     assert [~it.dest for it in heard if it.source == ~1][:2] == [first, then]
 
 
-def test_each_of_two_parallel_links_carries_a_session_of_its_own(tmp_path: Path) -> None:
+def test_each_of_two_parallel_links_carries_a_session_of_its_own() -> None:
     pair = load_topology("ring:2,hosts=2")
     twice = replace(pair, links=(*pair.links, Link(1, 7, 2, 7)))
-    (topology := tmp_path / "twice.json").write_text(format_topology(twice))
+    flap: tuple[Action, ...] = ("link-down", "link-up")
     flaps = [
         each
         for port in (1, 7)
-        for do in ("link-down", "link-up")
-        for each in ({"do": do, "a": 1, "b": 2, "a_port": port}, SETTLE | {"wait": 5})
+        for do in flap
+        for each in (Line(do, a=1, b=2, a_port=port), Line("settle", wait_s=5))
     ]
-    summary = run(tmp_path, TARGETS / "bird", str(topology), *flaps).summary
+    summary = record(load_target(TARGETS / "bird"), twice, flaps, None, Options())
     assert (summary.inputs, summary.violation, summary.unjudged) == (4, None, "")
+
+
+@pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
+def test_wireshark_decodes_an_exported_capture_as_bgp_and_bfd(tmp_path: Path) -> None:
+    run(tmp_path, TARGETS / "bird", "ring:2", SETTLE)
+    export = ["export", "run.trace", "--format", "pcapng", "-o", "run.pcapng"]
+    subprocess.run([sys.executable, "-m", "winnow", *export], cwd=tmp_path, check=True)
+    listed = subprocess.check_output(["tshark", "-r", "run.pcapng"], cwd=tmp_path, text=True)
+    assert "UPDATE Message" in listed
+    assert "BFD Control" in listed
+    assert "Malformed" not in listed

@@ -19,7 +19,7 @@ from winnow.trace.file import read_trace
 from winnow.trace.flaws import listing, suggestion
 from winnow.trace.scenarios.lines import ACTIONS
 from winnow.trace.targets.build import build_of
-from winnow.trace.targets.layout import machine_count
+from winnow.trace.targets.layout import machines_in
 from winnow.trace.words import counted, describe_length, describe_speed
 
 if TYPE_CHECKING:
@@ -117,7 +117,7 @@ def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
     target = trace.header.target
     for what, named, there in (
         ("switch", wanted.switches, trace.header.topology.switches),
-        ("replica", wanted.replicas, range(machine_count(target))),
+        ("replica", wanted.replicas, machines_in(target, trace.header.topology)),
         ("kind", wanted.kinds, _KINDS),
     ):
         for name in named.difference(there):
@@ -154,9 +154,10 @@ def _summary_lines(trace: Trace, path: Path) -> list[str]:
     topology = header.topology
     started = datetime.fromtimestamp(header.started_unix_s, UTC)
     seed = "" if header.seed is None else f", seed {header.seed}"
+    replicas = counted(header.target.replicas, "replica")
+    machines = "a router for each switch" if header.target.routers else replicas
     lines = [
-        f"Target    {header.target.name}, {counted(header.target.replicas, 'replica')}"
-        f"{describe_speed(summary.speed)}",
+        f"Target    {header.target.name}, {machines}{describe_speed(summary.speed)}",
         f"Build     {build_of(header.target)}",
         f"Network   {counted(len(topology.switches), 'switch', 'switches')}, "
         f"{counted(len(topology.links), 'link')}, {counted(len(topology.hosts), 'host')}",
