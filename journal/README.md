@@ -59,6 +59,9 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 
 - [A fuzzer that learns](a-fuzzer-that-learns.md)
 - [A night that goes on](a-night-that-goes-on.md)
+- [Timing outages, and upgrading replicas](hitless-changes.md)
+- [Faults of real switches and machines](faults-of-real-switches-and-machines.md)
+- [Topologies as people have them](topologies-as-people-have-them.md)
 - [Feedback did not pay](feedback.md)
 - [Giving the night back to the fuzzer](the-fuzzers-night.md)
 - [A rare bug behind 1,000 duplicates](floods.md)

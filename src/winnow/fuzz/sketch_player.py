@@ -137,6 +137,8 @@ class SketchPlayer:
         timing = SETTLE  # of the next line
         while not self.is_sketch_over:
             step = self._sketch[self._played]
+            if step.do == "controller-upgrade" and len(self._sketch) == 1 and self._burst:
+                break  # the recoveries from the last sketch must settle first
             line = self._line_for(step)
             allowed = line and self.announcements.timing_for(line, timing, self._answer_s())
             if line and not allowed:

@@ -41,6 +41,9 @@ _OLD_SHARE = 0.25  # of the other steps, so many mend something that broke befor
 _REORDERED_SHARE = 0.12  # so many make one message overtake another
 _SETTLE_SHARE = 0.2  # after so many, the network settles before the next
 _BUSY_TAKEOVER_SHARE = 0.5  # of the faults of replicas, so many are followed by a run of changes
+# Each replica has only one real upgrade in a run. Amid changes of the network, the outage that it
+# causes would be excused, so most upgrades get a burst of their own.
+_LONE_UPGRADE_SHARE = 0.75
 _LEAST_AWAITED_SHARE = 0.3  # a message is waited for only if it follows so many inputs of a kind
 _SLOW_S = 0.1  # a message that takes this long is awaited half as often as one that comes at once
 
@@ -91,6 +94,9 @@ class SketchWriter:
             steps.append(self._timed(step))
             if KINDS[step.do].cuts_off and self._chance.random() < _BUSY_TAKEOVER_SHARE:
                 self._add_changes_meanwhile(steps)
+        upgrades = [step for step in steps if step.do == "controller-upgrade"]
+        if upgrades and self._chance.random() < _LONE_UPGRADE_SHARE:
+            return [replace(upgrades[0], traps=(), overtakes=None)]
         return self._repeat(steps) if self._chance.random() < self._repeat_share else steps
 
     def _choose_kinds(self, now_s: float) -> None:

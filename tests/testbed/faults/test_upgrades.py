@@ -12,6 +12,7 @@ from tests.testbed.faults.routers import SETTLE, logged, router, run, target_fil
 from winnow.cli.options import load_target_with
 from winnow.fixes.comparable import comparable_build
 from winnow.fuzz.drawing import usable_weights
+from winnow.fuzz.fuzzer import Fuzzer
 from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input
@@ -92,6 +93,13 @@ def test_the_fuzzer_upgrades_only_a_target_that_has_an_old_build() -> None:
     ring = load_topology("ring:4")
     assert "controller-upgrade" not in usable_weights(router(), ring)
     assert "controller-upgrade" in usable_weights(upgraded_from(OLD, router()), ring)
+
+
+def test_most_upgrades_have_a_burst_of_their_own_and_some_meet_other_faults() -> None:
+    fuzzer = Fuzzer(1, load_topology("ring:4"), upgraded_from(OLD, router()))
+    bursts = ([line.do for line in fuzzer.next_burst()] for _ in range(1500))
+    are_alone = [len(burst) == 2 for burst in bursts if "controller-upgrade" in burst]
+    assert len(are_alone) > sum(are_alone) > len(are_alone) / 2
 
 
 def test_fuzzing_from_an_old_build_finds_what_only_an_upgrade_breaks(tmp_path: Path) -> None:
