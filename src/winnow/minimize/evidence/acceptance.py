@@ -20,7 +20,7 @@ from collections.abc import Callable
 from winnow.minimize.entries import BATCH_SIZE
 from winnow.minimize.evidence.explanations import RATES, RateExplanations
 from winnow.minimize.evidence.rates import BEST_RATE, DEPENDABLE, Standard, counts_of, rate_of
-from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, Evidence, Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, MANY_SWITCHES, MOST_TRIES, Evidence, Trial
 
 # How many replays a candidate takes from its first hit to its certificate, if it never misses.
 REPLAYS_TO_CERTIFY = 8 + BATCH_SIZE
@@ -112,6 +112,7 @@ class Acceptance:
     def is_barred(self, trial: Trial) -> bool:
         """Whether the search would not build on this shortened trace, even if it hit."""
         is_a_form = trial.size.inputs == self.lead.size.inputs
+        is_a_form &= not trial.size.switches <= MANY_SWITCHES < self.lead.size.switches
         is_weaker = self.lacks_the_cure(trial) if is_a_form else not self.helpers <= trial.inputs
         return is_weaker or self.is_unfit(trial)
 
@@ -125,7 +126,8 @@ class Acceptance:
 
     def _is_short_enough(self, trial: Trial) -> bool:
         """A long trace is a worse result than one that repeats, but is better than none."""
-        if trial.events <= FEW_INPUTS or trial.size.inputs <= self.smallest.size.inputs + 2:
+        is_short = trial.events <= FEW_INPUTS or trial.size.inputs <= self.smallest.size.inputs + 2
+        if is_short and trial.size.switches <= max(MANY_SWITCHES, 2 * self.smallest.size.switches):
             return True
         least_rate = LEAST_RATE_OF_A_ROUND if trial.repeats else LEAST_RATE
         return self.rate_of_a_round(self.smallest) < least_rate

@@ -24,6 +24,7 @@ from winnow.trace.scenarios.rounds import VARIANTS
 
 # Up to this many inputs, a reader can take a candidate in, and every way to improve it is tried.
 FEW_INPUTS = 12
+MANY_SWITCHES = 64  # a network with more is slow to start, and too large to draw
 FEW_ORDERINGS = 4  # hardly any race needs more
 # No candidate is replayed more often than this, apart from the five replays of a certificate.
 MOST_TRIES = 24

@@ -75,6 +75,8 @@ def stages_for(bench: Workbench, lead: Trial) -> list[Stage]:
         return [CHECKING, STEADYING]
     inputs, order = [CUTTING, WEEDING, SIMPLIFYING], [BUILDING_UP, CUTTING_DOWN]
     if not bench.acceptance.is_shaky:
+        if lead.has_batch and sum(each.has_batch for each in bench.acceptance.forms) > 1:
+            return [CHECKING, WEEDING, LAST_CHECK]  # no simpler form is worth a third batch
         return [CHECKING, *inputs, *order, LAST_CHECK, MEASURING]
     if steadying.should_come_first(bench, lead):
         return [CHECKING, STEADYING, *inputs, LAST_CHECK, *order, MEASURING]

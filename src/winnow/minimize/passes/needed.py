@@ -15,6 +15,7 @@ from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Gap, Subsequence
 
 FEW_ENOUGH_TO_TRY_EACH = 5
+_TRIES_WITH_FRESH_SEEDS = 4
 # The chance that one more input of a short trace can go, and that at which it is taken to be
 # needed. A needless input misleads a reader more than a needless switch or ordering does.
 CHANCE_OF_A_NEEDLESS_INPUT, LEAST_CHANCE_OF_A_NEEDLESS_INPUT = 0.15, 0.001
@@ -91,6 +92,11 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
             gaps = bench.pacing.own_gaps(lead.subsequence, kept)
             yield Proposal(replace(cut_of(bench, lead, kept), gaps=gaps), chance=0.02, tries=tries)
+    # An input may be needed only under the seed that is named. Others may do without it.
+    if lead.size.seeds and any(not each.size.seeds for each in bench.acceptance.forms):
+        for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
+            unseeded = replace(_with_only(bench, kept), seeds=())
+            yield Proposal(unseeded, chance=0.05, tries=_TRIES_WITH_FRESH_SEEDS)
 
 
 def without_each_input(bench: Workbench) -> Iterator[Subsequence]:

@@ -41,7 +41,7 @@ def as_before(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         )
         gaps = bench.pacing.own_gaps(candidate, inputs)
         shorter = replace(candidate, inputs=inputs, orderings=tuple(edges), gaps=gaps)
-        yield Proposal(bench.candidates.tidied(shorter), chance=0.6, is_aside=True, least=0.3)
+        yield Proposal(bench.candidates.tidied(shorter), chance=0.6, is_aside=True)
 
 
 def plainer_setting(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.evidence.acceptance import MANY_ORDERINGS
-from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, MANY_SWITCHES, Trial
 from winnow.minimize.passes.orderings import each_alone, keeping
 from winnow.minimize.passes.stronger import stronger
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
@@ -33,7 +33,6 @@ from winnow.trace.seeds import simpler_seeds
 
 # A remedy with this chance goes on after a miss, and when the replays for remedies are used up.
 _PROMISING = 0.3
-_MOST_SWITCHES = 64
 _REPLAYS_OF_STRONGER_FAULTS = 24
 
 
@@ -58,7 +57,10 @@ def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         candidate = replace(candidate, style="written", orderings=None)
     forms = [*lucky_rounds(bench, lead), *stronger(bench, candidate)]
     if is_shaky and lead.size.inputs <= FEW_INPUTS:
-        forms += one_seed_for_all(bench, lead)
+        # The first form of these inputs that hit has all that has been left out since.
+        first = min(bench.acceptance.forms, key=lambda each: each.first_hit_rank)
+        is_spotless = first is not lead and not bench.first_rounds.trial(first.subsequence).misses
+        forms += [first.subsequence] if is_spotless else one_seed_for_all(bench, lead)
     room = _REPLAYS_OF_STRONGER_FAULTS - bench.first_rounds.started_by[stronger_faults.__name__]
     if is_shaky:
         yield from _contest(bench, lead, dict.fromkeys(forms, stronger_faults.__name__), room)
@@ -143,14 +145,13 @@ def fuller_setting(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
     On a larger network each step takes the controller longer, which may make a race easier to win.
     """
     candidate, candidates = lead.subsequence, bench.candidates
-    yield min(bench.acceptance.forms, key=lambda each: each.first_hit_rank).subsequence
     yield replace(candidate, seeds=None)
     if candidate.style != "recorded" or candidate.extras:
         yield replace(candidate, orderings=None, style="recorded", extras=())
     if candidate.switches:
         for choose in SwitchPicker.as_recorded, SwitchPicker.with_neighbours:
             wider = candidates.on_switches(candidate, choose)
-            if candidates.size_of(wider).switches <= _MOST_SWITCHES:
+            if candidates.size_of(wider).switches <= MANY_SWITCHES:
                 yield wider
 
 
