@@ -118,10 +118,7 @@ def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
 def test_a_night_waits_out_the_death_of_the_whole_farm(farm: LocalFarm, tmp_path: Path) -> None:
     command = [WINNOW, "night", str(fragile_target(tmp_path / "target")), "-t", "ring:4"]
     with subprocess.Popen([*command, "--count", "2", "--json"], stdout=PIPE) as night:
-        wait_until(
-            lambda: any(it["night"] and it["night"]["leases"] for it in as_json("status")["jobs"]),
-            120,
-        )
+        wait_until(lambda: any(job["kind"] == "campaign" for job in as_json("status")["jobs"]), 120)
         for node in farm.nodes():
             node.signal(signal.SIGKILL)
         assert winnow("status").returncode == 3
