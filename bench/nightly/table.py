@@ -7,6 +7,7 @@ from statistics import geometric_mean
 from msgspec import Struct
 
 from bench.found.subjects import UNKNOWN
+from winnow.diagnosis.pattern import pattern_of_result
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Bug
 
@@ -76,6 +77,7 @@ def the_table(night: NightRecord) -> Iterator[str]:
         found_s[bug] = max(first_unix_s - night.began_unix_s, 1) * night.workers
         waits_s[bug] = entries[0].listed_unix_s - first_unix_s
     jobs = [job for entry in night.listed for job in entry.jobs]
+    failures = sum(each.bug.failures for each in night.listed)  # with those that lie in packs
     last_unix_s = max((job.ended_unix_s or 0 for job in jobs), default=0)
     rows = {
         "Entries for each real bug (1.25); entries that mix two (none)": (
@@ -104,14 +106,33 @@ def the_table(night: NightRecord) -> Iterator[str]:
         ),
         "Unexamined failures filed under the wrong bug (1%)": _misfiled(night),
         "Failures; results; results in doubt; unsorted failures": (
-            f"{len(jobs)}; {sum(job.state == 'done' for job in jobs)}; "
+            f"{failures}; {sum(job.state == 'done' for job in jobs)}; "
             f"{sum(bool(job.doubt) for job in jobs)}; "
-            f"{len(jobs) - sum(len(each.jobs) for each in night.entries)}"
+            f"{failures - sum(each.bug.failures for each in night.entries)}"
         ),
+        "Entries with neither experiment; with walks alone; with second searches alone": (
+            f"{_entries(jobs)}; {_entries(jobs, walks=True)}; {_entries(jobs, searches_again=True)}"
+        ),
+        "Second searches": dict(Counter(job.state for job in jobs if job.rules_out)),
     }
     yield f"| {night.subject}, seed {night.seed}, {night.workers} workers for {seconds:.0f} s | |"
     yield "|---|---|"
     yield from (f"| {name} | {value} |" for name, value in rows.items())
+
+
+def _entries(jobs: list[Job], *, walks: bool = False, searches_again: bool = False) -> int:
+    """How many entries the night's results would make with only these experiments.
+
+    With no second search, a result in doubt needs an entry for each kind of recording.
+    """
+    entries = set()
+    for job in jobs:
+        counts = not job.rules_out or (searches_again and not job.doubt)
+        if job.state == "done" and job.diagnosis and counts:
+            pattern = job.pattern if walks else pattern_of_result(job.diagnosis, job.shape or "")
+            recorded = job.first_guess if job.doubt and not searches_again else None
+            entries.add((pattern, recorded and recorded.signature))
+    return len(entries)
 
 
 def _each(values: dict[str, float]) -> str:

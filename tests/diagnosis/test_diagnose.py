@@ -11,6 +11,7 @@ from tests.diagnosis.runs import (
     Run,
     after_a_failure,
 )
+from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis, difference
 from winnow.diagnosis.wording import sentence_of
 from winnow.trace.scenarios.lines import Action, Line
@@ -196,3 +197,15 @@ def test_a_diagnosis_from_before_upsets_were_noted_agrees_with_a_new_one() -> No
     old = replace(new, upsets=None, news_input=None)
     assert old.agrees_with(new) and not difference(old, new)
     assert not old.agrees_with(race()) and not replace(new, upsets=()).agrees_with(new)
+
+
+@pytest.mark.parametrize(("renewals", "is_a_takeover"), [(1, True), (3, False)])
+def test_a_master_that_keeps_claiming_its_switches_anew_is_no_takeover(
+    renewals: int, is_a_takeover: bool
+) -> None:
+    run = Run().do(DOWN)
+    for generation in range(2, 2 + renewals):
+        run.wait(1).role(3, replica=0, generation=generation)
+    trace = run.trace(Witness("dead-link", "link 1-3", "", ("h1", "h3"), made_by=0))
+    found = diagnose(replace(trace, header=replace(trace.header, follows_real_frames=True)))
+    assert found and ("takeover" in found.circumstances) == is_a_takeover

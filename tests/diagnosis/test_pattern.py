@@ -5,6 +5,8 @@ from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.pattern import pattern_of as pattern_for
 from winnow.diagnosis.pattern import pattern_of_result
 from winnow.diagnosis.record import Diagnosis
+from winnow.minimize.entries import Certificate, NumberedAttempt, Original
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
@@ -158,3 +160,17 @@ def test_a_users_own_invariant_goes_by_its_complaint_and_the_last_change() -> No
     assert plain == complaining("flows are left", "route", "add", "rekey")
     assert plain != complaining("flows are left", "add", "move")
     assert plain != complaining("flows are missing", "add", "rekey")
+
+
+def test_a_results_pattern_does_not_depend_on_the_round_in_which_it_failed() -> None:
+    def pattern_after(*earlier: int) -> str:
+        history = (*earlier, 7, 8)
+        found = Diagnosis(
+            "blackhole", "misrouted", "host h1", "host-move", history, repeats=len(history)
+        )
+        hit = NumberedAttempt(0, Attempt("reproduced", "", diagnosis=found))
+        original = Original("", 9, 9, 4, Violation("blackhole", ()))
+        return Certificate(Subsequence((7, 8), repeat=18), 0, (hit,), (), original).pattern
+
+    assert pattern_after(10_000_007, 10_000_008, 10_000_009) == pattern_after()
+    assert pattern_after(4, 5, 6) != pattern_after()

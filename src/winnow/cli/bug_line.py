@@ -11,7 +11,7 @@ def describe_bug(bug: Bug) -> str:
         what += "; it came back only on the skipping clock" if bug.is_by_skipping else ""
         what += "; it was seen only after a stall of its machine" if bug.freeze else ""
     elif bug.shapes > 1:
-        what += f" ({bug.shapes} roads)"
+        what += f" ({bug.shapes} triggers)"
     if bug.doubt:
         what += " (in doubt: its result may show another bug than its failure did)"
     failures = counted(bug.failures, "failure")

@@ -63,6 +63,7 @@ class Chronicle:
         self._holds: list[tuple[int, int]] = []  # when each message was held, and released
         self._masters: dict[int, int] = {}
         self._generations: dict[int, bytes] = {}
+        self._renewals: dict[int, list[int]] = defaultdict(list)  # by switch, with the same master
         # The testbed takes a controller to have finished after a silence that it learns from that
         # controller's own pauses. A silence of twice that length is no accident of scheduling.
         self._rest_us = 2e6 * max(trace.summary.quiet_s, _LEAST_QUIET_S)
@@ -73,6 +74,17 @@ class Chronicle:
             else:
                 self._take_other(position, record)
         self.changes = [step for step in self.steps if step.is_change]
+        # A certificate repeats the diagnoses of its logs, so those of older ones must not change.
+        if trace.header.follows_real_frames and self._renews_by_habit():
+            self.takeovers = sorted(set(self.takeovers).difference(*self._renewals.values()))
+
+    def _renews_by_habit(self) -> bool:
+        """Whether a master claims its switches anew more often than the faults can explain.
+
+        Some do so on a timer, with their clock as the generation. That is no takeover.
+        """
+        faults = sum(KINDS[step.line.do].cuts_off for step in self.steps)
+        return max(map(len, self._renewals.values()), default=0) > faults + 1
 
     def has_rested(self, since: int, until: int) -> bool:
         """Whether the controller had finished all its work at some moment between two records of
@@ -137,6 +149,8 @@ class Chronicle:
         is_new |= self._generations.get(switch, generation) != generation
         if is_new and self.settles:
             self.takeovers.append(position)
+            if self._masters[switch] == master:
+                self._renewals[switch].append(position)
             self._prompt(position)
         self._masters[switch], self._generations[switch] = master, generation
 

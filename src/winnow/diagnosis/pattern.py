@@ -17,7 +17,10 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from winnow.diagnosis.record import Circumstance, Diagnosis, digest
+from winnow.trace.scenarios.rounds import is_of_an_earlier_round
 from winnow.trace.targets.target import AT_ONCE
 
 # A replica that restarts was out of touch, and mostly lost its switches. The first that applies
@@ -69,15 +72,6 @@ def pattern_of_result(found: Diagnosis, road: str) -> str:
     return digest(pattern_of(found), road) if is_nameless else pattern_of(found)
 
 
-def pattern_in_doubt(pattern: str, recorded: Diagnosis | None) -> str:
-    """Returns the hash by which to list a result that may show another bug than its recording.
-
-    The recorded mistake then has no result of its own. Under the result's usual `pattern` it would
-    be hidden, and be muted or closed together with that other bug.
-    """
-    return digest(pattern, "in doubt", recorded and recorded.signature)
-
-
 def usual_diagnosis(diagnoses: Iterable[Diagnosis | None]) -> Diagnosis | None:
     """Picks the diagnosis that stands for several replays of the same inputs.
 
@@ -87,6 +81,25 @@ def usual_diagnosis(diagnoses: Iterable[Diagnosis | None]) -> Diagnosis | None:
     known = [(pattern_of(each), each) for each in diagnoses if each]
     counts = Counter(pattern for pattern, _ in known)
     return max(known, key=lambda each: counts[each[0]])[1] if known else None
+
+
+def in_its_last_round(found: Diagnosis) -> Diagnosis:
+    """Leaves out the changes of a repeated trace's earlier rounds. They would pass for a long
+    history, and so give one bug two patterns, by the round in which it happened to come.
+    """
+    own = tuple(each for each in found.history if not is_of_an_earlier_round(each))
+    return found if own == found.history else replace(found, history=own, repeats=len(own))
+
+
+def differ_only_in_faults(one: Diagnosis, other: Diagnosis) -> bool:
+    """Whether two diagnoses would have one pattern, had the same been going on in both runs."""
+    alike = replace(one, circumstances=other.circumstances, earlier=other.earlier)
+    return one.subject == other.subject and pattern_of(alike) == pattern_of(other)
+
+
+def is_harm_a_fingerprint(found: Diagnosis) -> bool:
+    """Whether the controller wrote something that no mere oversight explains, such as a loop."""
+    return found.course in ("answered-wrongly", "undone") and not _is_stale(found)
 
 
 def _is_stale(found: Diagnosis) -> bool:

@@ -216,6 +216,7 @@ class Job(Struct, frozen=True, kw_only=True):
     form: str | None = None  # what earlier releases had in place of the pattern
     mistake: str | None = None  # that diagnosis, as a sentence
     doubt: str | None = None  # why that result may show another bug than its trace, if it may
+    rules_out: Diagnosis | None = None  # of a second search: the mistake that the first slipped to
     needed_kinds: tuple[str, ...] = ()  # the kind of each input of that result
     first_guess: Diagnosis | None = None  # the diagnosis of the trace that it minimizes
     explanation: str | None = None  # the blob that its page is drawn from

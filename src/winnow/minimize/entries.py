@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.diagnosis.pattern import pattern_of, usual_diagnosis
+from winnow.diagnosis.pattern import in_its_last_round, pattern_of, usual_diagnosis
 from winnow.diagnosis.record import Diagnosis
 from winnow.diagnosis.wording import sentence_of
 from winnow.replay.attempt import Attempt, Subsequence
@@ -124,7 +124,9 @@ class Certificate(Struct, frozen=True):
     @property
     def diagnosis(self) -> Diagnosis | None:
         """What the controller did wrong in most of the certifying replays that showed the bug."""
-        return usual_diagnosis(each.attempt.diagnosis for each in self.attempts)
+        found = filter(None, (each.attempt.diagnosis for each in self.attempts))
+        # A result in doubt may really need what its earlier rounds have done.
+        return usual_diagnosis(found if self.doubt else map(in_its_last_round, found))
 
     @property
     def mistake(self) -> str:

@@ -4,22 +4,18 @@ import asyncio
 import time
 
 import pytest
-from msgspec.structs import replace
 
-from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
-from tests.farm.simulation.flood import Kind, planted_as, submit_planted
+from bench.farm.standin import TARGET, TOPOLOGY, standin_trace
+from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.schedule import check_answer, check_records, check_starts
 from tests.farm.simulation.test_flood import NEEDS_LESS, NEEDS_MORE, UNLIKE
 from tests.farm.simulation.world import World
-from winnow.cli.bug_line import describe_bug
-from winnow.diagnosis.record import Diagnosis
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.shapes import NightReport, NightRequest
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.records import night_log
 from winnow.farm.records.night_log import EndedShift
 from winnow.farm.run_tally import tally_since
-from winnow.farm.triage.records import Bug
 from winnow.night.book import Book, unpack
 
 
@@ -229,32 +225,3 @@ def test_a_night_with_no_workers_fails_and_the_same_key_then_starts_another(worl
         assert await _start_night(world, 60) != night
 
     world.run(story())
-
-
-def test_a_failure_whose_search_slipped_to_a_known_bug_is_listed_apart_and_in_doubt(
-    world: World,
-) -> None:
-    """Its recording shows a timer's mistake, and all its replays show the known race."""
-
-    async def story() -> None:
-        await world.start(coordinators=1, workers=6)
-        race = Diagnosis("loop", "dead", course="never-mended", is_course_certain=True)
-        jobs = []
-        for recorded in (race, replace(race, course="undone")):
-            planted = replace(planted_as(Kind(), world.chance), mistake=race, first_guess=recorded)
-            jobs.append(await submit_planted(world, planted))
-        await world.until(lambda: not any(world.job(job).is_open for job in jobs), 3600)
-
-        async def listed(coordinator: Coordinator) -> list[Bug]:
-            await coordinator.triage.refresh()
-            return [coordinator.triage.bug(job) for job in jobs]
-
-        known, slipped = await world.ask(listed)
-        assert world.job(jobs[1]).doubt
-        assert known.bug != slipped.bug and slipped.state == "new"
-        assert ["in doubt" in describe_bug(bug) for bug in (known, slipped)] == [False, True]
-
-    with pytest.MonkeyPatch.context() as patch:
-        plain = Planted.outline
-        patch.setattr(Planted, "outline", lambda it: replace(plain(it), diagnosis=it.first_guess))
-        world.run(story())

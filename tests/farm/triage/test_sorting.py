@@ -314,3 +314,13 @@ def test_a_bug_names_the_tickets_of_those_that_were_merged_into_it() -> None:
     links = Edited(one, BugEdit(ticket="ours")), Edited(other, BugEdit(ticket="theirs"))
     sorter = sorted_from(failure("a", "flap"), failure("b", "reboot"), *links, Merged(other, one))
     assert (sorter.bug(one, 0).ticket, sorter.bug(one, 0).merged_tickets) == ("ours", ("theirs",))
+
+
+@pytest.mark.parametrize("ending", [{"state": "duplicate", "shape": None, "doubt": None}, {}])
+def test_a_second_search_that_shows_no_bug_beyond_doubt_leaves_its_failure_unsorted(
+    ending: dict[str, Any],
+) -> None:
+    first = replace(_result("a", "takeover"), doubt="It may be another bug")
+    second = replace(first, job="b", rules_out=first.diagnosis, **ending)
+    expected = {digest("dead-link", "takeover"): "a", "dead-link": "b"}
+    assert members(sorted_from(first, second)) == expected

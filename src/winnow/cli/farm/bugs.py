@@ -44,7 +44,7 @@ def bugs(
     """List the farm's distinct bugs, or one bug's failures.
 
     Two failures are one bug if they show the same mistake of the controller, in the same
-    circumstances. Different inputs may lead to one bug, and each such way to it is called a road.
+    circumstances. Different inputs may lead to one bug, and are listed as its triggers.
     """
     client = connect()
     if bug is not None:

@@ -31,6 +31,7 @@ from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
 from winnow.farm.coordinator.job_runs.guess_run import GuessRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.coordinator.job_runs.replay_run import ReplayRun
+from winnow.farm.coordinator.job_runs.sorting_run import SortingRun
 from winnow.farm.jobs import OPEN_STATES, Job, Lane
 from winnow.farm.messages import PERMIT_S, in_batches
 from winnow.farm.records import history
@@ -43,6 +44,7 @@ from winnow.farm.storage.access.interface import (
     StoreError,
 )
 from winnow.farm.storage.access.lease import Lease
+from winnow.farm.triage.second_search import second_search_of
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 
@@ -170,7 +172,10 @@ class Tenure:
         entries = await self._take_lease(history.log_name(job.job))
         taken_s = asyncio.get_running_loop().time()
         census = self._dispatcher.scheduler.census
-        run = ReplayRun(job, census) if job.replaying else MinimizeRun(job, limits, census)
+        is_listed = self._is_listed
+        run = (
+            ReplayRun(job, census) if job.replaying else SortingRun(job, limits, census, is_listed)
+        )
         for position, entry in enumerate(entries):
             run.restore([entry])
             # After a Discredited entry the search is built anew, which takes long.
@@ -183,6 +188,12 @@ class Tenure:
                 await asyncio.sleep(0.1)
             run.write_off(orphans)
         return run
+
+    def _is_listed(self, pattern: str) -> bool:
+        """Whether an earlier result of this job's controller has founded an entry by `pattern`."""
+        done = self._catalog.records({"kind": "minimize", "state": "done"}, None, -1)
+        jobs = (self._catalog.get(job) for job, record in done if pattern.encode() in record)
+        return any(it and (it.project, it.pattern) == (self._job.project, pattern) for it in jobs)
 
     async def _take_lease(self, log: str) -> list[history.Entry]:
         """Reads the job's whole log, and appends an entry that names us as its owner.
@@ -232,6 +243,9 @@ class Tenure:
             if run.is_standing_back and progress.state in OPEN_STATES:
                 progress, is_over = replace(progress, set_aside=run.set_aside), True
             await self._save(run)
+            # It is created first, or a crash could leave a failure hidden under another bug.
+            if is_over and (second := second_search_of(advance(run.job, progress, 0.0, 0.0))):
+                await self._catalog.create(second)
             least_s, most_s = COUNT_EVERY_S
             is_due = loop.time() - counted_s >= min(max((counted_s - began_s) / 2, least_s), most_s)
             # These two change with every replay, so they alone are not worth a write.

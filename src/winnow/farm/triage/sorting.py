@@ -5,8 +5,9 @@ Failures lie in *piles*, and a bug is one pile together with those that users ha
 1. A failure starts in the pile for its kind of violation (the job's `group`), which is listed as
    unsorted.
 2. Once it has been minimized, it moves to the pile of the result's *pattern*, which is the
-   controller's mistake and its circumstances (`diagnosis/pattern.py`). A result that has kept a
-   needless input may so list a bug twice. That is better than to hide one that was seen only once.
+   controller's mistake and its circumstances (`diagnosis/pattern.py`), less any faults that
+   replays have shown to be mere helpers (`walking.py`). If the search may have slipped to another
+   bug, a second job keeps the failure in sight (`second_search.py`).
 3. A failure that was never minimized joins the results that explain it, once there are two (one,
    for a crash with a stack). If they are of different bugs, it stays unsorted, since to file it
    under either would be a guess. If its trace is minimized after all, it goes with that result.
@@ -100,7 +101,7 @@ class Sorter:
         self._members[job.job] = member
         if job.state in ("done", "duplicate"):
             self._ended[member.look_alikes].append(job.job)
-        if member.failure.shape is None:
+        if member.failure.shape is None or job.doubt:  # it says nothing of what its trace shows
             self._file([job.job])
             return
         self._explanations.take_job(job)
@@ -424,7 +425,8 @@ def _member_of(job: Job) -> _Member:
     The strings are interned to save memory, since thousands of failures have the same ones.
     """
     road, pile, mistake = None, job.group, ""
-    if job.shape and job.state == "done":
+    # If a second search is in doubt too, nothing yet shows which bug the recording is.
+    if job.shape and job.state == "done" and not (job.doubt and job.rules_out):
         road, mistake = intern(job.shape), job.mistake or ""
         # A result that an earlier release made has no pattern, and must keep its bug's id.
         pattern = job.pattern or job.form

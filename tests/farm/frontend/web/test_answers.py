@@ -160,8 +160,8 @@ def test_workers_are_put_down_to_the_night_or_the_campaign_that_found_a_failure(
         await catalog.refresh()
 
     asyncio.run(fill())
-    running = {"night1-c-1": 20, "tonights": 5, "plan-c-1": 2, "found": 1}
-    shares = [Share(key, "", "c-1", 1.0, count, 0, 3) for key, count in running.items()]
+    running = [("x", "night1", 20), ("tonights", "", 5), ("y", "plan", 2), ("found", "", 1)]
+    shares = [Share(job, "", "c-1", 1.0, count, 0, 3, night=night) for job, night, count in running]
     assert users_of(shares, catalog, lambda _: False) == [(Use(DEFAULT_TEAM), Workers(4.0, 28, 12))]
     assert users_of(shares, catalog, lambda _: True) == [
         (Use(DEFAULT_TEAM, "routing-ci", "sample", "night1"), Workers(2.0, 25, 6)),

@@ -20,7 +20,6 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from winnow.diagnosis.pattern import pattern_in_doubt, pattern_of_result
 from winnow.farm import messages
 from winnow.farm.coordinator.audits import Unchecked, without_answers
 from winnow.farm.coordinator.census import Census
@@ -418,10 +417,6 @@ class MinimizeRun(LoggedRun):
             state, reason = "done" if best else "not-certified", ledger.finished.reason
         # The outline has a diagnosis on which two machines agree, which replaces the finder's own.
         agreed = self._search.outline.diagnosis if self.job.guessed_by else None
-        first_guess, pattern = agreed or self.job.first_guess, None
-        if best and result and best.diagnosis:
-            pattern = pattern_of_result(best.diagnosis, result.shape)
-            pattern = pattern_in_doubt(pattern, first_guess) if best.doubt else pattern
         return JobProgress(
             state,
             reason,
@@ -430,7 +425,6 @@ class MinimizeRun(LoggedRun):
             repeat=best.subsequence.repeat if best else None,
             result=result.blob if result else None,
             shape=result.shape if result else None,
-            pattern=pattern,
             mistake=best.mistake if best else None,
             doubt=best.doubt if best else None,
             diagnosis=best.diagnosis if best else None,

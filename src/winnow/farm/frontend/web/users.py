@@ -30,10 +30,9 @@ def users_of(
     by_use: dict[Use, list[Share]] = defaultdict(list)
     by_plan = {job.campaign.plan: job for job in catalog.held.values() if job.campaign}
     for share in shares:
-        # The share of fuzzing is named by its night or its plan, and then by its coordinator.
-        fuzzed = share.job.removesuffix(f"-{share.coordinator}")
-        if job := by_plan.get(fuzzed) or catalog.held.get(fuzzed) or catalog.get(fuzzed):
-            origin = catalog.get(job.part_of or job.submitted_by.removeprefix("campaign ")) or job
+        key = share.night or share.job  # the `night` of plain campaigns is the hash of their plan
+        if job := by_plan.get(key) or catalog.held.get(key) or catalog.get(key):
+            origin = catalog.get(job.part_of or job.submitted_by.partition(" ")[2]) or job
             night = origin.job if origin.night else ""
             use = Use(job.team, origin.submitted_by, job.target, night)
             by_use[use if sees(job.team) else Use(job.team)].append(share)
