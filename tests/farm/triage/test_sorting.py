@@ -324,3 +324,16 @@ def test_a_second_search_that_shows_no_bug_beyond_doubt_leaves_its_failure_unsor
     second = replace(first, job="b", rules_out=first.diagnosis, **ending)
     expected = {digest("dead-link", "takeover"): "a", "dead-link": "b"}
     assert members(sorted_from(first, second)) == expected
+
+
+@pytest.mark.parametrize(
+    ("usual", "rare", "is_filed"), [(19, 1, True), (18, 1, False), (19, 3, False)]
+)
+def test_a_rare_look_alike_has_its_entry_and_leaves_a_floods_duplicates_where_they_are(
+    usual: int, rare: int, is_filed: bool
+) -> None:
+    results = [_result(f"u{number}", "takeover") for number in range(usual)]
+    results += [replace(_result(f"r{number}", "takeover"), shape="odd") for number in range(rare)]
+    sorter = sorted_from(_unexamined("c", "takeover"), *results)
+    assert sorter.bug_of("c") == (sorter.bug_of("u0") if is_filed else "dead-link")
+    assert sorter.bug(digest("dead-link", "odd"), 0).failures == rare

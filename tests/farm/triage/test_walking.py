@@ -8,14 +8,14 @@ from msgspec.structs import replace
 from tests.farm.triage.races import HELPED, HISTORY, HIT, PLAIN, RESULT, STEPS, Racing
 from winnow.diagnosis.pattern import pattern_of
 from winnow.diagnosis.record import Diagnosis
-from winnow.farm.triage.walking import Walk
+from winnow.farm.triage.walking import ResultWalk
 from winnow.replay.attempt import Attempt, Subsequence
 
 
 def walked(
     answer: Callable[[Subsequence], Attempt], witness: str = ""
 ) -> tuple[str | None, list[Subsequence]]:
-    walk, steps = Walk(RESULT, HIT), []
+    walk, steps = ResultWalk(RESULT, HIT), []
     while wanted := walk.wanted():
         for step in wanted.elements():
             steps.append(step)
@@ -79,4 +79,4 @@ def test_a_walk_whose_replays_get_no_verdict_ends_and_joins_nothing() -> None:
     ],
 )
 def test_a_result_of_which_a_walk_could_prove_nothing_costs_no_replay(hit: Attempt) -> None:
-    assert not Walk(RESULT, hit).wanted()
+    assert not ResultWalk(RESULT, hit).wanted()

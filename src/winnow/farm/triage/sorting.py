@@ -9,8 +9,8 @@ Failures lie in *piles*, and a bug is one pile together with those that users ha
    replays have shown to be mere helpers (`walking.py`). If the search may have slipped to another
    bug, a second job keeps the failure in sight (`second_search.py`).
 3. A failure that was never minimized joins the results that explain it, once there are two (one,
-   for a crash with a stack). If they are of different bugs, it stays unsorted, since to file it
-   under either would be a guess. If its trace is minimized after all, it goes with that result.
+   for a crash with a stack). If they are of different bugs it stays unsorted, unless nine in ten of
+   twenty or more agree. If its trace is minimized after all, it goes with that result.
 4. A failure that has been split off stays in the pile that was made for it.
 
 The answer depends on the jobs' records and on the log of users' decisions, each in the order in
@@ -38,6 +38,7 @@ from winnow.trace.targets.build import Build
 
 _STATE_ORDER = get_args(BugState)
 _MOST_ROADS = 8
+_MANY_RESULTS, _NEARLY_ALL = 20, 0.9
 # So many of the failures before a new one are searched for one that is like it.
 _LOOKED_BACK = 50
 
@@ -274,17 +275,20 @@ class Sorter:
         """The bug under which to list a failure that was never minimized, or None if that is
         unsure.
 
-        The minimized failures that account for it must be enough, and all of one bug.
+        The minimized failures that account for it must be enough, and must agree.
         """
         jobs = self._explanations.of(look_alikes, traits)
         return self._common_pile(jobs) if self._explanations.are_enough(jobs) else None
 
     def _common_pile(self, jobs: Iterable[str]) -> str | None:
-        """The id of the bug that all these jobs' failures belong to, or None if there is no one
-        such bug.
+        """The pile of the bug that all these jobs' failures belong to, or nearly all of many.
+
+        One rare look-alike has its own entry, and must not turn a whole flood unsorted.
         """
-        piles = {self._pile_of.get(job) or self._members[job].own_pile for job in jobs}
-        return min(piles) if len(set(map(self.resolve, piles))) == 1 else None
+        piles = [self._pile_of.get(job) or self._members[job].own_pile for job in jobs]
+        ((bug, count),) = Counter(map(self.resolve, piles)).most_common(1)
+        needed = len(piles) * (_NEARLY_ALL if len(piles) >= _MANY_RESULTS else 1)
+        return min(it for it in piles if self.resolve(it) == bug) if count >= needed else None
 
     def _move(self, job: str, pile: str) -> None:
         was_in = self._pile_of.get(job)

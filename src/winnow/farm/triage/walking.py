@@ -40,7 +40,7 @@ _MOST_TIMINGS = 8
 _PATIENCE_S = 1.0  # for the message that a change is timed to
 
 
-class Walk:
+class ResultWalk:
     """The walk from one result. What it asks for depends only on the replays so far."""
 
     def __init__(self, result: Subsequence, hit: Attempt) -> None:

@@ -31,6 +31,7 @@ OWN_CLOCKS = {
     "operate/certificates.py": "a certificate lasts ten years",
     "operate/folder_storage.py": "there is only one machine",
     "frontend/web/html.py": "a page says how long ago something was",
+    "tickets/github.py": "a client times a pause by it, if GitHub's answer has no date",
 }
 
 

@@ -18,7 +18,7 @@ from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Place, Replay, Replayed, Work
 from winnow.farm.triage.second_search import as_it_counts_in
-from winnow.farm.triage.walking import Walk
+from winnow.farm.triage.walking import ResultWalk
 from winnow.minimize.entries import Ended, Entry, Lost, Started
 from winnow.minimize.search import Limits
 from winnow.replay.attempt import Subsequence
@@ -37,7 +37,7 @@ class SortingRun(MinimizeRun):
         """
         super().__init__(job, limits, census)
         self._is_listed = is_listed
-        self._walk: Walk | None = None
+        self._walk: ResultWalk | None = None
         self._step_limit_s = _STEP_LIMIT_S
         self._steps: dict[int, Subsequence] = {}  # those that are running, by their numbers
         self._steps_begun = self._steps_ended = 0
@@ -55,7 +55,7 @@ class SortingRun(MinimizeRun):
         walk = self._walk_if_due()
         return walk is not None and self.failure is None and bool(self._steps or walk.wanted())
 
-    def _walk_if_due(self) -> Walk | None:
+    def _walk_if_due(self) -> ResultWalk | None:
         """The walk from the final result, once that has been published."""
         search = self._search
         if not (search and search.ledger.finished and self._published) or self._to_publish:
@@ -64,7 +64,7 @@ class SortingRun(MinimizeRun):
         if self._walk is None:
             by_diagnosis = {each.attempt.diagnosis: each.attempt for each in best.attempts}
             hit = by_diagnosis[usual_diagnosis(each.attempt.diagnosis for each in best.attempts)]
-            self._walk = Walk(best.subsequence, hit)
+            self._walk = ResultWalk(best.subsequence, hit)
             if not self._steps_begun and self._walk.wanted() and self._is_listed(best.pattern):
                 self._walk.give_up()
             self._step_limit_s += _STEP_LIMIT_IN_REPLAYS * hit.seconds * best.subsequence.repeat
