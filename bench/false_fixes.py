@@ -100,6 +100,7 @@ def judge(
         target = write_build(Path(scratch, "build"), bug, change != "true", edit)
         words = [target, result] if arguments.command == "regress" else [result, "--target", target]
         command = [arguments.winnow, arguments.command, *words, "--json", "-j", arguments.jobs]
+        command += ["--on-farm"] * arguments.on_farm
         answer = json.loads(subprocess.run(command, capture_output=True).stdout)
     found = answer["bugs"][0] if arguments.command == "regress" else answer
     what = f"{change} {edit[1]}" if change == "false" and edit else change
@@ -121,6 +122,7 @@ def main() -> None:
     add("--command", choices=("fixed", "regress"), default="fixed")
     add("--winnow", type=Path, default=Path(sys.executable).with_name("winnow"))
     add("--jobs", default="2", help="replays at a time in each check")
+    add("--on-farm", action="store_true", help="replay on the farm at WINNOW_URL")
     add("--at-once", type=int, default=2, help="checks at a time")
     arguments = parser.parse_args()
     arguments.folder.mkdir(parents=True, exist_ok=True)

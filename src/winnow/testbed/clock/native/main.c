@@ -23,10 +23,13 @@
 #include <sys/wait.h>
 
 /* A thread that has just stopped is at work, so a look whether all are asleep follows only after a
- * pause with no stop. That is short if the thread has begun to wait. It doubles with each look. */
+ * pause with no stop. That is short if the thread has begun to wait. It doubles with each look.
+ * In a long spell of work, such as a start, it is never under a small share of that spell. */
 #define FIRST_LOOK_NS 20000
 #define LOOK_AFTER_WAKING_NS 160000
 #define LONGEST_LOOK_NS 2000000
+#define LOOKS_IN_A_SPELL 64
+#define RAREST_LOOK_NS 8000000
 /* How much more time it may spend on those looks than it has skipped, before it gives up. */
 #define MOST_LOST_NS (2 * SECOND_NS)
 
@@ -54,6 +57,7 @@ bool may_skip, notes_files;
 static int winnows;         /* Winnow's epoll, which is readable when it has something to read */
 static int stops;           /* readable when some thread has stopped */
 static int64_t rounds_of_stops;
+static int64_t spell_ns; /* how long the looks have waited in vain since all were last asleep */
 static bool has_more_stops; /* the last round of serving them may have left some */
 
 /* Wakes whoever is due. Returns the earliest deadline that is still to come. */
@@ -104,6 +108,7 @@ static bool is_still(bool is_to_skip)
     int64_t began_ns = real_ns(CLOCK_THREAD_CPUTIME_ID);
     if (has_more_stops || !are_all_asleep(has_news))
         return false; /* this is not counted, or a long start-up would seem to lose time */
+    spell_ns = 0;
     if (is_to_skip)
         count_the_cost(real_ns(CLOCK_THREAD_CPUTIME_ID) - began_ns);
     return true;
@@ -136,9 +141,12 @@ static bool pass_time(struct request request, int64_t known_listeners)
         if (serve_threads(winnows, now, earlier(look_at_ns, end_ns)) ||
             opened_listeners > known_listeners)
             return false;
-        now = now_ns();
+        spell_ns -= now;
+        spell_ns += now = now_ns();
         if (waits_begun > waits_before)
             pause_ns = FIRST_LOOK_NS;
+        if (pause_ns < spell_ns / LOOKS_IN_A_SPELL)
+            pause_ns = earlier(spell_ns / LOOKS_IN_A_SPELL, RAREST_LOOK_NS);
         if (rounds_of_stops > rounds_before && look_at_ns != end_ns)
             look_at_ns = now + pause_ns;
         bool is_over = now >= end_ns;

@@ -17,12 +17,11 @@
 
 int64_t asleep_at_cpu_ns;
 bool may_have_signalled, may_wake_unseen;
-static pid_t suspect; /* the thread that was last known to be at work. Most often, it still is */
 
 /* The thread has been woken, or has run. */
 void note_awake(struct thread *thread)
 {
-    suspect = thread->id;
+    thread->is_suspect = true;
     thread->reading.is_certain = false;
     thread->group->asleep_at_cpu_ns = -1;
 }
@@ -101,6 +100,24 @@ static bool look_at(struct thread *thread)
     return true;
 }
 
+/* Most looks end here. It goes through the suspects, or else the threads whose beds are not known:
+ * a close look at one of those costs eight times as much, and is wasted if another is awake. */
+static bool is_any_plainly_awake(bool of_the_suspects)
+{
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
+        if (of_the_suspects ? !thread->is_suspect : thread->bed.is_certain)
+            continue;
+        char bed = '0';
+        (void)!pread(thread->bed_file, &bed, 1, 0);
+        thread->is_suspect = false;
+        if (bed == '0' && !is_said_to_sleep(thread)) {
+            note_awake(thread);
+            return true;
+        }
+    }
+    return false;
+}
+
 /* Reads every process's CPU clock, and returns the sum. */
 static int64_t read_cpu_clocks(void)
 {
@@ -129,10 +146,8 @@ static bool are_asleep(bool those_that_have_run)
  * `has_news` is asked last whether a stop has been announced, or Winnow has something to read. */
 bool are_all_asleep(bool (*has_news)(void))
 {
-    struct thread *likeliest = find_thread(suspect);
-    if (likeliest && !look_at(likeliest))
+    if (is_any_plainly_awake(true) || is_any_plainly_awake(false))
         return false;
-    suspect = 0;
     stir_readers();
     int64_t before_ns = read_cpu_clocks();
     if (!are_asleep(true) || !are_asleep(false) || read_cpu_clocks() != before_ns ||

@@ -94,6 +94,7 @@ struct group {
 struct thread {
     pid_t id, process;
     struct group *group;
+    bool is_suspect; /* it was at work when last seen */
     bool is_parked; /* see sleep.c, which also explains the bed */
     struct bed {
         char name[32];
