@@ -25,9 +25,12 @@ def type_name(number: int) -> str:
     return _NAMES_BY_NUMBER.get(number) or f"TYPE_{number}"
 
 
+_TYPE_NAMES = tuple(map(type_name, range(256)))  # each record of a trace is asked many times
+
+
 def type_of(message: bytes) -> str:
     """The name of the type of a whole OpenFlow message."""
-    return type_name(message[1]) if len(message) > 1 else "GARBAGE"
+    return _TYPE_NAMES[message[1]] if len(message) > 1 else "GARBAGE"
 
 
 _FLOW_COMMANDS = ("add", "modify", "modify", "delete", "delete")
