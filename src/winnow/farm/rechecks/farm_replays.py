@@ -28,7 +28,7 @@ from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import Target
 
-LOOK_EVERY_S = 0.1
+_SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.1, 0.5  # after a look at a job that is still open
 _REQUESTS_AT_ONCE = 16  # each write waits for the stores' disks, and a check makes hundreds
 # Enough for a check to ask for all that it needs in one go. The farm shares its workers out.
 _AT_ONCE = 10_000
@@ -254,7 +254,7 @@ class FarmReplays:
 
     def _as_they_end(self, jobs: Mapping[int, Job]) -> Iterator[tuple[int, Job]]:
         """Waits for the jobs, through any outage of the farm. At the deadline it cancels them."""
-        waiting = deque(jobs.items())
+        waiting, pause_s = deque(jobs.items()), _SHORTEST_PAUSE_S
         while waiting:
             key, job = waiting.popleft()
             try:
@@ -263,13 +263,15 @@ class FarmReplays:
                 if isinstance(error, TokenError):
                     raise
             if not job.is_open:
+                pause_s = _SHORTEST_PAUSE_S
                 yield key, job
             elif time.monotonic() > self._deadline_s:
                 yield key, self._client.cancel(job.job)
             else:
                 # One that has begun may be a long one, and those behind it may end first.
                 waiting.insert(len(waiting) if job.state == "running" else 0, (key, job))
-                time.sleep(LOOK_EVERY_S)
+                time.sleep(pause_s)
+                pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 
     def _attempts_of(self, job: Job, times: int) -> list[Attempt]:
         attempts = self._client.attempts(job.job)[:times]
