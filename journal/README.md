@@ -18,6 +18,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Deciding elections, and which rules of replay earn their place](deciding-elections.md)
 - [Skipping idle time](skipping-idle-time.md)
 - [A cheaper timekeeper](a-cheaper-timekeeper.md)
+- [Fewer looks and stops](fewer-looks-and-stops.md)
 - [A clock that races only when the controller is idle](racing-only-when-idle.md), which that replaced
 - [Winnow's own CPU time in a replay](winnows-own-cpu.md)
 - [A leaner Python in replays and fuzzing](leaner-python.md)
@@ -49,6 +50,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)
+- [The check of a fix in two rounds](a-check-in-two-rounds.md)
 - [One judge for two builds](one-judge.md)
 - [Declared projects, and other guesses that went](declared-projects.md)
 - [Builds, and what reopens a bug](builds-and-reopening.md)

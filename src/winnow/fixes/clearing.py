@@ -18,8 +18,6 @@ from winnow.fixes.checking import Assurance, BugCheck
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.judging import control_for, judged_by, runs_for, under_each_judge, worst_of
 from winnow.fixes.neighbourhood import (
-    ENDING_REAL_S,
-    HURRIED_ENDING_REAL_S,
     WIDEST_STEP_S,
     Neighbour,
     finer_delays,
@@ -101,8 +99,7 @@ def _compare(
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
 
     def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
-        ending_real_s = HURRIED_ENDING_REAL_S if pace.is_hurried else ENDING_REAL_S
-        for trace, trial in _with_neighbours(iter(traces), ending_real_s):
+        for trace, trial in _with_neighbours(iter(traces)):
             if trial.result is None:
                 recorded = trace.cover.header.target
                 trial.check = comparable_build(recorded, build).check  # which may refuse it
@@ -156,7 +153,7 @@ def plan_to_vary(result: Trace) -> ReplayPlan:
 
 
 def _with_neighbours(
-    traces: Iterator[FailingTrace], ending_real_s: float
+    traces: Iterator[FailingTrace],
 ) -> Iterator[tuple[Replayable, PairedReplays]]:
     """Yields the traces that a fix must pass: the bug's minimized trace, copies of it with slightly
     different timing, and then the bug's other traces.
@@ -181,7 +178,7 @@ def _with_neighbours(
             replays.is_minimal = result.is_minimal
             yield VariedTrace(name, varied), replays
 
-    yield from copies(neighbours_of(own_plan, ending_real_s))
+    yield from copies(neighbours_of(own_plan))
     for each in traces:
         replays = PairedReplays(
             each.name,

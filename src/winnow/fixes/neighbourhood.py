@@ -32,8 +32,7 @@ from winnow.trace.scenarios.lines import Line, Ordering
 _ENDING_FACTOR = 30
 # The longest ending outlasts a timer of an hour, if the idle time can be skipped quickly enough.
 _LONGEST_ENDING_S = 7500.0
-# The real seconds that it gets, and those that it gets when everything else runs beside it.
-ENDING_REAL_S, HURRIED_ENDING_REAL_S = 30.0, 15.0
+_ENDING_REAL_S = 30.0  # the real seconds that it gets
 _STRETCHES = (0.25, 2, 4, 16)
 # From 5 ms to a second. One of them falls in any window that opens at t and lasts for a tenth of t.
 _DELAYS_S = tuple(round(0.005 * 1.1**step, 4) for step in range(57))
@@ -57,7 +56,7 @@ class Neighbour(NamedTuple):
     ending_s: float = 0.0  # how much longer it waits at its end
 
 
-def neighbours_of(plan: ReplayPlan, ending_real_s: float = ENDING_REAL_S) -> dict[str, Neighbour]:
+def neighbours_of(plan: ReplayPlan, ending_real_s: float = _ENDING_REAL_S) -> dict[str, Neighbour]:
     """Returns variants of a minimized trace's replay plan, with other waits, orders or random
     seeds.
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.jobs import Job
+from winnow.farm.machines.pools import voice_of
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.evidence import is_doubted_hit
@@ -230,14 +231,20 @@ class FarmReplays:
         ]
 
     def _stands_alone(self, job: Job, request: ReplayRequest) -> bool:
-        """Whether only one machine reproduces the bug, in this job and in more that it starts."""
+        """Whether only one machine reproduces the bug, in this job and in more that it starts.
+
+        All the machines of one pool count as one.
+        """
         rows, more_times = self._client.history(job.job).attempts, list(_TIMES_TO_CONFIRM)
-        while len(witnesses := {row.machine for row in rows if row.outcome == "reproduced"}) == 1:
+
+        def voices(outcome: str) -> list[str]:
+            return [voice_of(row.machine or "") for row in rows if row.outcome == outcome]
+
+        while len(witnesses := set(voices("reproduced"))) == 1:
             present = (each for each in self._client.workers().workers if each.state == "present")
-            has_others = any(each.machine not in witnesses for each in present)
+            has_others = any(voice_of(each.machine) not in witnesses for each in present)
             if not (more_times and has_others) or time.monotonic() > self._deadline_s:
-                misses = (row for row in rows if row.outcome == "missed")
-                return sum(row.machine not in witnesses for row in misses) >= _MISSES_TO_DOUBT
+                return sum(each not in witnesses for each in voices("missed")) >= _MISSES_TO_DOUBT
             more = self._ended(self._start(replace(request, times=more_times.pop(0))))
             rows += self._client.history(more.job).attempts
         return False
