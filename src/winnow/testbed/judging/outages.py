@@ -82,6 +82,8 @@ class OutageWatch:
 
     def note_sound(self) -> None:
         """Call it when a settle has found no violation. The first call begins the watch."""
+        if self._deployment.target.routers:
+            return  # their hosts have several paths at once, and the watch knows only one
         self.longest_s = self.longest_s or 0.0
         self._look()
         self._excused.clear()
