@@ -92,8 +92,8 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
             gaps = bench.pacing.own_gaps(lead.subsequence, kept)
             yield Proposal(replace(cut_of(bench, lead, kept), gaps=gaps), chance=0.02, tries=tries)
-    # An input may be needed only under the seed that is named. Others may do without it.
-    if lead.size.seeds and any(not each.size.seeds for each in bench.acceptance.forms):
+    # An input may be needed only under a seed that the search has picked. Others may do without it.
+    if lead.subsequence.seeds:
         for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
             unseeded = replace(_with_only(bench, kept), seeds=())
             yield Proposal(unseeded, chance=0.05, tries=_TRIES_WITH_FRESH_SEEDS)
