@@ -48,6 +48,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A first try on Redis](a-first-try-on-redis.md)
 - [Sameness by the mistake](sameness-by-the-mistake.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
+- [Entries by experiment](entries-by-experiment.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)
 - [The check of a fix in two rounds](a-check-in-two-rounds.md)

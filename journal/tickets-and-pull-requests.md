@@ -14,3 +14,8 @@ The Action fuzzes a pull request, and so also finds the bugs that its base alrea
 So it bisects each bug that it finds, and fails only if the base is free of it. **It can still pass a change whose new bug looks like a common bug of the base:** in one trial it bisected 4 of 340 failures. It now says how many it did not bisect.
 
 Neither the command nor the Action has been run against GitHub itself.
+
+## Rate limits
+
+Only `Retry-After` was heeded, and each filed bug cost two reads a run, so an Action's 1,000 calls an hour ended at 500 bugs. Conditional requests would need ETags kept between runs, which an Action lacks.
+The listing already has every issue's text, so a bug with no news is now judged from that: one call for a hundred. An issue that must change is still read afresh, and the second between writes comes after each write, so that it does not widen the time in which a person's edit can be lost.
