@@ -80,6 +80,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A thread dies, and its process lives](dead-threads.md)
 - [Sitting between processes that all have the same addresses](sitting-between-processes.md)
 - [A network for each process](a-network-for-each-process.md)
+- [A seam for other protocols](a-seam-for-other-protocols.md)
+- [Real routers, with Winnow as the wire](routers.md)
 - [Faults between processes](faults-between-processes.md)
 - [Saying what a network is asked to do](stating-a-policy.md)
 - [A host that nobody could have heard](late-ports.md)
