@@ -62,6 +62,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 
 - [A fuzzer that learns](a-fuzzer-that-learns.md)
 - [A night that goes on](a-night-that-goes-on.md)
+- [Duplicates in packs, and a night as one job](duplicates-in-packs.md)
+- [Starting from a checkpoint](starting-from-a-checkpoint.md)
 - [Timing outages, and upgrading replicas](hitless-changes.md)
 - [Faults of real switches and machines](faults-of-real-switches-and-machines.md)
 - [Topologies as people have them](topologies-as-people-have-them.md)

@@ -4,8 +4,10 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from tests.farm.frontend.api.served import served
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.triage.failures import failure, save
+from winnow.farm.client import Client
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job, NotFoundError
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive
@@ -109,6 +111,14 @@ async def test_an_archived_job_is_in_no_list_but_its_id_gives_it_to_its_own_team
         await farm.frontend.status(OLD.job, "another team")
     with pytest.raises(BadInputError, match="archived"):
         await farm.catalog.create(replace(OLD, state="queued"))
+
+
+async def test_a_client_fetches_the_result_of_an_archived_job() -> None:
+    storage = MemoryStorage()
+    await save(storage.ledger, replace(OLD, result=await storage.blobs.put(b"its result")))
+    await archive_jobs(storage, (await _started(storage)).catalog, [OLD.job])
+    with served(storage.contents) as farm:
+        assert Client([farm.url], "r").fetch(OLD.job) == b"its result"
 
 
 async def test_a_backup_needs_the_result_of_an_archived_job() -> None:

@@ -17,6 +17,7 @@ from winnow.farm.ids import PACKED_ID
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
 from winnow.farm.messages import new_session
 from winnow.farm.records.history import JobHistory
+from winnow.farm.records.job_archives import find_archived_job
 from winnow.farm.records.trace_registry import Deleted, Deleting
 from winnow.farm.storage.access.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.storage.access.slim_traces import stream_whole
@@ -97,12 +98,18 @@ async def list_builds(bugs: Bugs) -> shapes.BuildListing:
 
 
 @router.get("/files/{short}")
-async def name_file(bugs: Bugs, short: Id) -> shapes.FileName:
+async def name_file(farm: Farm, own: Own, bugs: Bugs, short: Id) -> shapes.FileName:
     """Turn the start of a trace's, job's or bug's id into the whole id of a file to download.
 
     For a job that is its result, and for a bug its smallest result.
     """
-    return shapes.FileName(bugs.file_of(short))
+    try:
+        return shapes.FileName(bugs.file_of(short))
+    except NotFoundError:
+        archived = await farm.prove(find_archived_job(farm.storage, short))
+        if archived is None or not own.sees(archived.team):
+            raise
+        return shapes.FileName(archived.file())
 
 
 @router.get("/traces/{trace}")
