@@ -6,9 +6,12 @@ import math
 from collections.abc import Iterator
 from itertools import islice
 
+from winnow.minimize.clues.pacing import with_time_at_the_end
+from winnow.minimize.cutting.input_groups import TIME
 from winnow.minimize.evidence.acceptance import LEAST_RATE
 from winnow.minimize.evidence.rates import counts_of, rate_of
 from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, ROUNDS_OF_A_RESULT, Trial
+from winnow.minimize.passes.inputs import cut_of
 from winnow.minimize.passes.needed import FEW_ENOUGH_TO_TRY_EACH
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
@@ -48,11 +51,17 @@ def control(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 
 def follow_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes the trace with the fewest inputs that has reproduced the bug only in a later round,
-    to see whether it does so in a first.
+    to see whether it does so in a first. It may need more time for that, as a later round has.
     """
     if not (lead.repeats or bench.have_rounds_misled):
         shorter = (each for each in bench.all_rounds.leads if each.size.inputs < lead.size.inputs)
-        yield from (Proposal(each.subsequence, 0.5, least=0.01) for each in islice(shorter, 1))
+        for each in islice(shorter, 1):
+            candidate = each.subsequence
+            if each.inputs < lead.inputs and lead.size.inputs <= FEW_INPUTS:
+                paced = cut_of(bench, bench.anchor, [*candidate.inputs, TIME])
+                patient = with_time_at_the_end(paced, bench.pacing.last_timer_s / 2)
+                yield Proposal(patient, chance=0.3, tries=FEW_TRIES)
+            yield Proposal(candidate, chance=0.5, least=0.01)
 
 
 def measurement(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from winnow.minimize.clues.network import SwitchPicker
+from winnow.minimize.evidence.acceptance import LEAST_RATE_OF_A_ROUND
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
@@ -33,7 +34,10 @@ _WORTH_SEEKING_FIRST = 0.35
 
 def likely_cures(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Does as `what_was_dropped` if larger traces have clearly done better than the smallest."""
-    return _halves(bench, lead, _WORTH_SEEKING_FIRST)
+    # Cuts in rounds are cheap, and whatever makes those a little likelier can wait.
+    is_worth_it = not lead.repeats or bench.acceptance.rate_of_a_round(lead) < LEAST_RATE_OF_A_ROUND
+    if is_worth_it:
+        yield from _halves(bench, lead, _WORTH_SEEKING_FIRST)
 
 
 def what_was_dropped(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
