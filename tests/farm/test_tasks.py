@@ -35,18 +35,18 @@ del sys.argv[1:5]
 setattr(pkgutil.resolve_name("winnow.farm." + owner), method, globals()[fault])
 runpy.run_module("winnow.farm." + module, run_name="__main__")
 """
-ROLE_OF = {"worker": "worker", "coordinator": "coordinator", "blobs": "store"}
+ROLE_OF = {"worker": "worker", "coordinator": "coordinator", "storage.blobs": "store"}
 
 
 @pytest.mark.parametrize(
     ("module", "owner", "method", "fault"),
     [
-        ("worker", "store.bus.StoreBus", "run", "raises"),
+        ("worker", "storage.access.bus.StoreBus", "run", "raises"),
         ("worker", "worker.outbox.Outbox", "deliver", "is_cancelled_by_mistake"),
-        ("coordinator", "store.ledger.ReplicatedLedger", "run", "raises"),
-        ("coordinator", "store.monitor.StoreMonitor", "_keep_saving", "returns"),
+        ("coordinator", "storage.access.ledger.ReplicatedLedger", "run", "raises"),
+        ("coordinator", "storage.access.monitor.StoreMonitor", "_keep_saving", "returns"),
         ("coordinator", "coordinator.node.Coordinator", "_keep_ticking", "is_cancelled_by_mistake"),
-        ("blobs", "blobs.repair.Repairer", "scrub", "returns"),
+        ("storage.blobs", "storage.blobs.repair.Repairer", "scrub", "returns"),
     ],
 )
 def test_a_node_ends_when_one_of_its_long_lived_tasks_does(
