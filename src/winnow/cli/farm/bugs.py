@@ -190,9 +190,12 @@ def _describe_failures(detail: BugDetail) -> str:
     lines += [
         f"{each.job}  {each.state:<13}  {each.build or ''}  {each.shape or ''}"
         + "never examined" * each.is_unexamined
+        + f" ({each.count:,} in packs)" * each.is_packed
         + (" (in doubt: see `winnow status`)" if each.is_in_doubt else "")
         for each in detail.failures[:LISTED]
     ]
-    if bug.failures > LISTED:
-        lines.append(f"and {bug.failures - LISTED:,} more (--json gives them all)")
+    if more := sum(each.count for each in detail.failures[LISTED:]):
+        lines.append(f"and {more:,} more (--json gives them all)")
+    if any(each.is_packed for each in detail.failures):
+        lines.append(f"`winnow duplicates {bug.bug}` lists the traces that lie in packs.")
     return "\n".join(lines)

@@ -19,9 +19,13 @@ _UNPACK_AT_ONCE = 20
 async def list_duplicates(
     farm: Coordinator, bugs: Triage, bug: str, after: str | None, most: int
 ) -> list[str]:
-    """The ids of a bug's packed traces, night by night from the latest, after the id `after`."""
+    """The ids of a bug's packed traces, night by night from the latest, after the id `after`.
+
+    `bug` may also be the id of one class of them.
+    """
     classes: dict[str, set[str]] = defaultdict(set)
-    for like in _classes_of(farm, bugs, bug):
+    of_the_bug = _classes_of(farm, bugs, bugs.bug(bug).bug)
+    for like in [each for each in of_the_bug if each.job == bug] or of_the_bug:
         night, _, name = like.job.partition("-")
         classes[night].add(name)
     nights, first_entry, found = list(classes), 0, list[str]()

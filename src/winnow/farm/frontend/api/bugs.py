@@ -50,9 +50,7 @@ async def list_duplicates(
     limit: Annotated[int, Query(ge=1, le=10_000)] = 1000,
 ) -> DuplicatePage:
     """The ids of the bug's traces that lie in packs. Each can be fetched at /v1/traces/ID."""
-    found = await duplicates.list_duplicates(
-        farm.coordinator, bugs, bugs.bug(bug).bug, after, limit
-    )
+    found = await duplicates.list_duplicates(farm.coordinator, bugs, bug, after, limit)
     return DuplicatePage(found, next=found[-1] if len(found) == limit else None)
 
 
