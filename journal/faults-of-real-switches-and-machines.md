@@ -37,6 +37,6 @@ Single runs on `tree:3` with `switch-down = 30`, on a busy machine:
 | sends no barrier | blackhole after 1,076 inputs | 3 inputs, 5 of 5 | 2,454 inputs, clean |
 
 Each sample was fuzzed for 25 s with seed 31001 and a weight of 3 for every new default fault.
-Kestrel (942 inputs), Heron (902), Plover (998), Osprey (75) and Gannet (40) were clean, so no sample was changed. The last two had few inputs.
+Kestrel (942 inputs), Heron (902), Plover (998), Osprey (75) and Gannet (40) were clean, so no sample was changed. So were Kestrel (1,897), Osprey (395) and Gannet (255) in 70 s with seed 31002.
 A cluster of ovsdb-server had no leader after 51 inputs, among which were full disks and members that left. A full disk made by hand had had that effect before, so its targets switch `disk-full` off. That run was not minimized.
 Faucet's targets switch `switch-reorder` off as a precaution, since they declare Open vSwitch, which keeps the order.

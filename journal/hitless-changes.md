@@ -21,7 +21,7 @@ Winnow's own CPU time for an event, on Kestrel with 400 switches and 120,000 eve
 | 31002 | 76 µs | 74 µs |
 | 31003 | 81 µs | cut off by the measurement's time limit |
 
-The runs differ in their inputs, and the difference is within that noise. A search's replays skip the watch unless `hitless` is judged.
+The runs differ in their inputs, and the difference is within that noise. In a profile of one whole replay on 400 switches, the watch took 3% of the time. A search's replays skip the watch unless `hitless` is judged.
 
 ## What counts
 
@@ -38,6 +38,7 @@ Only a real frame can tell. Real frames teach a controller, so hosts send them o
 So the two targets fuzz only the first reload, and no fault after which Faucet rebuilds its tables on purpose.
 They also leave out `host-move`: the first try ended in a blackhole at a host's old port before it reached an outage.
 Seeds 31001 and 31002 then failed after 11 and 5 inputs. The second was minimized to the reload alone in 65 replays, and certified 5 of 5.
+`winnow fixed` then called 1.9.43 fixed: it passed 7 replays of 7, where 1.9.39 failed 7 of 8. On one core, the search took 3 minutes and that check 11.
 The first search was stopped at 167 replays, with two inputs. Faucet acts on SIGHUP up to a second late, so a replay with no wait at its end hit in only 2 of 4 tries.
 
 ## Upgrades
