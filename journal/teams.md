@@ -14,7 +14,7 @@ Two teams that fuzz one open-source controller would so have reopened each other
 | Record an owner for every replay's log | That is one more write for each attempt, on the busiest path. |
 | **Go by the records that there are** | A log has no record, and must be parsed. |
 
-A trace or a bundle is a team's if that team has sent it, or one of its jobs names it. A log goes to the teams that have a job on the build in it, since they have that source already.
+A trace or a bundle is a team's if that team has sent it, or one of its jobs names it. A log first went to every team with a job on the build in it. An independent check then fetched another team's topology and inputs that way. So where teams share a build, the log must now be in the history of one of the team's jobs.
 The same check guards the ways to have a file run or copied without downloading it: a replay of it, a target that names its bundle, and a slim trace that names its files. A farm with one team skips the check.
 
 One test walks every route and page with a stranger's token and each of a team's ids, so that a new route is covered without being listed.

@@ -72,6 +72,15 @@ class TeamView:
             return True
         if owners := await desk.teams_with(blob):
             return team in owners
-        # No record names a replay's log. It holds a build, so it goes with that build.
-        build = await desk.build_in(blob)
-        return build is not None and team in self.coordinator.catalog.teams_with(build.digest)
+        # Only a job's history names a replay's log. The log's build says which ones to read.
+        if (build := await desk.build_in(blob)) is None:
+            return False
+        catalog = self.coordinator.catalog
+        if catalog.teams_with(build.digest) == {team}:
+            return True
+        for job in catalog.jobs(team=team):
+            if job.kind == "replay" or (job.build and job.build.digest == build.digest):
+                told = await desk.history(job)
+                if blob in (*(it.log for it in told.attempts), *(it.result for it in told.reports)):
+                    return True
+        return False

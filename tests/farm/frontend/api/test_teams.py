@@ -21,7 +21,11 @@ from tests.farm.triage.failures import failure, save
 from winnow.farm.client import Client, TokenError
 from winnow.farm.config import TokenRight
 from winnow.farm.frontend.web import pages
+from winnow.farm.records import history
+from winnow.farm.storage.access.interface import EMPTY
 from winnow.farm.triage.records import BugEdit, FixCheck, ReplayRequest
+from winnow.minimize.entries import Started
+from winnow.replay.attempt import Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.hashing import blob_id
@@ -137,6 +141,23 @@ def test_a_replays_log_goes_to_the_teams_that_have_its_build(farm: Served) -> No
     assert red.fetch(blob_id(log)) == log
     with pytest.raises(BadInputError, match="there is no trace"):
         blue.fetch(blob_id(log))
+
+
+def test_of_two_teams_with_one_build_only_the_one_whose_job_made_a_log_gets_it(
+    farm: Served,
+) -> None:
+    red, blue = (_member(farm, name).client for name in ("red", "blue"))
+    job = red.submit(TRACE).job or ""
+    blue.submit(TRACE)
+    storage = MemoryStorage(farm.storage.contents)
+    log = asyncio.run(storage.blobs.put(ANOTHER))
+    entries = [
+        history.encode(it, 0) for it in (Started(1, Subsequence(())), history.Logged(1, log))
+    ]
+    asyncio.run(storage.ledger.append(history.log_name(job), entries, EMPTY))
+    assert red.fetch(log) == ANOTHER
+    with pytest.raises(BadInputError, match="there is no trace"):
+        blue.fetch(log)
 
 
 def test_an_operator_can_list_and_cancel_any_teams_job(farm: Served) -> None:
