@@ -40,6 +40,7 @@ MOST_DISPUTES = 20
 # Three hits on one worker beside three misses on others come by chance once in 64 at most, and
 # far more seldom to a worker that has never missed. A mistake costs a few replays.
 _TOO_MANY_FOR_LUCK = 3
+_ODDS_AGAINST_LUCK = 20  # that just these three of six replays are the hits
 _SPOT_CHECKED = frozenset(3 * 4**power for power in range(8))
 
 Answer = (
@@ -84,6 +85,8 @@ class Audits:
         self._machines: set[str] = set()  # that have answered
         self._have_missed: set[str] = set()  # machines and workers
         self._outliers: set[Place] = set()
+        # By machine and trace: its hits where all others have missed, and the odds against that.
+        self._lone_hits: defaultdict[str, dict[str, tuple[int, int]]] = defaultdict(dict)
         self._replays: Counter[str] = Counter()  # by machine
         self._drawn: set[Place] = set()  # the workers whose next log is due for a spot check
 
@@ -129,6 +132,22 @@ class Audits:
         if min(len(hitters), len(outcomes) - len(hitters)) >= _TOO_MANY_FOR_LUCK:
             made_every_hit = frozenset.intersection(*map(self.names_of, hitters))
             if made_every_hit - self._have_missed:
+                self._outliers.update(hitters)
+        for lone_hits in self._lone_hits.values():
+            lone_hits.pop(subsequence, None)
+        machines = {place.machine for place in hitters}
+        if len(machines) == 1 and len(hitters) < len(outcomes):
+            self._note_lone_hits(subsequence, hitters, len(outcomes))
+
+    def _note_lone_hits(self, subsequence: str, hitters: list[Place], replays: int) -> None:
+        """A search seldom gives one machine the same trace three times. So the evidence against a
+        machine that has never missed is also added up over the traces that only it reproduces.
+        """
+        machine = hitters[0].machine
+        if machine not in self._have_missed and not self._census.trusts_one_machine:
+            self._lone_hits[machine][subsequence] = len(hitters), math.comb(replays, len(hitters))
+            hits, odds = zip(*self._lone_hits[machine].values(), strict=True)
+            if sum(hits) >= _TOO_MANY_FOR_LUCK and math.prod(odds) >= _ODDS_AGAINST_LUCK:
                 self._outliers.update(hitters)
 
     def add(self, answer: Answer, audit: Audit, maker: Place, has_counted: bool = False) -> None:
