@@ -1,9 +1,11 @@
 """Makes one call on several stores, and asks further ones in place of those that fail or lag."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from http import HTTPStatus
+from statistics import median_low
 from typing import TypeVar
 
 from winnow.farm.config import COPIES
@@ -11,6 +13,9 @@ from winnow.farm.storage.blobs.remote import CallFailedError, RemoteStore
 
 # A store that has not answered after this long keeps its call, and the next one is asked too.
 HEDGE_S = 1.0
+# While most stores are slow, further calls would only add to their load. So the wait grows by this
+# many times their usual answer's time, but by no more than the second figure.
+TIMES_THE_USUAL, LONGEST_EXTRA_S = 3, 4.0
 
 Answer = TypeVar("Answer")
 
@@ -42,6 +47,13 @@ async def first_answers(
     answers: list[Answer] = []
     failures: dict[str, CallFailedError] = {}
     turned_away: list[RemoteStore] = []
+    usual_s = median_low([store.usual_s for store in stores] or [0.0])
+    hedge_s += min(TIMES_THE_USUAL * usual_s, LONGEST_EXTRA_S)
+
+    async def timed_call(store: RemoteStore) -> Answer:
+        began_s, answer = time.monotonic(), await call(store)
+        store.note_answer_after(time.monotonic() - began_s)
+        return answer
 
     def ask_more(count: int) -> None:
         for _ in range(min(count, len(waiting))):
@@ -49,7 +61,7 @@ async def first_answers(
             calls = Counter(store.zone for store in answered + hoped_for)
             ranks = [(store.is_distrusted, calls[store.zone]) for store in waiting]
             store = waiting.pop(ranks.index(min(ranks)))
-            running[asyncio.ensure_future(call(store))] = store
+            running[asyncio.ensure_future(timed_call(store))] = store
 
     try:
         ask_more(wanted)

@@ -121,11 +121,19 @@ class RemoteStore:
         # The name is in the path, so that one server at two addresses cannot count as two copies.
         place = host_and_port(address.host, address.blob_port)
         self._url = f"{self._known.scheme}://{place}/{address.name}"
-        self._distrusted_until_s = 0.0
+        self._distrusted_until_s = self._usual_s = self._timed_s = 0.0
 
     @property
     def is_distrusted(self) -> bool:
         return time.monotonic() < self._distrusted_until_s
+
+    @property
+    def usual_s(self) -> float:
+        """How long its answers have lately taken, or 0 if there have been none for a while."""
+        return self._usual_s if time.monotonic() - self._timed_s < DISTRUST_S else 0.0
+
+    def note_answer_after(self, seconds: float) -> None:
+        self._usual_s, self._timed_s = (self.usual_s + seconds) / 2, time.monotonic()
 
     def distrust(self) -> None:
         self._distrusted_until_s = time.monotonic() + DISTRUST_S

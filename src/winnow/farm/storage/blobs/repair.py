@@ -40,6 +40,8 @@ PASS_EVERY_S = 2.0
 ON_THE_WAY_S = 2.0
 # The most of its time that a store spends on comparing listings. Fetching has no such limit.
 COMPARING_SHARE = 0.05
+# Each listing costs about this much besides, since the store also serves one to each of the others.
+LISTING_COSTS_S = 0.001
 # A pass fetches for this long, or for as long as it would have rested, and then compares anew.
 FETCH_FOR_S = 10.0
 # A damaged copy is as bad as a lost one until it is found, so a store reads all its copies over and
@@ -221,7 +223,7 @@ class Repairer:
             plan = plan_repair(self._own, listings, takers, zones)
             held, gone = take_roll(self._own, listings, {*self._rolls.get(prefix, "").split()})
             self._rolls[prefix] = " ".join(held | gone)
-            self._comparing_s += time.thread_time() - began_s
+            self._comparing_s += time.thread_time() - began_s + LISTING_COSTS_S * len(listings)
             return plan, gone
 
         plan, gone = await asyncio.to_thread(compare)
