@@ -13,3 +13,4 @@ A run of 500 jobs on 32 cores filled all ten coordinators' cores, and a search c
 
 1. With 24 coordinators, do 500 jobs take about as long as 40, or do the stores or the bulletins give way first? What does the loss of a zone cost? That takes 14 machines, with 88 cores.
 2. Does the farm's latency hold with 600 real workers on separate machines, with TLS, and how long does the slowest of 40 real searches take? That takes 600 cores for the workers.
+3. The first question's answer was that six blob servers give way, and then bury themselves in retries. With that repaired, and 18 further stores for blobs alone, does the target hold? That takes 32 machines, with 142 cores.

@@ -41,6 +41,8 @@ PATIENCE_S = 60.0
 CHOOSE_WITHIN_S = 3.6
 # The coordinator that is asked first has this long before the others are asked too.
 HEAD_START_S = 0.15
+# A large farm that is busy would be far busier if each client asked all its coordinators at once.
+NEXT_THREE_AFTER_S = 0.7
 READ_TIMEOUT_S = 8.0
 WRITE_TIMEOUT_S = 20.0
 SLOWEST_SAVE_BYTES_PER_S = 2**20
@@ -371,7 +373,8 @@ class Client:
                 answers.put(error)
 
         for rank, url in enumerate(random.sample(self.urls, len(self.urls))):
-            threading.Thread(target=ask, args=(url, HEAD_START_S * bool(rank)), daemon=True).start()
+            delay_s = HEAD_START_S * bool(rank) + NEXT_THREE_AFTER_S * (rank // 3)
+            threading.Thread(target=ask, args=(url, delay_s), daemon=True).start()
         errors = []
         for _ in self.urls:
             if isinstance(found := answers.get(), str):

@@ -53,6 +53,7 @@ logger = logging.getLogger(__name__)
 TICK_S = 0.1
 # A tick goes through every job, so with very many jobs it comes less often.
 TICK_S_FOR_EACH_JOB, LONGEST_TICK_S = 0.001, 0.25
+TICK_S_FOR_EACH_COORDINATOR = 0.01  # since each reads the bulletin of every other's tick
 # Calls that come faster than this are taken together, and so are the writes that follow from them.
 ANSWER_EVERY_S = 0.004
 # All coordinators read each bulletin, so on a busy farm few are sent between the ticks.
@@ -137,7 +138,8 @@ class Coordinator:
     @property
     def _tick_s(self) -> float:
         jobs = len(self.dispatcher.scheduler.claims)
-        return min(max(TICK_S, jobs * TICK_S_FOR_EACH_JOB), LONGEST_TICK_S)
+        for_peers_s = len(self.present()) * TICK_S_FOR_EACH_COORDINATOR
+        return min(max(TICK_S, jobs * TICK_S_FOR_EACH_JOB, for_peers_s), LONGEST_TICK_S)
 
     def present(self) -> list[str]:
         """The coordinators that have been heard lately."""

@@ -430,7 +430,14 @@ async def test_a_store_that_has_turned_a_worker_away_is_asked_again_while_two_ar
     stores = [
         cast(
             RemoteStore,
-            SimpleNamespace(name=name, zone="", is_distrusted=False, distrust=lambda: None),
+            SimpleNamespace(
+                name=name,
+                zone="",
+                is_distrusted=False,
+                distrust=lambda: None,
+                usual_s=0,
+                note_answer_after=lambda _: None,
+            ),
         )
         for name in STORES
     ]

@@ -20,6 +20,7 @@ from winnow.farm.storage.access.interface import Health, StoreHealth, Unavailabl
 from winnow.farm.tasks import keep_running
 
 ASK_EVERY_S = 0.25
+ASK_OTHERS_EVERY_S = 0.75  # those that do not vote, of which a large farm has many
 # After this long without an answer, a store counts as unreachable.
 FRESH_S = 2.0
 # No version of the ledger reaches this. A coordinator that finds writes missing raises its floor to
@@ -139,7 +140,8 @@ class StoreMonitor:
                 self._heard[store.name] = (time.monotonic(), report)
                 if report.unix_s is not None and store in self._caller.access.voters:
                     self.clock.hear(store.name, report.unix_s, asked_s, time.monotonic())
-            await asyncio.sleep(ASK_EVERY_S)
+            is_voter = store in self._caller.access.voters
+            await asyncio.sleep(ASK_EVERY_S if is_voter else ASK_OTHERS_EVERY_S)
 
     async def _keep_saving(self) -> None:
         """Keeps the furthest version of the replicated log that has been seen in a file on this

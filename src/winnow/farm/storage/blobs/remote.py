@@ -107,6 +107,7 @@ class RemoteStore:
     """One store's blob server. Every call raises CallFailedError unless it succeeds."""
 
     zone = ""  # as in a farm that has no zones
+    _usual_s = _timed_s = 0.0
 
     def __init__(self, known: "KnownStores", address: StoreAddress) -> None:
         self.name = address.name
@@ -121,7 +122,7 @@ class RemoteStore:
         # The name is in the path, so that one server at two addresses cannot count as two copies.
         place = host_and_port(address.host, address.blob_port)
         self._url = f"{self._known.scheme}://{place}/{address.name}"
-        self._distrusted_until_s = self._usual_s = self._timed_s = 0.0
+        self._distrusted_until_s = 0.0
 
     @property
     def is_distrusted(self) -> bool:
