@@ -238,8 +238,10 @@ def test_workers_that_get_sigterm_in_mid_shift_report_their_runs(
     client, target = Client.from_environment(), load_target(toy_target(tmp_path / "sound"))
     request = NightRequest(target, {"ring": load_topology("ring:4")}, 3600, seed=1, events=100)
     night = client.start_night(request, "key").job
-    wait_until(lambda: client.night(night).clean_runs, 120)  # its first shift has ended
-    time.sleep(10)  # which is half of the next shift
-    before = client.night(night).clean_runs
+    # The coverage has only the runs of shifts that have ended, and gets them about 4 s later.
+    wait_until(lambda: client.night(night).coverage.runs, 120)
+    time.sleep(6)  # by when half of the next shift is over
+    before = client.night(night).coverage.runs
     _signal_workers(farm, signal.SIGTERM)
-    wait_until(lambda: client.night(night).clean_runs > before, 60)
+    wait_until(lambda: client.night(night).coverage.runs > before, 60)
+    assert client.night(night).clean_runs > before
