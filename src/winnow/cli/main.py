@@ -37,7 +37,7 @@ _HEADINGS = {
         "bugs duplicates builds tickets rename link assign mute unmute merge split"
     ),
     "Run a farm": "up down configure store coordinator worker",
-    "Look after a farm": "stores workers token backup restore",
+    "Look after a farm": "stores workers token teams backup restore",
 }
 
 # The errors that a full or failing disk brings, or a name or a value that is too long.
