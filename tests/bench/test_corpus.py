@@ -38,8 +38,9 @@ def test_noise_mends_each_failure_and_leaves_the_cause_alone(spec: str) -> None:
     lines += noise.mend_all() + noise.failover() + noise.mend_all()
 
     counts = Counter(line.do for line in lines)
-    for failure, recovery in RECOVERY_OF.items():
-        assert counts[failure] == counts[recovery]
+    for recovery in RECOVERY_OF.values():
+        failures = [each for each in RECOVERY_OF if RECOVERY_OF[each] == recovery]
+        assert sum(counts[each] for each in failures) == counts[recovery]
     # The corpus is a fixed yardstick, so its noise does not take up kinds that were added later.
     assert set(counts) >= set(RECOVERY_OF) - {"port-down", "channel-slow", "apply"}
     assert not any(cast.home in (line.a, line.b) for line in lines)
