@@ -115,11 +115,9 @@ class Bench:
         record, result = self.path(failure, "audit.json"), self.path(failure, "result")
         if done := load(record, Audited):
             return done
-        subject = SUBJECTS[failure.subject]
         with tempfile.TemporaryDirectory() as scratch_name:
             scratch = Path(scratch_name)
-            further = self._replay_further(result, subject.noting(scratch / "notes"))
-            bug = subject.culprit(failure.seed, failure.invariant or "", scratch / "notes")
+            further, bug = self._replay_further(result), self._bug_of(failure, scratch)
             without_any = self._replay_without(EVERY_BUG, failure, scratch / "correct")
             self._ask("export", result, "--format", "topology", "-o", scratch / "topology.json")
             switches = len(json.loads((scratch / "topology.json").read_text())["switches"])
@@ -133,14 +131,23 @@ class Bench:
         save(record, audited)
         return audited
 
-    def _replay_further(self, result: Path, env: dict[str, str]) -> Replayed:
+    def _bug_of(self, failure: Fuzzed, scratch: Path) -> str:
+        """Each replay has its own notes, since a controller that starts may cancel earlier ones."""
+        subject = SUBJECTS[failure.subject]
+        for turn in range(REPLAYS_WITHOUT_BUG if subject.bugs else 0):
+            notes = scratch / f"notes-{turn}"
+            if self._replay(self.path(failure, "result"), 1, env=subject.noting(notes)).reproduced:
+                return subject.culprit(failure.seed, failure.invariant or "", notes)
+        return UNKNOWN
+
+    def _replay_further(self, result: Path) -> Replayed:
         """Stops after the first quarter if the result has missed too often to be good."""
         wanted = FURTHER_REPLAYS // 2 if self.is_quick else FURTHER_REPLAYS
         clock = () if self.is_quick else ("--real-time",)
         made = _NO_REPLAYS
         for times in (wanted // 4, wanted - wanted // 4):
             if made.replays - made.reproduced <= wanted // 10:
-                made += self._replay(result, times, *clock, env=env, is_audit=True)
+                made += self._replay(result, times, *clock, is_audit=True)
         return made
 
     def _replay_without(self, bug: str, failure: Fuzzed, folder: Path) -> Replayed | None:

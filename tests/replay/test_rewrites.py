@@ -180,8 +180,9 @@ def test_a_lost_channel_whose_call_broke_becomes_a_reset_at_the_switchs_master()
 
 
 def test_a_switch_with_no_master_gets_no_fault_that_breaks_several_replicas_calls() -> None:
-    for lines in ((LOST, BACK, RESET), (LOST, SETTLE, BACK, RESET)):
-        forms = with_shares().do(*lines).call_anew(1).ending_in(*NO_MASTER)
+    for lines in ((LOST, BACK), (LOST, SETTLE, BACK)):
+        story = with_shares().do(*lines).call(1, "create node").do(RESET)
+        forms = story.call_anew(1).ending_in(*NO_MASTER)
         assert {sum(line.channel == "sql" for line in form) for form in forms.values()} == {1}
 
 
@@ -192,6 +193,18 @@ def test_no_request_is_lost_if_only_a_subscription_broke(
     story = with_shares().call(1, "watch").wait(quiet_s).do(LOST, BACK)
     forms = story.dropping_what_is_sent_to(1).ending_in(*NO_MASTER)
     assert "deaf-rival" in forms and ("lost-requests" in forms) == loses_requests
+
+
+def test_no_answer_is_lost_at_a_recovery_unless_the_recording_lost_one_there_and_only_there() -> (
+    None
+):
+    def forms(story: Story, answer: str) -> dict[str, list[Line]]:
+        story.do(LOST, SETTLE, BACK).call(1, "create node", answer).do(RESET)
+        return story.call_anew(1).ending_in(*NO_MASTER)
+
+    assert "lost-answers" in forms(with_shares(), "")
+    assert not forms(with_shares(), "done")
+    assert not forms(with_shares().do(LOST, BACK, RESET).call_anew(2).do(SETTLE), "")
 
 
 def test_a_greeting_that_is_repeated_is_no_request_that_was_made_twice() -> None:

@@ -24,7 +24,7 @@ from winnow.replay.attempt import Extra
 from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after, before
-from winnow.trace.events import MessageRoute
+from winnow.trace.events import Fate, Message, MessageRoute, Outcome
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Part, Selector
 
@@ -50,7 +50,9 @@ def broken_calls(recording: FailedRun) -> Iterator[Rewrite]:
     breaks = list(_breaks(recording))
     of_the_harm = [each for each in breaks if recording.is_about_the_harm(each.news)]
     if recording.has_lost_its_master:
-        yield from _of_the_last_break(recording, of_the_harm) if of_the_harm else ()
+        # The calls for a recovery that came while a caller was away only had to wait.
+        hit = [it for it in of_the_harm if not it.news.failure or _cut_a_call_short(recording, it)]
+        yield from _of_the_last_break(recording, hit) if hit else ()
         return
     # A frame can also go wrong by news of something else, which has changed its route.
     of_routes = [each for each in breaks if each.news.is_change and recording.witness.path]
@@ -66,9 +68,37 @@ def broken_calls(recording: FailedRun) -> Iterator[Rewrite]:
         yield from forms[_FORMS_IN_A_SETTING:]
 
 
+def _cut_a_call_short(recording: FailedRun, accident: _Break) -> bool:
+    """Whether the store's answer to a request that followed the news was lost, or never came.
+
+    An announcement that was lost counts as well.
+    """
+    records, open_calls = recording.trace.records, set[int]()
+    for record in records[accident.news.position :]:
+        sent = records[record.message] if type(record) is Outcome else record
+        if not (isinstance(record, Message | Outcome) and type(sent) is Message and sent.route):
+            continue
+        route, is_early = sent.route, sent.time_us / 1e6 < accident.call.at_s
+        if route.channel != accident.call.route.channel:
+            continue
+        if not route.is_reply and is_early and record.fate is Fate.DELIVERED:
+            kind = recording.fingerprinter.form_of(sent).kind
+            if not recording.fingerprinter.is_like_chatter(kind):
+                open_calls.add(route.connection)
+        elif route.is_reply and record.fate is Fate.DELIVERED:
+            open_calls.discard(route.connection)
+        elif route.is_reply and is_early and record.fate is Fate.LOST:
+            return True
+    # On a connection that is newer than the news, what goes unanswered is only a greeting.
+    older = (call for call in _new_calls(recording) if call.at_s < accident.news.at_s)
+    return any(call.route.connection in open_calls for call in older)
+
+
 def _of_the_last_break(recording: FailedRun, breaks: list[_Break]) -> Iterator[Rewrite]:
     # If a failure's calls broke too, its recovery may only have brought that harm to light.
     accident = next((each for each in breaks if each.news is breaks[0].news.failure), breaks[0])
+    if accident.news.failure and not all(each.news.failure for each in breaks):
+        return iter(())  # an earlier loss of the switch may just as well be to blame
     faults = [each.fault for each in breaks if each.news is accident.news]
     is_deafness = _broke_only_subscriptions(recording, faults)
     forms = _for_a_mastership(recording, accident)
