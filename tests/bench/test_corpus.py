@@ -9,7 +9,7 @@ from bench.corpus.cast import choose_cast
 from bench.corpus.noise import Noise
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace
-from winnow.trace.scenarios.kinds import RECOVERY_OF
+from winnow.trace.scenarios.kinds import KINDS, RECOVERY_OF
 from winnow.trace.topologies.topology_file import load_topology
 
 
@@ -42,7 +42,8 @@ def test_noise_mends_each_failure_and_leaves_the_cause_alone(spec: str) -> None:
         failures = [each for each in RECOVERY_OF if RECOVERY_OF[each] == recovery]
         assert sum(counts[each] for each in failures) == counts[recovery]
     # The corpus is a fixed yardstick, so its noise does not take up kinds that were added later.
-    assert set(counts) >= set(RECOVERY_OF) - {"port-down", "channel-slow", "apply"}
+    plain_kinds = {kind for kind in RECOVERY_OF if not KINDS[kind].variety_of}
+    assert set(counts) >= plain_kinds - {"port-down", "channel-slow", "apply"}
     assert not any(cast.home in (line.a, line.b) for line in lines)
     moves = Counter(line.host for line in lines if line.do == "host-move")
     assert cast.host.name not in moves
