@@ -28,6 +28,7 @@ With the faults kept and the second change put off, the run must pass. The walk 
 
 We scripted 12 ways to put a fault beside the two moves of `stuck-handover`, on a build with all bugs on. Seven made the loop, and six of those came back in a replay. They had four patterns.
 We walked one trace of each of the three surplus patterns. All three arrived at the plain race, in 5, 5 and 6 replays.
+We then minimized five of the six, three of them to a limit of 50 s. Four results kept their faults, and each of those walked to the plain race in 5 replays. None of 38 results of fuzzed failures, of Kestrel and Heron, called for a walk.
 
 To drop the faults from the pattern of every such harm would cost no replay. We did not, since it would also join a loop that needs its fault to one that needs none.
 
@@ -39,6 +40,12 @@ Thirteen results of Plover, each from a build with one bug on, had three pattern
 
 - Plover's master claims its switches anew each second, with its clock as the generation. Every failure was so "during a takeover", which outranks all other circumstances. Renewals by one master now do not count if they outnumber the faults that could explain them.
 - A result that repeats counted the changes of its earlier rounds, and so had "a long history". Four of the thirteen had that pattern. Only the last round counts now, unless the result is in doubt.
+
+Diagnosed again, the thirteen have **seven patterns for three bugs, and none is mixed**. That is no fresh figure, and it is far from one entry a bug. But a hidden bug is worse than a spare entry.
+
+## A rare look-alike in a flood
+
+A duplicate stayed unsorted if the results that explain it were of two bugs. In a flood, one result of a look-alike so made 46,000 duplicates unsorted. They now stay filed if nine in ten of twenty or more results agree. The rare bug has its own entry, and only its count is too low.
 
 ## What is left
 
