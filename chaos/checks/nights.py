@@ -13,7 +13,9 @@ from chaos.history import AUDITOR, AttemptsListed, History, NightMeasured, Plant
 
 def a_night_books_everything_once(history: History) -> Iterator[str]:
     final = history.final_statuses()
-    parts = Counter((it.part_of, it.kind) for it in final.values() if not it.unpacked_from)
+    # A job that another has submitted is a second search, and must not be booked again.
+    firsts = (it for it in final.values() if not it.submitted_by.startswith("job "))
+    parts = Counter((it.part_of, it.kind) for it in firsts if not it.unpacked_from)
     for job, status in final.items():
         if (night := status.night) is None:
             continue

@@ -69,7 +69,8 @@ class Draft:
         lessons = list(await asyncio.gather(*(self._counts_of(it, is_overdue) for it in runs)))
         for job, version in ended:
             if job.campaign is None:
-                self.book.take_failure(settlement_of(job, sorter), job.worker_s)
+                count = 0 if job.rules_out else 1  # a second search is of a failure that is booked
+                self.book.take_failure(settlement_of(job, sorter), job.worker_s, count)
                 self.book.unpacked += bool(job.unpacked_from)
             elif not lessons:
                 return True

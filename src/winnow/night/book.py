@@ -95,8 +95,8 @@ class Book(Struct):
             self.curve.pop()
         self.curve.append((round(self.total.seconds, 1), len(self.total.knowledge.situations)))
 
-    def take_failure(self, settlement: Settlement, worker_s: float) -> None:
-        self.failures[settlement] = self.failures.get(settlement, 0) + 1
+    def take_failure(self, settlement: Settlement, worker_s: float, count: int = 1) -> None:
+        self.failures[settlement] = self.failures.get(settlement, 0) + count
         self.settling_s[settlement] = self.settling_s.get(settlement, 0.0) + worker_s
 
 

@@ -1,15 +1,16 @@
 """The experiments that decide under which bug a result is listed, on real coordinators."""
 
-import asyncio
 import random
+import time
 from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
-from bench.farm.standin import Planted, StandinPerformer
+from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.flood import submit_planted
 from tests.farm.simulation.schedule import check_records, check_starts
+from tests.farm.simulation.test_night import _report, _start_night
 from tests.farm.simulation.world import World
 from tests.farm.triage.races import AWAY, BACK, HELPED, HISTORY, PLAIN, RESULT, Racing
 from tests.minimize import planted
@@ -189,16 +190,44 @@ def test_a_second_search_that_finds_the_recorded_mistake_lists_it_apart() -> Non
     world.run(story())
 
 
-def test_a_slipped_failure_goes_to_the_bug_whose_results_explain_its_recording() -> None:
+def test_a_submitted_trace_that_slipped_is_searched_again_though_results_explain_it() -> None:
     world = World(seed=1)
 
     async def story() -> None:
         await world.start(coordinators=1, workers=6)
         for _ in range(3):
+            await _bug_of(world, await _submit(world, (2, 6), TIMER))
+        _, second = await _slip(world)
+        assert (await _bug_of(world, second.job)).state == "unsorted"
+        assert world.job(second.job).state == "not-certified"
+
+    world.run(story())
+
+
+def test_a_nights_slipped_failure_is_booked_once_and_goes_to_the_bug_that_explains_its_recording(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world = World(seed=1)
+    monkeypatch.setattr(time, "time", lambda: world.now_s)
+    bug = planted.Bug(24, (frozenset((2, 6)),), orderings_of_each_input=1)
+    slipping = Planted(bug, 3.0, suspects=(2, 6), mistake=RACE, first_guess=TIMER, true_guess=TIMER)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=6)
+        for _ in range(2):
             timer = await _bug_of(world, await _submit(world, (2, 6), TIMER))
-        slipped, second = await _slip(world)
-        assert (await _bug_of(world, second.job)).bug == timer.bug != slipped.bug
-        await asyncio.sleep(60)
-        assert sum(log.startswith("job.") for log in world.contents.logs) == 5
+        night = await _start_night(world, 900)
+
+        async def hand_in(coordinator: Coordinator) -> str:
+            blob = await coordinator.storage.blobs.put(standin_trace(slipping, "flood", "1"))
+            return (await coordinator.frontend.take_finding(night, blob)).job or ""
+
+        first = await world.ask(hand_in)
+        await world.until(lambda: not world.job(night).is_open, within_s=1800)
+        second = second_search_of(world.job(first))
+        assert second and (await _bug_of(world, second.job)).bug == timer.bug
+        assert (await _bug_of(world, first)).bug != timer.bug
+        report = await _report(world, night)
+        assert report.job.night and (report.job.night.failures, report.failing_runs) == (1, 1)
 
     world.run(story())

@@ -4,8 +4,8 @@ A result that is *in doubt* (minimize/slipping.py) is a true failure of some bug
 under that. But the recorded mistake may be another, and must not be muted or closed with it. So the
 trace gets a second job, in which a replay that shows the first result's mistake counts as a miss.
 
-That job is sorted like any failure that fuzzing has found. It is a duplicate if other results
-explain it, founds or joins an entry if it gets a result of its own, and stays unsorted otherwise.
+That job is sorted like any other. It founds or joins an entry if it gets a result, and may end as
+a duplicate if the first one might have. Otherwise it stays unsorted.
 """
 
 from msgspec.structs import replace
@@ -27,7 +27,7 @@ def second_search_of(job: Job) -> Job | None:
     return Job(
         job=job_id_for(f"again\n{job.job}"),  # no client's key holds a line break
         kind="minimize",
-        may_be_duplicate=True,
+        may_be_duplicate=job.may_be_duplicate,
         rules_out=job.diagnosis,
         submitted_by=f"job {job.job}",
         **{name: getattr(job, name) for name in _OF_THE_FAILURE},
