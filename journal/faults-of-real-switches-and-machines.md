@@ -40,3 +40,5 @@ Each sample was fuzzed for 25 s with seed 31001 and a weight of 3 for every new 
 Kestrel (942 inputs), Heron (902), Plover (998), Osprey (75) and Gannet (40) were clean, so no sample was changed. So were Kestrel (1,897), Osprey (395) and Gannet (255) in 70 s with seed 31002.
 A cluster of ovsdb-server had no leader after 51 inputs, among which were full disks and members that left. A full disk made by hand had had that effect before, so its targets switch `disk-full` off. That run was not minimized.
 Faucet's targets switch `switch-reorder` off as a precaution, since they declare Open vSwitch, which keeps the order.
+
+The correct controller of the fuzzer's own tests turned out not to be. It emptied a table and wrote to it with no barrier between, and took its generation ids from the time of day. It now sends barriers, and uses the monotonic clock.

@@ -15,6 +15,7 @@ from pathlib import Path
 
 HELLO, FEATURES_REQUEST, FEATURES_REPLY, PACKET_IN, PORT_STATUS = 0, 5, 6, 10, 12
 FLOW_MOD, MULTIPART_REQUEST, MULTIPART_REPLY, ROLE_REQUEST = 14, 18, 19, 24
+BARRIER_REQUEST = 20
 ADD, DELETE = 0, 3
 TO_CONTROLLER, ANY = 0xFFFFFFFD, 0xFFFFFFFF
 
@@ -63,8 +64,9 @@ class Controller:
         if message_type == FEATURES_REPLY:
             switch.number = int.from_bytes(body[:8])
             self.switches[switch.number] = switch
-            switch.send(ROLE_REQUEST, struct.pack(">I4xQ", 2, time.time_ns()))
+            switch.send(ROLE_REQUEST, struct.pack(">I4xQ", 2, time.monotonic_ns()))
             switch.flow_mod(DELETE, None)
+            switch.send(BARRIER_REQUEST)
             switch.flow_mod(ADD, None, TO_CONTROLLER)
             switch.send(MULTIPART_REQUEST, struct.pack(">H6x", 13))
         elif message_type in (MULTIPART_REPLY, PORT_STATUS):
@@ -103,6 +105,8 @@ class Controller:
                 switch.flow_mod(DELETE, pair)
             for pair, port in wanted[number].items() - switch.routes.items():
                 switch.flow_mod(ADD, pair, port)
+            if switch.routes != wanted[number]:
+                switch.send(BARRIER_REQUEST)
             switch.routes = wanted[number]
 
     def read(self, switch: Switch) -> bool:
