@@ -23,7 +23,7 @@ Every coordinator now leases its own workers to the night. A shift still follows
 A night with a count of runs, and a campaign, keep a job for each run, since scripts read those.
 
 **The price.** A trace that waits for its pack is lost if its machine's disk is destroyed in those 20 s. A restart loses none, and an agent that is told to stop hands them in.
-The first three failures of each mistake on a machine do not wait. The night counts what it lacks, and then cannot pass.
+The first three failures of each mistake on a machine do not wait. The night counts what it lacks, and then cannot pass. But an independent check found that count at 0 with 25 traces gone: coordinators had died with reports of other failures, whose traces made up the difference.
 And the check of a fix replays only 1,000 of a bug's packed duplicates, and says how many it has left.
 
 ## A bug that looks just like the common one

@@ -25,10 +25,12 @@ def account_of(job: Job) -> LeaseAccount:
     # A failed shift whose runs say why it failed needs no complaint of its own.
     has_a_run_to_blame = complaint_in(outcomes) if job.outcomes else job.unjudged_runs
     shows_a_fault = Reason.BUILD_AT_FAULT in outcomes.runs and not job.invariant
+    # An earlier release did not note for how long a shift's runs were judged.
+    was_judged = job.outcomes is None and (job.clean_runs or job.invariant)
     return LeaseAccount(
         outcomes=outcomes,
         spent_s=max(job.worker_s, job.judged_s),
-        judged_s=job.judged_s,
+        judged_s=job.worker_s if was_judged else job.judged_s,
         blame=job.blame,
         spans=tuple(spans_of([job] if job.state == "done" or job.judged_s else [])),
         setbacks={job.reason: 1} if job.state == "failed" and not has_a_run_to_blame else {},

@@ -38,7 +38,10 @@ def report_on(
     outcomes = _outcomes_of(account, coverage, tally)
     counted_failures = max(counted_failures, account.outcomes.runs.get(Reason.VIOLATION, 0))
     spent_s = account.spent_s if is_timed else 0.0
-    judged_s = account.judged_s or (coverage.fuzzing_s if coverage.runs else 0)
+    # A night that an earlier release led from start to end has this time only in its book.
+    judged_s = (
+        account.judged_s if account.outcomes.total else coverage.fuzzing_s * bool(coverage.runs)
+    )
     at_work = merged([*account.spans, *spans_of(searches)])
     lost = sum(it.outcomes.runs.get(Reason.WORKER_LOST, 0) for it in job.night.leases.values())
     report = NightReport(

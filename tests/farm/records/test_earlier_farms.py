@@ -181,6 +181,7 @@ def test_a_night_whose_shifts_were_jobs_goes_on_as_one_job_with_its_runs_and_bug
         assert {job.job for job in farm.catalog.jobs(kind="campaign", state="done")} == shifts
         assert [(it.state, times) for it, times in after.bugs] == [("new", 8), ("new", 1)]
         assert after.bugs[0][0].bug == "f2163d6d6588"
+        assert after.judged_s > 0.95 * after.spent_s
         assert after.coverage.runs == after.clean_runs > len(shifts)
         assert after.verdict and after.verdict.name == "failed" and not after.verdict.complaints
 
