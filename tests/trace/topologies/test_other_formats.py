@@ -82,6 +82,30 @@ def test_a_drawing_keeps_its_numbers_and_its_hosts(tmp_path: Path) -> None:
     ]
 
 
+def test_a_dot_node_has_the_defaults_of_where_it_is_first_named(tmp_path: Path) -> None:
+    text = """graph { node [role=host]; ann; { node [tenant=red]; bob } cy
+        node [role=switch]; {ann bob cy} -- s1 -- s2 }"""
+    topology = load_topology(written(tmp_path, "net.dot", text))
+    tenants = {host.name: host.tenant for host in topology.hosts}
+    assert (topology.switches, tenants) == (
+        (1, 2),
+        {"ann": "default", "bob": "red", "cy": "default"},
+    )
+
+
+def test_a_graphml_node_has_the_defaults_of_its_keys(tmp_path: Path) -> None:
+    text = """<graphml xmlns="http://graphml.graphdrawing.org/xmlns">
+        <key id="t" for="node" attr.name="tenant" attr.type="string"><default>red</default></key>
+        <graph edgedefault="undirected"><node id="s1"/><node id="h1"/>
+        <edge source="s1" target="h1"/></graph></graphml>"""
+    assert load_topology(written(tmp_path, "net.graphml", text)).hosts[0].tenant == "red"
+
+
+def test_a_strict_dot_graph_has_no_parallel_links(tmp_path: Path) -> None:
+    text = "strict graph { s1 -- s2; s2 -- s1 }"
+    assert len(load_topology(written(tmp_path, "net.dot", text)).links) == 1
+
+
 def test_a_labs_linux_node_with_one_cable_is_a_host(tmp_path: Path) -> None:
     text = (
         LAB.replace("    east:\n", "    east:\n    pc:\n")

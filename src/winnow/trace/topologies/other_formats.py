@@ -5,7 +5,8 @@ Their libraries take a while to load, so each is imported only when its format i
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
+from itertools import product
 from typing import Any
 
 from msgspec import Struct
@@ -38,7 +39,8 @@ def _by_networkx(format_name: str, parse: Callable[[], Any]) -> Drawing:
         graph = parse()
     except Exception as error:  # its parsers raise many kinds, such as KeyError for a missing field
         raise _unreadable(format_name, error) from error
-    nodes = {str(name): attributes for name, attributes in graph.nodes(data=True)}
+    defaults = graph.graph.get("node_default", {}) if format_name == "GraphML" else {}
+    nodes = {str(name): defaults | attributes for name, attributes in graph.nodes(data=True)}
     cables = ((CableEnd(str(one)), CableEnd(str(other))) for one, other in graph.edges())
     return _drawing_of(nodes, cables, graph.is_directed())
 
@@ -69,31 +71,43 @@ def _read_dot(text: str) -> Drawing:
         raise _unreadable("DOT", error) from error
     if others:
         raise FlawError((), "this file has several graphs (keep one)")
-    nodes: dict[str, dict[str, str]] = {}
-    cables = list(_dot_cables(graph.obj_dict, nodes))
-    return _drawing_of(nodes, cables, graph.get_type() == "digraph")
+    content = _DotContent()
+    content.read(graph.obj_dict, {})
+    cables = content.cables
+    if graph.get_strict():  # it has at most one edge between two nodes
+        cables = [*{frozenset(end.node for end in cable): cable for cable in cables}.values()]
+    return _drawing_of(content.nodes, cables, graph.get_type() == "digraph")
 
 
-def _dot_cables(graph: Any, nodes: dict[str, dict[str, str]]) -> Iterator[Cable]:
-    """Yields the edges of a graph and of its subgraphs, and adds their nodes to `nodes`."""
-    groups = (group for key in ("nodes", "edges", "subgraphs") for group in graph[key].values())
-    for part in sorted((it for group in groups for it in group), key=lambda it: it["sequence"]):
-        if part["type"] == "edge":
-            sides = []
-            for point in part["points"]:
-                inner: dict[str, dict[str, str]] = {}  # a side may be a group, as in `a -- {b c}`
-                yield from () if isinstance(point, str) else _dot_cables(point, inner)
-                sides.append(
-                    [_dot_end(point)] if isinstance(point, str) else [*map(CableEnd, inner)]
-                )
-                for end in sides[-1]:
-                    nodes.setdefault(end.node, {}).update(inner.get(end.node, {}))
-            yield from ((one, other) for one in sides[0] for other in sides[1])
-        elif part["type"] != "node":
-            yield from _dot_cables(part, nodes)
-        elif part["name"] not in ("node", "edge", "graph"):  # those set defaults
+class _DotContent:
+    def __init__(self) -> None:
+        self.nodes: dict[str, dict[str, str]] = {}
+        self.cables: list[Cable] = []
+
+    def read(self, graph: Any, defaults: dict[str, str]) -> list[CableEnd]:
+        """Takes in a graph, a subgraph or the name of one node, and returns its nodes. A node gets
+        the `defaults` that are in force where it is first named.
+        """
+        if isinstance(graph, str):
+            end = _dot_end(graph)
+            self.nodes.setdefault(end.node, dict(defaults))
+            return [end]
+        ends: list[CableEnd] = []
+        groups = (group for key in ("nodes", "edges", "subgraphs") for group in graph[key].values())
+        for part in sorted((it for group in groups for it in group), key=lambda it: it["sequence"]):
             attributes = {key: str(value).strip('"') for key, value in part["attributes"].items()}
-            nodes.setdefault(_dot_end(part["name"]).node, {}).update(attributes)
+            if part["type"] == "edge":  # a side may be a group, as in `a -- {b c}`
+                near, far = (self.read(point, defaults) for point in part["points"])
+                self.cables += product(near, far)
+                ends += near + far
+            elif part["type"] != "node":
+                ends += self.read(part, defaults)
+            elif part["name"].lower() == "node":
+                defaults = defaults | attributes
+            elif part["name"].lower() not in ("edge", "graph"):
+                ends += self.read(part["name"], defaults)
+                self.nodes[ends[-1].node] |= attributes
+        return [CableEnd(node) for node in dict.fromkeys(end.node for end in ends)]
 
 
 def _dot_end(written: str) -> CableEnd:
