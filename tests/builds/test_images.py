@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -185,9 +186,27 @@ services:
     (tmp_path / file).write_bytes(tar_of(saved_image({"a": b""}, Entrypoint=["sdn"])))
     target = load_target(tmp_path)
     (process,) = target.processes
-    assert (file, target.openflow.port, [*process.ports]) == ("sdn-1.0.tar", 6633, ["sdn_22"])
+    assert file == "example+sdn=1.0.tar"
+    assert (target.openflow.port, [*process.ports]) == (6633, ["sdn_22"])
     assert process.command == ("sdn", "serve", "--format", "{{name}} $HOME")
     assert process.env == {"DEBUG": "yes", "MODE": "010"}
     assert process.image and [*process.image.mounts.values()] == ["{here}/etc", "{data_dir}/data"]
     for word in ("restart", "TAG", "PASSWORD", "7000-7010", "docker.sock"):
         assert any(word in each for each in compose.left_out), word
+
+
+def test_images_of_like_names_stay_apart_and_a_migration_is_no_process(tmp_path: Path) -> None:
+    (tmp_path / "compose.yaml").write_text("""
+services:
+  sdn:
+    image: acme/sdn/server:1
+    depends_on: {migrate: {condition: service_completed_successfully}, store: {}}
+    healthcheck: {test: "false", disable: true}
+  store: {image: "acme/store/server:1"}
+  migrate: {image: "acme/store/server:1"}
+""")
+    compose = ComposeFile(tmp_path / "compose.yaml", tmp_path)
+    sdn, store = tomllib.loads(compose.target_text(1))["process"]
+    assert sdn["image"] != store["image"] and len(compose.to_save) == 2
+    assert sdn["needs"] == ["store"] and "ready" not in sdn
+    assert any(each.startswith("migrate") for each in compose.left_out)

@@ -8,6 +8,7 @@ import re
 import shlex
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import msgspec
 import tomli_w
@@ -23,6 +24,7 @@ from winnow.trace.targets.placeholders import literal
 OPENFLOW_PORTS = (6653, 6633)
 
 _VARIABLE = re.compile(r"\$\$|\$\w+|\$\{\w+(?::?-(?P<default>[^{}]*)|[^{}]*)\}")
+_SIGNS_IN_A_FILES_NAME = str.maketrans("/:", "+=")  # no image's name has these, so no two collide
 _PORT = re.compile(r"(?:.*:)?(\d+)(?:/tcp|/udp)?")
 
 
@@ -37,7 +39,7 @@ class _Service(Struct):
     ports: list[str | dict[str, str]] = []
     expose: list[str] = []
     volumes: list[str | dict[str, Any]] = []
-    depends_on: list[str] | dict[str, Any] = []
+    depends_on: list[str] | dict[str, dict[str, Any] | None] = []
     healthcheck: dict[str, Any] = {}
 
 
@@ -55,13 +57,14 @@ class ComposeFile:
         self.to_save: dict[str, str] = {}  # the command that makes each image's file, by its name
         self._path, self._folder = path, targets_folder.resolve()
         try:
-            whole = yaml.load(read_text(path, "Compose file"), _TextLoader)
+            whole = yaml.load(read_text(path, "Compose"), _TextLoader)
             listed = whole.get("services") if isinstance(whole, dict) else None
             tables = msgspec.convert(listed or {}, dict[str, dict[str, Any]])
             self._services = msgspec.convert(tables, dict[str, _Service])
         except (yaml.YAMLError, msgspec.ValidationError, RecursionError) as error:
             raise BadInputError(f"{path}: this is no Compose file: {error}") from error
-        if not tables:
+        self._leave_out_what_runs_once()
+        if not self._services:
             raise BadInputError(f"{path}: it has no `services` (name a Compose file)")
         for name, table in tables.items():
             if others := [key for key in table if key not in _Service.__struct_fields__]:
@@ -69,6 +72,20 @@ class ComposeFile:
         self.left_out += [
             key for key in ("networks", "configs", "secrets", "include") if key in whole
         ]
+
+    def _leave_out_what_runs_once(self) -> None:
+        """A process that exits has crashed, so such a service cannot be one."""
+        once = {
+            name
+            for each in self._services.values()
+            if isinstance(each.depends_on, dict)
+            for name, terms in each.depends_on.items()
+            if (terms or {}).get("condition") == "service_completed_successfully"
+        }
+        self.left_out += [f"{name}: it runs once (make it a `prepare`)" for name in sorted(once)]
+        self._services = {name: it for name, it in self._services.items() if name not in once}
+        for each in self._services.values():
+            each.depends_on = [name for name in each.depends_on if name not in once]
 
     def target_text(self, replicas: int) -> str:
         ports = {name: self._ports_of(name) for name in self._services}
@@ -115,7 +132,7 @@ class ComposeFile:
     def _image_file(self, name: str) -> str:
         service, project = self._services[name], self._path.resolve().parent.name.lower()
         image = self._filled(name, service.image) or f"{project}-{name}"
-        file = re.sub(r"[^\w.-]", "-", image.rpartition("/")[2]) + ".tar"
+        file = quote(image, safe="/:@").translate(_SIGNS_IN_A_FILES_NAME) + ".tar"
         if not (self._folder / file).exists():
             verb = "build" if service.build is not None else "pull"
             get = shlex.join(["docker", "compose", "-f", str(self._path), verb, name])
@@ -165,7 +182,8 @@ class ComposeFile:
         return place, f"{{here}}/{literal(path.relative_to(self._folder).as_posix())}"
 
     def _readiness(self, name: str) -> dict[str, list[str]]:
-        match self._services[name].healthcheck.get("test"):
+        check = self._services[name].healthcheck
+        match None if str(check.get("disable")).lower() in ("true", "yes") else check.get("test"):
             case ["CMD", *words]:
                 return {"command": self._words(name, [*map(str, words)])}
             case ["CMD-SHELL", str(script)] | str(script):
