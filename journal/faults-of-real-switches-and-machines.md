@@ -42,3 +42,6 @@ A cluster of ovsdb-server had no leader after 51 inputs, among which were full d
 Faucet's targets switch `switch-reorder` off as a precaution, since they declare Open vSwitch, which keeps the order.
 
 The correct controller of the fuzzer's own tests turned out not to be. It emptied a table and wrote to it with no barrier between, and took its generation ids from the time of day. It now sends barriers, and uses the monotonic clock.
+
+An independent check then failed Plover with no bug on, in one run of three. It orders moves by the time of day, and a stamp from a clock that was 0.39 s ahead beat a later move.
+Heron orders its facts in the same way. Neither was fixed: stamps that never go backwards would still misorder moves that different replicas have heard. Both targets switch `clock-jump` off, and say that their clocks must agree.
