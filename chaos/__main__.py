@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from chaos.edits import EARLY_RESULTS, SHORT_TURNS, edited_copy
+from chaos.edits import EARLY_RESULTS, HASTE, SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
 from chaos.load import FLOOD, FULL, HALF, LIGHT
@@ -49,6 +49,7 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument(
         "--restore", action="store_true", help="at the end, wipe the stores and restore a backup"
     )
+    parser.add_argument("--haste", action="store_true", help="make checkpoints and packs soon")
     parser.add_argument("--stores", type=int, default=6, help="those past six hold only blobs")
     parser.add_argument("--bucket", action="store_true", help="keep the blobs in an S3 server")
     parser.add_argument("--tls", action="store_true", help="on every connection")
@@ -68,7 +69,8 @@ def main() -> int:
     mixes = {"light": LIGHT, "half": HALF, "flood": FLOOD}
     mix = next((each for name, each in mixes.items() if getattr(arguments, name)), FULL)
     lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket, arguments.tls)
-    if edits := SHORT_TURNS * arguments.short_turns + EARLY_RESULTS * arguments.early_results:
+    edits = SHORT_TURNS * arguments.short_turns + EARLY_RESULTS * arguments.early_results
+    if edits := edits + HASTE * arguments.haste:
         edited_copy(edits, folder / "src")
         os.environ["PYTHONPATH"] = str(folder / "src")
     last = ["back-up-among-faults"] if arguments.restore else []

@@ -33,6 +33,16 @@ EARLY_RESULTS = (
     ),
 )
 
+# With these, minutes bring what otherwise takes days: checkpoints, packs, volumes and archives.
+HASTE = (
+    Edit("farm/records/checkpoint.py", "RECORDS_BETWEEN = ", "RECORDS_BETWEEN = (20, 150)  # was "),
+    Edit("farm/records/night_log.py", "ENTRIES_IN_A_VOLUME = ", "ENTRIES_IN_A_VOLUME = 15  # was "),
+    Edit("farm/packs/service.py", "FAILURES_BEFORE_PACKS = ", "FAILURES_BEFORE_PACKS = 3  # was "),
+    Edit("farm/coordinator/backlog.py", "LISTED_SAMPLES = ", "LISTED_SAMPLES = 1  # was "),
+    Edit("farm/nights.py", "ARCHIVE_AFTER_S = ", "ARCHIVE_AFTER_S = 1.0  # was "),
+    Edit("farm/packs/counts.py", "_LISTED_ALIKE = ", "_LISTED_ALIKE = 0  # was "),
+)
+
 
 def edited_copy(edits: tuple[Edit, ...], folder: Path) -> None:
     package = folder / "winnow"

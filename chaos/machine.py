@@ -42,8 +42,8 @@ class Machine:
         self.replay_lines: set[bytes] = set()
         # A worker has a folder of its own, with its machine's key beside the shared file.
         self.config = lab / "config" / (name if role == "worker" else "") / f"{role}.json"
-        self._command = [*inside, *WINNOW, role, "--name", name]
-        self._command += ["--dir", str(disk.folder)]
+        self.command = [*inside, *WINNOW, role, "--name", name]
+        self.command += ["--dir", str(disk.folder)]
         self._clock = lab / "clocks" / name
         self._clock.write_bytes(struct.pack("q", 0))
         self._lock = threading.RLock()
@@ -54,7 +54,7 @@ class Machine:
         env = os.environ | {"PYTHONPATH": path, "CHAOS_CLOCK": str(self._clock)}
         with self._lock, self.log.open("ab") as log:
             self._process = self._process or subprocess.Popen(
-                [*self._command, "--config", str(self.config)],
+                [*self.command, "--config", str(self.config)],
                 env=env,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -82,6 +82,17 @@ class Machine:
         with self._lock:
             if self._process:
                 self._process.terminate()
+
+    def stop(self, number: signal.Signals, *, to_every_process: bool) -> None:
+        """Signals the node, and kills it 30 s later, as Slurm and Kubernetes do."""
+        with self._lock, contextlib.suppress(subprocess.TimeoutExpired):
+            if process := self._process:
+                try:
+                    family = _descendants(process.pid) if to_every_process else []
+                    send_signal([*reversed(family), process.pid], number)
+                    process.wait(30)
+                finally:
+                    self.kill()
 
     def kill(self) -> None:
         with self._lock:

@@ -1,0 +1,1 @@
+"""Floods two teams' nights with failures while nodes fail, and looks for every failing trace."""
