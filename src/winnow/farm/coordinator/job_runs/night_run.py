@@ -74,18 +74,23 @@ class NightRun(JobRun):
         under_way = (each.account for each in (*self._at_work.values(), *self._waiting))
         return replace(summed([self._closed, *under_way]), shifts=self.shifts)
 
+    @property
+    def _free_slots(self) -> int:
+        """Once the time is up, a new shift would last no time, and any answer would pass for it."""
+        return max(self.slots - self.shifts, 0) if self.night.is_fuzzing(self._farm_time()) else 0
+
     def wants(self) -> tuple[int, int]:
         return self._wants()  # each shift pauses by itself if its workers keep vanishing
 
     def _wants(self) -> tuple[int, int]:
-        return max(self.slots - self.shifts, 0) + sum(it.run.wants()[0] for it in self._waiting), 0
+        return self._free_slots + sum(it.run.wants()[0] for it in self._waiting), 0
 
     def next_task(self, speculative: bool, place: Place) -> Task | None:
         for shift in [each for each in self._waiting if each.run.wants()[0]][:_OFFERED_TO]:
             del self._waiting[shift]
             if task := self._start(shift, place):
                 return task
-        return self._start(self._new_shift(), place) if self.shifts < self.slots else None
+        return self._start(self._new_shift(), place) if self._free_slots else None
 
     def _new_shift(self) -> _Shift:
         night, number = self.night, self._begun
