@@ -11,8 +11,8 @@ from winnow.report.orderings import orderings_in_words
 from winnow.report.page.explanation import explain
 from winnow.report.page.render import page_of
 from winnow.testbed.gate.player import Cue
-from winnow.trace.events import Caught, Fate, Outcome, Trace
-from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.events import Caught, Fate, Outcome, Settle, Trace
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.words import describe_selector
 
 VOTE, ACK = Selector(contains="vote"), Selector(contains="ack")
@@ -56,4 +56,23 @@ def test_an_input_is_not_said_to_follow_a_message_that_never_came() -> None:
     edge = Edge("aim", 1, first=VOTE)
     runs = run_of(UP, peer("vote"), DOWN), run_of(UP, peer("ack"), DOWN)
     told = [orderings_in_words(planned(run, edge))[0] for run in runs]
+    assert ["not so in the run that is shown" in each for each in told] == [False, True]
+
+
+def test_a_rule_that_counts_from_before_the_first_input_ignores_the_start_up() -> None:
+    early, held = peer("ack"), replace(peer("ack"), fate=Fate.HELD)
+    run = run_of(UP)
+    records = [early, Settle(0, SETTLE, 0, 0), held, *run.records, Outcome(500, 2, Fate.DELIVERED)]
+    edges = (PlacedEdge(Edge("before", 0, then=ACK), 0, "after"),)
+    plan = ReplayPlan((Cue(line=UP, number=0),), edges, Habits(0.01, 1.0, True, False), None)
+    run = replace(run, records=records, attachments={PLAN: msgpack.encode(plan)})
+    assert "not so" not in orderings_in_words(run)[0]
+
+
+def test_a_message_that_was_held_until_a_settle_is_said_to_be_late() -> None:
+    cues = (Cue(line=UP, number=0), Cue(line=SETTLE))
+    edges = (PlacedEdge(Edge("late", 0, then=ACK, seconds=0.3, is_at_settle=True), 1, "wait"),)
+    plan = msgpack.encode(ReplayPlan(cues, edges, Habits(0.01, 1.0, True, False), None))
+    runs = (run_of(UP, replace(peer("ack"), fate=fate)) for fate in (Fate.HELD, Fate.DELIVERED))
+    told = [orderings_in_words(replace(run, attachments={PLAN: plan}))[0] for run in runs]
     assert ["not so in the run that is shown" in each for each in told] == [False, True]

@@ -103,10 +103,15 @@ def _mark(
         return OrderingMark(words, None, None)
     if not (edge.first or edge.then):
         return OrderingMark(words, start, line)
-    first = _find(edge.first, records, start or 0) if edge.first else line
-    then = _find(edge.then, records, start or 0) if edge.then else line
-    if first is None and then is not None:  # it waited in vain, and then went on
-        return OrderingMark(words + _NOT_KEPT, first, then, is_kept=False)
+    if start is None:  # it counts from the end of the start-up, or of the round before
+        before = reversed(range(next((at for at in positions if at is not None), 0)))
+        start = next((at for at in before if isinstance(records[at], Settle)), 0)
+    first = _find(edge.first, records, start) if edge.first else line
+    then = _find(edge.then, records, start) if edge.then else line
+    if first is None and then is not None:
+        # Either it waited in vain for a message, or the rule holds a message back until a settle.
+        is_kept = not edge.first and _arrival(then, records) != then
+        return OrderingMark(words if is_kept else words + _NOT_KEPT, first, then, is_kept)
     if first is None or then is None:
         return OrderingMark(words, first, then)
     # An input waits only for a message to be sent. Between two messages, their arrival counts.
