@@ -40,6 +40,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Cutting when the guesses are wrong](cutting-when-the-guesses-are-wrong.md)
 - [The tail of the search](the-tail-of-the-search.md)
 - [Rounds, and a bounded ending](rounds-and-a-bounded-ending.md)
+- [One explanation for all replays](one-explanation-for-all-replays.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
 - [Finding a crash's noise by experiment](finding-a-crashs-noise.md)
