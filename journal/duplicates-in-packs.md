@@ -32,20 +32,22 @@ No look at a trace can find it. We considered a cheap replay of each failure aga
 A stand-in would have passed any probe, and proved nothing. So the experiment is still a whole search, of one failure in 400, up to 2,300. Those find a bug that is one in 500 with a chance of 99%.
 
 The workers limit that first. With replays of 3 s, 300 workers searched 87 samples in eight minutes, and 600 searched 112 in under five. At those rates an hour gives a chance of 72% and 95%.
-In the two runs below it was found once, which was lucky. A bug that needs more than the common one is found sooner, since every other sample is of the class that has had the fewest.
+In the three runs below it was found once, which was lucky. A bug that needs more than the common one is found sooner, since every other sample is of the class that has had the fewest.
 
 ## Figures
 
-`python -m bench.farm.flooded_night`: six real stores, three coordinators that do not trust one machine, and stand-in workers with real outboxes, whose traces have about 1 kB. One run each.
-All of it shared three cores of a loaded machine, and that limited the rate. No run has lasted an hour, or had traces of real size.
+`python -m bench.farm.flooded_night`: six real stores, three coordinators that do not trust one machine, and stand-in workers with real outboxes. One run each, on a loaded machine.
+The first two had traces of about 1 kB and three cores, which limited the rate. The third had 11 kB and nine cores. No run has lasted an hour, or had traces of real size.
 
 | Machines, workers | Length | Failures a second | Counted, of those found | 99% counted within | Ledger | Jobs | A new bug listed after | The look-alike |
 |---|---|---|---|---|---|---|---|---|
 | 100, 600 | 5 minutes | 169 | all 46,351 | 29 s | 14 MB | 610 | 50 s | after 135 s |
 | 25, 300 | 9 minutes | 192 | all 94,025 | 24 s | 10 MB | 167 | 43 s | not found |
+| 100, 600 | 4 minutes | 305 | all 66,122 | 19 s | 15 MB | 408 | 30 s | not found in 163 searches |
 
 As jobs, the second run's failures would have taken 810 MB. Of its 10 MB, 6.6 are logs of searches and of the night, which are dropped 20,000 writes later.
-The coordinators used 0.4 to 0.5 cores in all. Packs and leases were not measured apart.
+The third wrote at 250 MB an hour, of which a third stays. So an hour should leave about 80 MB, and the last 20,000 writes.
+The coordinators used 0.4 to 0.7 cores in all. Packs and leases were not measured apart.
 
 ## What went wrong on the way
 
