@@ -47,6 +47,21 @@ Diagnosed again, the thirteen have **seven patterns for three bugs, and none is 
 
 A duplicate stayed unsorted if the results that explain it were of two bugs. In a flood, one result of a look-alike so made 46,000 duplicates unsorted. They now stay filed if nine in ten of twenty or more results agree. The rare bug has its own entry, and only its count is too low.
 
+## Nights, which were too short
+
+Three nights of Kestrel, of 1.8 minutes each, ran one after another on one farm of 27 workers on 32 cores (`bench.nightly`, seeds 31100, 31200 and 31300). Old and new took turns. That is 2.4 core-hours each, where the tail had taken over 20 to show.
+
+| After the first, second and third night | `7fcf29cb` | `49fdb9cf` |
+|---|---|---|
+| Failures | 263, 684, 1,144 | 283, 668, 1,061 |
+| Results | 4, 7, 12 | **3, 5, 10** |
+| Results in doubt | none | 0, 0, **3** |
+| Entries | 4, 6, 9 | 3, 4, 6 |
+| Bugs among those | 7, and one entry of no one bug; none mixed | not known: the check was cut off at its time limit |
+
+**This shows no gain, and the aim of 1.25 entries a bug is not shown to be met.** The new list is shorter, but it has at most six bugs against seven. The two commits also differ in the search, the fuzzer's faults and the night's scheduling.
+The old list's surplus was a second entry of `lost-update` and an unexplained one. Neither was in doubt, and a walk leaves stale routes alone. Heron, Osprey and Gannet had no night. Four early results of Osprey's `inherited-key` had three patterns.
+
 ## What is left
 
 A bug that does several sorts of harm still has an entry for each, as do the stale routes of one bug under different faults. We found no experiment that tells those from two bugs, short of a fix.
