@@ -123,6 +123,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
 - [An independent check of four of six](a-check-of-four-of-six.md)
 - [An independent check of agents, rounds and group commit](a-check-of-agents-and-rounds.md)
+- [An independent check of packs, checkpoints and teams](a-check-of-packs-and-teams.md)
 - [Old machines that return together](old-machines-that-return-together.md)
 - [Cheaper small requests](cheaper-small-requests.md)
 
