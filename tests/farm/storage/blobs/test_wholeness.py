@@ -7,6 +7,7 @@ import os
 import shutil
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
+from typing import NoReturn
 
 import pytest
 
@@ -55,6 +56,10 @@ class Peer(RemoteStore):
 
     async def read_small(self, keys: Sequence[Key]) -> dict[Key, bytes]:
         return dict(self.folder.read_small(keys))
+
+    def _call(self, *_: object, **__: object) -> NoReturn:
+        """Repair tries to read a blob in pieces if it compares while the only copy is unusable."""
+        raise CallFailedError(self.name, "it has no server")
 
 
 @contextlib.asynccontextmanager
