@@ -9,7 +9,7 @@
 The faults must be over when the load ends, and the run must be under an hour.
 coordinator.json needs a webhook with a secret, at a free port of the clients' machine.
 `winnow configure --workers` must have named the host of each workers' machine, and three at least.
-It may have been given `--tls`.
+It may have been given `--no-tls`.
 """
 
 import argparse

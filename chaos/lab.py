@@ -298,7 +298,7 @@ class Lab:
         command += ["--workers", ",".join(each.name for each in self.workers)]
         if zones := ",".join(f"{each.name}={each.zone}" for each in self.stores if each.zone):
             command += ["--zones", zones]
-        command += ["--tls"] if self.has_tls else []
+        command += ["--tls" if self.has_tls else "--no-tls"]
         if self.bucket:
             command += ["--bucket", self.bucket.bucket.url]
         subprocess.run(command, check=True, capture_output=True)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -77,14 +78,49 @@ def test_no_new_farm_has_a_second_store_on_a_machine_and_an_old_one_is_not_whole
 
 
 @pytest.mark.parametrize(
-    "option", ["--tls", "--stores=a,b,c,d,e", "--port=1", "--listen=::", "--bucket=s3://traces"]
+    "option", ["--no-tls", "--stores=a,b,c,d,e", "--port=1", "--listen=::", "--bucket=s3://traces"]
 )
 def test_configure_either_turns_tls_on_or_says_that_it_does_not(
     tmp_path: Path, option: str
 ) -> None:
-    (before := new_farm(FIVE.split(","))).save(tmp_path)
+    (before := new_farm(FIVE.split(","), tls=True)).save(tmp_path)
     assert option.partition("=")[0] in configure(tmp_path, option, "--rotate-secrets", status=2)
     assert load_farm(tmp_path) == before
+
+
+@pytest.mark.parametrize(
+    ("commands", "has_tls"),
+    [
+        ([f"--stores {FIVE}"], True),
+        (["--coordinators 10.0.0.1"], True),
+        (["--listen 0.0.0.0"], True),
+        (["", "--add-stores s7 --zones s7=a"], True),
+        (["", "--replace-store store1=127.0.0.2"], False),
+        ([f"--stores {FIVE} --no-tls", "--add-stores s6"], False),
+    ],
+)
+def test_a_farm_that_leaves_loopback_has_tls_unless_that_is_declined(
+    tmp_path: Path, commands: list[str], has_tls: bool
+) -> None:
+    said = [configure(tmp_path, *options.split()) for options in commands][-1]
+    farm = load_farm(tmp_path)
+    assert (farm.worker.access.authority is not None) == has_tls
+    assert farm.urls[0].startswith("https://") == ("WINNOW_CA_FILE" in said) == has_tls
+
+
+def test_a_farm_that_turns_tls_on_keeps_its_tokens_and_answers_nothing_in_the_clear() -> None:
+    with local_farm(workers=0, coordinators=1) as rig:
+        farm, headers = rig.farm, {"Authorization": f"Bearer {'a' * 40}"}
+        rig.client.make_token("alice", "read", "a" * 40)
+        plain_url = farm.config().urls[0]
+        farm.stop()
+        assert "Stop every node" in configure(farm.config_folder, "--tls")
+        asyncio.run(readiness.bring_up(farm, farm.plan(0)))
+        trust = ssl.create_default_context(cafile=farm.config_folder / "authority.pem")
+        with httpx.Client(headers=headers, verify=trust, timeout=60) as alice:
+            wait_until(lambda: alice.get(f"{farm.config().urls[0]}/v1/jobs").is_success, 60)
+            with pytest.raises(httpx.TransportError):
+                alice.get(f"{plain_url}/v1/jobs")
 
 
 def test_configure_takes_an_option_that_the_farm_already_has(tmp_path: Path) -> None:

@@ -40,7 +40,7 @@ BucketEndpoint = Annotated[
 
 @app.command(
     epilog=example(
-        "winnow configure -o config --stores s1,s2,s3,s4,s5,s6 --coordinators c1,c2,c3 --tls",
+        "winnow configure -o config --stores s1,s2,s3,s4,s5,s6 --coordinators c1,c2,c3",
         "winnow configure -o config --zones s1=a,s2=a,s3=b,s4=b,s5=c,s6=c",
         "winnow configure -o config --workers w1,w2,w3",
         "winnow configure -o config --add-stores s7 --zones s7=a",
@@ -85,11 +85,13 @@ def configure(
             help="Coordinators use N, by default 9640; stores N+10 to N+13.",
         ),
     ] = None,
-    # TLS keeps passwords and traces from crossing the network in the clear. Neither that gain nor
-    # its cost was measured. It is off because every client then needs the farm's certificate, and
-    # every machine a clock that is about right. Turn it on unless you trust the whole network. See
-    # journal/an-identity-for-each-machine.md.
-    tls: Annotated[bool, typer.Option("--tls", help="Use TLS, with new certificates.")] = False,
+    tls: Annotated[
+        bool | None,
+        typer.Option(
+            "--tls/--no-tls",
+            help="Use TLS, with new certificates. Default: unless the farm is all on loopback.",
+        ),
+    ] = None,
     add_stores: Annotated[
         str | None,
         typer.Option(metavar="HOSTS", help="Add stores to the farm that is in DIR."),
@@ -145,8 +147,8 @@ def configure(
 ) -> None:
     """Make the configuration of a farm on many machines: a file for each role, with new secrets.
 
-    Run it again on the same folder to add workers or stores, to set zones, or to replace a store,
-    the secrets or certificates.
+    Run it again on the same folder to add workers or stores, to set zones, to turn TLS on, or to
+    replace a store, the secrets or certificates.
     """
     from winnow.farm.operate import certificates, store_list
     from winnow.farm.operate import configure as files
@@ -159,7 +161,7 @@ def configure(
     zone_of = {} if zones is None else _zones(zones)
     if (store_certificate is None) != (authority is None):
         raise BadInputError("--store-certificate and --authority go together")
-    if not (is_new or needs_restart or workers or changes_stores or zone_of):
+    if not (is_new or needs_restart or workers or changes_stores or zone_of or tls is not None):
         raise BadInputError(f"{out} holds a farm's secrets already: choose another folder")
     if bucket_endpoint and not bucket:
         raise BadInputError("--bucket-endpoint needs --bucket")
@@ -167,7 +169,7 @@ def configure(
         files.require_no_secrets(out)
         store_hosts = files.LOCAL_STORES if stores is None else _hosts(stores)
         hosts = [files.LOOPBACK] * 3 if coordinators is None else _hosts(coordinators)
-        farm = files.new_farm(store_hosts, hosts, port or files.FIRST_PORT, tls, zone_of)
+        farm = files.new_farm(store_hosts, hosts, port or files.FIRST_PORT, zones=zone_of)
         farm.store.listen = farm.coordinator.listen = listen
         if bucket is not None:
             farm.use_bucket(bucket_config(bucket, bucket_endpoint))
@@ -178,12 +180,13 @@ def configure(
             "--coordinators": None if coordinators is None else _hosts(coordinators),
             "--listen": listen,
             "--port": port,
-            "--tls": tls or None,
+            "--no-tls": tls is False or None,
             "--bucket": bucket,
             "--bucket-endpoint": bucket_endpoint,
         }
         _require_as_it_is(farm, wanted)
     before = farm.store.access
+    has_chosen_on_tls = not (is_new or farm.is_all_on_loopback)
     for replacement in replace_store or ():
         name, has_host, host = replacement.partition("=")
         farm.replace_store(name.strip(), _host(host) if has_host else None)
@@ -198,6 +201,10 @@ def configure(
     if rotate_secrets:
         farm.renew_secrets()
     old_authority = farm.store.access.authority
+    if tls is None:
+        tls = not (has_chosen_on_tls or farm.is_all_on_loopback)
+    if tls and old_authority is None:
+        farm.issue_certificates(certificates.Authority.new())
     if store_certificate and authority:
         if farm.has_its_own_authority and not certificate and farm.vouches_for_its_coordinators:
             raise BadInputError(
@@ -208,6 +215,11 @@ def configure(
         farm.use_stores_certificate(identity, certificates.read_pem(authority))
     if certificate:
         farm.coordinator.identity = certificates.read_identity(certificate)
+    if tls and farm.coordinator.identity is None:
+        raise BadInputError(
+            "the stores have your own certificate, so the farm has no authority that could issue"
+            " one for the coordinators: give --certificate too"
+        )
     farm.add_machines(_hosts(workers) if workers else ())
     farm.coordinator.trust_one_machine |= trust_one_machine
     farm.check_certificates()
@@ -235,6 +247,8 @@ def configure(
         steps.append("A result needs three workers' machines: --workers HOSTS makes their keys.")
     url = ",".join(farm.urls)
     steps.append(f"Clients need WINNOW_URL={url}, and a WINNOW_TOKEN from coordinator.json.")
+    if farm.vouches_for_its_coordinators:
+        steps.append(f"They also need a copy of {out / files.AUTHORITY_FILE} as WINNOW_CA_FILE.")
     result = {
         "url": url,
         "tokens": {token.name: token.secret for token in farm.coordinator.tokens},
@@ -276,7 +290,7 @@ def _require_as_it_is(farm: "Farm", wanted: dict[str, object]) -> None:
         "--coordinators": [each.host for each in coordinators],
         "--listen": store.listen,
         "--port": coordinators[0].port,
-        "--tls": store.access.authority is not None and farm.coordinator.identity is not None,
+        "--no-tls": store.access.authority is None,
         "--bucket": store.bucket and store.bucket.url,
         "--bucket-endpoint": store.bucket and store.bucket.endpoint,
     }

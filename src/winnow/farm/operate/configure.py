@@ -1,6 +1,7 @@
-"""Makes and changes a farm's configuration: addresses, secrets, and certificates if wanted."""
+"""Makes and changes a farm's configuration: addresses, secrets and certificates."""
 
 import collections
+import ipaddress
 import secrets
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -42,6 +43,13 @@ class Farm(Struct):
     @property
     def urls(self) -> list[str]:
         return [self.coordinator.url_of(each.name) for each in self.coordinator.coordinators]
+
+    @property
+    def is_all_on_loopback(self) -> bool:
+        """Whether no node calls or listens at an address that another machine could reach."""
+        hosts = self._store_hosts | {each.host for each in self.coordinator.coordinators}
+        hosts |= {role.listen for role in (self.store, self.coordinator) if role.listen}
+        return all(map(_is_loopback, hosts))
 
     @property
     def has_its_own_authority(self) -> bool:
@@ -266,6 +274,13 @@ def _require_a_machine_each(access: Access) -> None:
             f"{host} has a store already. With a second, it would hold two of the three copies of"
             " some traces (name another machine, or give that store a larger disk)"
         )
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _secret() -> str:
