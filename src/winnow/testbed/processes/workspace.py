@@ -2,18 +2,17 @@
 the state folder of each replica.
 """
 
-import fcntl
 import os
 import shutil
 import tempfile
-import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from winnow.builds import bundles
 from winnow.builds.view import BuildView, MountNamespace
 from winnow.testbed.processes.installs import installed_folder, tree_of
-from winnow.trace.removal import locked, remove_folder
+from winnow.trace.own_folders import new_own_folder, remove_abandoned
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
@@ -21,7 +20,6 @@ from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import format_topology
 
 _PREFIX = "winnow-run-"
-_SURELY_LOCKED_AFTER_S = 60
 _LEAST_FREE_BYTES = 1 << 20
 
 
@@ -32,12 +30,12 @@ class Workspace:
 
     def __init__(self, target: Target, topology: Topology, resources: ExitStack) -> None:
         """Makes the run's temporary folder and fills it. Closing `resources` removes it again."""
-        _remove_abandoned()
+        temporary = Path(tempfile.gettempdir())
+        remove_abandoned(temporary, _PREFIX)
         self._target = target
         # An error may quote this path. Words with a digit are masked when errors are compared, so
         # the process id keeps the random name from making one fault look like many.
-        self.folder = Path(tempfile.mkdtemp(prefix=f"{_PREFIX}{os.getpid()}_"))
-        resources.enter_context(locked(self.folder, fcntl.LOCK_EX))
+        self.folder = new_own_folder(temporary, f"{_PREFIX}{os.getpid()}_", resources)
         resources.callback(self._clear_away)
         self.here = self.folder / "target"
         for bundle in target.bundles:
@@ -104,12 +102,3 @@ def empty_folder(folder: Path) -> None:
 def _made(folder: Path) -> Path:
     folder.mkdir(mode=0o700, exist_ok=True)  # etcd insists on that mode
     return folder
-
-
-def _remove_abandoned() -> None:
-    """Removes the folders of runs that were killed. A live run keeps its own folder locked."""
-    for folder in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*"):
-        with suppress(OSError):
-            if time.time() - folder.stat().st_mtime > _SURELY_LOCKED_AFTER_S:
-                with locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
-                    remove_folder(folder)
