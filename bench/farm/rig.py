@@ -20,6 +20,7 @@ from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.service import write_private
 
 WORKERS_IN_A_FLEET = 250
+LOG_TAIL_CHARACTERS = 2000
 
 
 class Rig:
@@ -89,6 +90,11 @@ def local_farm(workers: int, tls: bool = False, coordinators: int = 3) -> Iterat
             rig = Rig(farm)
             wait_until(lambda: rig.client.farm().workers >= workers, 120)
             yield rig
+        except Exception as error:
+            for node in farm.nodes():  # their logs go with the folder
+                log = farm.log_of(node.name).read_text(errors="replace")
+                error.add_note(f"The end of {node.name}'s log:\n{log[-LOG_TAIL_CHARACTERS:]}")
+            raise
         finally:
             farm.stop()
 

@@ -1,6 +1,7 @@
 """Controllers that others wrote. The first run on a machine installs them, from PyPI."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -81,8 +82,14 @@ def test_it_is_minimized_on_workers_that_have_never_seen_faucet(
         job = rig.client.submit((tmp_path / "crash.trace").read_bytes()).job
         assert job is not None
 
+        began_s, versions = time.monotonic(), set()
+
         def is_small_or_over() -> bool:
             status = rig.client.status(job)
+            if status.version not in versions:  # pytest shows these lines if the test fails
+                versions.add(status.version)
+                progress = f"{status.replays} replays, {status.inputs} inputs, {status.reason!r}"
+                print(f"{time.monotonic() - began_s:.0f} s: {status.state}, {progress}")
             return not status.is_open or (status.inputs or NOISE_INPUTS) <= A_DOZEN
 
         wait_until(is_small_or_over, PATIENCE_S)
