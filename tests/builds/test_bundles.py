@@ -1,5 +1,6 @@
 import io
 import os
+import shutil
 import subprocess
 import tarfile
 import time
@@ -11,7 +12,9 @@ import zstandard
 
 from winnow.builds import archive, bundles
 from winnow.builds.store import INSTALLS_VARIABLE
+from winnow.trace import standalone
 from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import blob_id
 from winnow.trace.targets.target import Bundle
 from winnow.trace.targets.target_file import load_target
 
@@ -209,3 +212,43 @@ def test_a_bundle_of_deeply_nested_folders_can_be_cleared_away(tmp_path: Path) -
     os.utime(deep, (1, 1))
     _unpacked(tmp_path / "new", b"new")
     assert not list(deep.parent.glob(f"{deep.name}.gone")) and not deep.exists()
+
+
+def _with_a_damaged_archive(folder: Path) -> Bundle:
+    bundle = _unpacked(folder, b"a build")
+    damaged = bytearray(bundles.archive_of(bundle).read_bytes())
+    damaged[20] ^= 1
+    bundles.archive_of(bundle).write_bytes(damaged)
+    return bundle
+
+
+def test_a_damaged_archive_is_packed_again_from_its_folder(tmp_path: Path) -> None:
+    bundle = _with_a_damaged_archive(tmp_path / "dist")
+    assert bundles.pack_bundle(tmp_path / "dist") == bundle
+    assert blob_id(bundles.archive_of(bundle)) == bundle.blob_id
+
+
+def test_a_standalone_file_encloses_no_damaged_archive(tmp_path: Path) -> None:
+    bundle = _with_a_damaged_archive(tmp_path / "dist")
+    with pytest.raises(BadInputError, match="is damaged"):
+        standalone.write_standalone(b"a trace", [bundle], tmp_path / "whole.trace")
+    assert not (tmp_path / "whole.trace").exists()
+
+
+def test_a_standalone_file_replaces_a_damaged_archive(tmp_path: Path) -> None:
+    enclosed = bundles.archive_of(bundle := _unpacked(tmp_path / "dist", b"a build")).read_bytes()
+    bundles.archive_of(bundle).write_bytes(b"damage")
+    standalone.keep_enclosed_bundles(io.BytesIO(enclosed), [bundle])
+    assert bundles.archive_of(bundle).read_bytes() == enclosed
+
+
+def test_clearing_the_cache_loses_no_build(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))
+    monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "cache/winnow/installs"))
+    already_cached = _unpacked(tmp_path / "old", b"an old build")
+    monkeypatch.delenv(INSTALLS_VARIABLE)
+    new = _unpacked(tmp_path / "new", b"a new build")
+    shutil.rmtree(tmp_path / "cache")
+    for bundle in (already_cached, new):
+        assert blob_id(bundles.require_archive(bundle)) == bundle.blob_id

@@ -24,7 +24,13 @@ import msgspec
 from winnow.builds import archive
 from winnow.builds.layers import Layer
 from winnow.builds.records import Bundle
-from winnow.builds.store import SPARE_BYTES, draft_file, installs_folder
+from winnow.builds.store import (
+    SPARE_BYTES,
+    archives_folder,
+    draft_file,
+    installs_folder,
+    move_durably,
+)
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id, is_blob_id
 from winnow.trace.removal import locked, remove_folder
@@ -49,11 +55,25 @@ def layer_of(bundle: Bundle) -> Layer:
 
 def archive_of(bundle: Bundle) -> Path:
     """The path at which this machine keeps the archive of a large build. The file may not exist."""
-    return layer_of(bundle).archive
+    return archives_folder() / layer_of(bundle).archive.name
+
+
+def has_archive(bundle: Bundle) -> bool:
+    """Whether this machine has the archive, with the right hash. A damaged one is set aside, so
+    that the bundle can be packed or fetched again.
+    """
+    path = archive_of(bundle)
+    with suppress(FileNotFoundError):
+        if blob_id(path) == bundle.blob_id:
+            return True
+        path.rename(path.with_suffix(".damaged"))
+    return False
 
 
 def require_archive(bundle: Bundle) -> Path:
-    if not archive_of(bundle).exists():
+    if not has_archive(bundle):
+        if archive_of(bundle).with_suffix(".damaged").exists():
+            raise _damaged(bundle)
         raise BadInputError(
             f"this machine does not have the build's bundle {bundle.blob_id[:12]} (`winnow fetch` "
             "brings it with a trace from a farm, and `winnow export --format standalone` where the "
@@ -74,12 +94,12 @@ def packed_once(state: str, pack: Callable[[Path], int]) -> Bundle:
     memo = installs_folder() / "bundles" / "packed" / state
     with suppress(OSError, msgspec.DecodeError):
         bundle = msgspec.json.decode(memo.read_bytes(), type=Bundle)
-        if archive_of(bundle).exists():
+        if has_archive(bundle):
             return bundle
     with draft_file() as draft:
         unpacked_bytes = pack(draft)
         bundle = Bundle(blob_id(draft), draft.stat().st_size, unpacked_bytes)
-        _keep(draft, bundle)
+        move_durably(draft, archive_of(bundle))
     memo.parent.mkdir(exist_ok=True)
     memo.write_bytes(msgspec.json.encode(bundle))
     return bundle
@@ -124,7 +144,7 @@ def keep_archive(draft: Path, bundle: Bundle) -> None:
     against its hash.
     """
     _require_hash(draft, bundle)
-    _keep(draft, bundle)
+    move_durably(draft, archive_of(bundle))
 
 
 def is_unpacked(bundle: Bundle) -> bool:
@@ -160,11 +180,12 @@ def unpack_bundle(bundle: Bundle, source: Path) -> None:
 
 
 def _require_hash(source: Path, bundle: Bundle) -> None:
-    """A damaged archive is set aside, so that the bundle can be packed or fetched again."""
     if blob_id(source) != bundle.blob_id:
-        if source == archive_of(bundle):
-            source.rename(source.with_suffix(".damaged"))
-        raise BadInputError(f"the bundle {bundle.blob_id[:12]} is damaged (copy or fetch it again)")
+        raise _damaged(bundle)
+
+
+def _damaged(bundle: Bundle) -> BadInputError:
+    return BadInputError(f"the bundle {bundle.blob_id[:12]} is damaged (copy or fetch it again)")
 
 
 @contextmanager
@@ -178,12 +199,6 @@ def hold(bundle: Bundle) -> Iterator[None]:
         with suppress(BlockingIOError):
             locks.enter_context(locked(unpacked_folder(bundle), fcntl.LOCK_SH | fcntl.LOCK_NB))
         yield
-
-
-def _keep(draft: Path, bundle: Bundle) -> None:
-    with draft.open("rb") as stream:
-        os.fsync(stream.fileno())
-    draft.rename(archive_of(bundle))
 
 
 def _state_of(folder: Path) -> str:

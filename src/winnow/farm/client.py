@@ -204,7 +204,7 @@ class Client:
     def fetch_bundle_of(self, trace: bytes) -> None:
         """Downloads the large build that the trace names by its hash, unless it is here already."""
         for bundle in _bundles_named_in(trace):
-            if not bundles.archive_of(bundle).exists():
+            if not bundles.has_archive(bundle):
                 with draft_file() as draft:
                     self._request(_Call("GET", f"traces/{bundle.blob_id}", into=draft))
                     bundles.keep_archive(draft, bundle)

@@ -35,7 +35,7 @@ def keep_enclosed_bundles(stream: BinaryIO, named: list[Bundle]) -> None:
     file. The stream must be positioned just past the trace.
     """
     for number, bundle in enumerate(named):
-        if all(bundles.archive_of(each).exists() for each in named[number:]):
+        if all(map(bundles.has_archive, named[number:])):
             return
         with draft_file() as draft:
             with draft.open("wb") as copy:
