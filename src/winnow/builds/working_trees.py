@@ -11,6 +11,7 @@ Files that it also writes are its logs and its data. See journal/a-build-is-a-fr
 import os
 import sys
 import time
+from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import cache
@@ -20,6 +21,8 @@ from winnow.builds.archive import real_path
 from winnow.builds.records import UnfrozenFiles
 from winnow.builds.store import installs_folder
 from winnow.trace.hashing import blob_id
+
+_LARGEST_TABLE_BYTES = 4 * 2**20  # half of what a trace's header or summary may hold
 
 
 def working_tree_of(folder: Path) -> Path | None:
@@ -55,6 +58,21 @@ def unfrozen_among(opened: Mapping[Path, bool], runs_folder: Path) -> UnfrozenFi
                     # Both names are kept, since a link on the way may later lead to another file.
                     hashes[os.fsencode(real)] = hashes[os.fsencode(path)] = blob_id(real)
     return UnfrozenFiles(time.time(), hashes)
+
+
+def cut_to_fit(read: UnfrozenFiles) -> UnfrozenFiles:
+    """Keeps as many hashes as a trace has room for. `first_change` judges the other files by the
+    times of their last change. Small folders come first, since a huge one is more likely data.
+    """
+    folder_of = {name: name.rpartition(b"/")[0] for name in read.hashes}
+    files_in = Counter(folder_of.values())
+    kept, room_bytes = {}, _LARGEST_TABLE_BYTES
+    for name in sorted(read.hashes, key=lambda name: files_in[folder_of[name]]):
+        room_bytes -= len(name) + len(read.hashes[name])
+        if room_bytes < 0:
+            break
+        kept[name] = read.hashes[name]
+    return UnfrozenFiles(read.at_unix_s, kept)
 
 
 def first_change(recorded: UnfrozenFiles, read: UnfrozenFiles) -> str:

@@ -252,11 +252,8 @@ class Deployment:
             self._cut_connections(member)
             self.log_watch.excuse(member.id)
             return
-        if "crash" in self.target.check.invariants and not (
-            self.crash or self.proxy.is_starting_up
-        ):
-            self.require_a_fair_network(f"{member} {process.ending_and_last_line}")
-        self._cut_connections(member)
+        failure = f"{member} {process.ending_and_last_line}"
+        is_first = not (self.crash or self.proxy.is_starting_up)
         name = member.id.name if self.target.processes else ""
         log, status = list(process.log), process.exit_status
         stale_lines = len(log) - process.fresh_lines
@@ -269,9 +266,12 @@ class Deployment:
             self.crashed_short_of_memory |= self.memory.has_run_out
             self.crash = self.crash or violation
             self._crashed.append(member.id)
+            if is_first:
+                self.require_a_fair_network(failure)
         else:
             self.excused_exit = f"{member} {process.ending}"
             self.recording.warn(violation.witnesses[0].text)
+        self._cut_connections(member)
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's own network may have caused this failure."""

@@ -1,6 +1,7 @@
 """The errors for a controller that cannot be run or recorded at all."""
 
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Summary
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
 
 
@@ -9,6 +10,8 @@ class ControllerError(BadInputError):
 
     reason = Reason.UNEXPLAINED
     is_at_start = False  # it came before the run's first input
+    summary: Summary | None = None  # of the recording that it has ended
+    has_trace = False  # whether that recording was saved
 
     def __init__(
         self, text: str, reason: Reason | None = None, trouble: Trouble | None = None

@@ -36,9 +36,9 @@ class Options(Struct, frozen=True):
     # commands worked, and each invariant had something to judge. It is off for a night's many runs,
     # which make up for each other. See journal/one-outcome.md.
     stands_alone: bool = False
-    # Whether a run that raises ControllerError still leaves its trace, for a finding against the
-    # build. It is off so that a mistyped target replaces no earlier trace. A worker turns it on.
-    # See journal/one-outcome.md.
+    # Whether a run that raises ControllerError leaves its trace even if it saw no violation, for a
+    # finding against the build. It is off so that a mistyped target replaces no earlier trace. A
+    # worker turns it on. See journal/one-outcome.md.
     keeps_unfinished: bool = False
     # Whether some line orders the timers. The controller is then traced, even in real time.
     orders_timers: bool = False

@@ -18,13 +18,13 @@ from msgspec.structs import replace
 from winnow.builds.layers import Reading
 from winnow.builds.records import UnfrozenFiles
 from winnow.builds.trees import ProvidedTree
-from winnow.builds.working_trees import first_change, unfrozen_among
+from winnow.builds.working_trees import cut_to_fit, first_change, unfrozen_among
 from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.declared.inputs import DeclaredInputs
-from winnow.testbed.errors import ControllerError, FloodError, StartError
+from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
 from winnow.testbed.judging.patience import after_any_outage, after_any_timeout
 from winnow.testbed.options import Options
@@ -52,7 +52,7 @@ from winnow.trace.commands import never_worked
 from winnow.trace.errors import InvariantError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
-from winnow.trace.outcome import Reason, RunOutcome, Trouble
+from winnow.trace.outcome import EXCUSES, Reason, RunOutcome, Trouble
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import is_due_to_moves, with_followed_first
 from winnow.trace.saving import CannotSaveError, save, saving
@@ -341,9 +341,9 @@ class Run:
         testbed.recording.begin_step()
         if slip := obstacle(Reason.INPUT_FAILED, testbed.wiring.why_unfaithful()):
             settled = Settled(None, unjudged=slip)
+        self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         if settled.violation and not testbed.crash:
             testbed.require_a_fair_network(f'"{settled.violation.invariant}" did not hold')
-        self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self._is_late = settled.is_late
         self._was_starved |= settled.was_starved
         unjudged = (
@@ -479,18 +479,14 @@ class Run:
             self.require_undamaged_build()
         summary = self._with_unfrozen_files(summary)
         on_verdict(summary)
-        if recording.loss:
-            raise recording.loss
-        if self._writer:
-            output = pack_output(recording.output)
-            self._writer.finish(summary, {OUTPUT: output, **(attachments or {})})
+        self._complete_trace(summary, attachments or {})
         return summary
 
     def _with_unfrozen_files(self, summary: Summary) -> Summary:
         """Notes what a failing recording has read outside its build."""
         is_first = self.testbed.options.notes_opened_files and not self.header.target.unfrozen
         read = self._unfrozen_files() if is_first and summary.violation else None
-        return replace(summary, unfrozen=read) if read and read.hashes else summary
+        return replace(summary, unfrozen=cut_to_fit(read)) if read and read.hashes else summary
 
     def _unfrozen_files(self) -> UnfrozenFiles:
         return unfrozen_among(self.testbed.clock.opened_files(), self.testbed.workspace.folder)
@@ -520,19 +516,31 @@ class Run:
         if damage := self._build.damage(local_supplies(), reading, was_private=was_private):
             raise ControllerError(f"the run does not count: {damage}", Reason.TESTBED_FAILED)
 
-    def finish_early(self, outcome: RunOutcome) -> bool:
+    def summary_after(self, error: RunOutcome) -> Summary:
+        """Sums up a run that an error has ended, with any violation that it had seen."""
+        # An exit while the controller starts is a failed start, and no crash.
+        if self.violation is None or (error.is_at_start and error.reason not in EXCUSES):
+            return replace(self.summary(), violation=None, obstacle=error)
+        summary = replace(self.summary(), trouble=Trouble(error.reason, error.detail))
+        return self._with_unfrozen_files(summary)
+
+    def finish_early(self, summary: Summary) -> bool:
         """Completes the trace of a run that an error has ended, and returns whether it could."""
         self.testbed.recording.write_all()
-        if self._writer is None or self.testbed.recording.loss:
-            return False
-        # An exit while the controller starts is a failed start, and no crash.
-        violation = None if outcome.is_at_start else self.violation
-        summary = replace(self.summary(), violation=violation, obstacle=outcome)
+        has_writer = self._writer is not None
         try:
-            self._writer.finish(summary, {OUTPUT: pack_output(self.testbed.recording.output)})
+            self._complete_trace(summary, {})
         except (OSError, TraceTooLargeError):
             return False
-        return True
+        return has_writer
+
+    def _complete_trace(self, summary: Summary, attachments: dict[str, bytes]) -> None:
+        recording = self.testbed.recording
+        writer, self._writer = self._writer, None  # after a failed write, the file is of no use
+        if recording.loss:
+            raise recording.loss
+        if writer:
+            writer.finish(summary, {OUTPUT: pack_output(recording.output), **attachments})
 
 
 def new_header(
@@ -578,15 +586,36 @@ def open_run(
         try:
             yield run
         except (InvariantError, ControllerError) as error:
-            explained = _explained_error(run, error)
-            if explained.reason.ending != "lost":
-                run.require_undamaged_build()
-            explained.is_at_start = not testbed.health.has_started
-            if not (options.keeps_unfinished and run.finish_early(explained.outcome)):
-                raise explained from error
+            ending: BaseException = _ended_by(error, run)
+        except (Exception, KeyboardInterrupt) as error:
+            is_abandoned = header.made_by == "replay" or isinstance(error, SkippedTooSoonError)
+            has_failed = testbed.health.has_started and not is_abandoned and run.violation
+            if not (has_failed and run.finish_early(run.summary())):
+                raise
+            ending = error
         else:
             return
-    raise explained  # only now, since the trace is put in its place as `resources` are closed
+    raise ending  # only now, since the trace is put in its place as `resources` are closed
+
+
+def _ended_by(error: InvariantError | ControllerError, run: Run) -> ControllerError:
+    """Explains an error, and completes the trace if that is wanted, as it always is of a recording
+    that has seen a violation. Without a trace to put in its place, the error is raised at once.
+    """
+    explained = _explained_error(run, error)
+    try:
+        if explained.reason.ending != "lost":
+            run.require_undamaged_build()
+    except ControllerError as damage:
+        explained = damage
+    explained.is_at_start = not run.testbed.health.has_started
+    if run.header.made_by != "replay":
+        summary = explained.summary = run.summary_after(explained.outcome)
+        is_wanted = run.testbed.options.keeps_unfinished or summary.violation is not None
+        explained.has_trace = is_wanted and run.finish_early(summary)
+    if not explained.has_trace:
+        raise explained from error
+    return explained
 
 
 def _notes_opened_files(header: Header, options: Options) -> bool:

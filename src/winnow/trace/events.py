@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from winnow.builds.records import UnfrozenFiles
 from winnow.trace.commands import CommandFate
-from winnow.trace.outcome import CLEAN, Reason, RunOutcome, Trouble
+from winnow.trace.outcome import CLEAN, EXCUSES, Reason, RunOutcome, Trouble
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
@@ -174,15 +174,16 @@ class Summary(Struct, frozen=True):
 
     @property
     def outcome(self) -> RunOutcome:
-        """How the run ended. A violation outweighs any obstacle. But a process that exits while the
-        kernel kills others for lack of memory may only have lost a child, and is not blamed.
+        """How the run ended. A violation outweighs any obstacle. But it is not blamed on the
+        build if Winnow may have caused it, or if the kernel was killing for lack of memory.
         """
         if self.violation is None:
             return self.obstacle or CLEAN
         is_at_start = self.violation.after_input is None
-        if self.trouble and self.trouble.reason is Reason.OUT_OF_MEMORY:
-            why = f"the controller exited when {self.trouble.detail}"
-            return RunOutcome(Reason.OUT_OF_MEMORY, why, is_at_start, self.trouble)
+        if self.trouble and self.trouble.reason in EXCUSES:
+            reason, why = self.trouble.reason, self.trouble.detail
+            why = f"the controller exited when {why}" if reason is Reason.OUT_OF_MEMORY else why
+            return RunOutcome(reason, why, is_at_start, self.trouble)
         return RunOutcome(Reason.VIOLATION, is_at_start=is_at_start, trouble=self.trouble)
 
     @property

@@ -79,6 +79,10 @@ class Reason(StrEnum):
     CANCELLED = "cancelled", "lost"
 
 
+# After these troubles a violation stays in its trace, but is not held against the build.
+EXCUSES = (Reason.OUT_OF_MEMORY, Reason.UNCONFIRMED, Reason.TESTBED_FAILED)
+
+
 class Trouble(Struct, frozen=True):
     """Something that was wrong with the machine during a run."""
 

@@ -21,6 +21,7 @@ from winnow.cli.local.summary import (
     warning_lines,
 )
 from winnow.cli.output import Status, example, finish, note, printable
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
@@ -202,10 +203,24 @@ def _noting_interrupts() -> Iterator[Callable[[], bool]]:
 
 @contextmanager
 def _told_though_unsaved(out: Path | None) -> Iterator[Callable[[Summary], None]]:
-    """Gives a function that takes a run's verdict, which is still told if its trace is lost."""
+    """Gives a function that takes a run's verdict, which is still told if its trace is lost.
+    So is a violation that the run had seen when an error ended it.
+    """
     verdicts: list[Summary] = []
     try:
         yield verdicts.append
+    except ControllerError as error:
+        if not ((summary := error.summary) and summary.violation):
+            raise
+        kept = out if error.has_trace else None
+        note(str(error))
+        result = {**summary_fields(summary), "trace": kept and str(kept)}
+        is_lost = summary.outcome.ending == "lost"
+        finish(
+            f"The trace is in {kept}." if kept else "No trace was kept.",
+            {**result, "error": printable(str(error))},
+            Status.BAD_INPUT if is_lost else Status.of(verdict_of(summary.outcome)),
+        )
     except (OSError, BadInputError) as error:
         if not (verdicts and out):
             raise
