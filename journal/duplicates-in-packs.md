@@ -6,6 +6,8 @@ That is 185 bytes a failure. The blob servers managed about 145 blobs a second, 
 
 ## What was chosen
 
+The wait of 20 s lost traces, and [has been replaced](a-flood-that-loses-nothing.md).
+
 A machine gathers its failing traces for 20 s and saves them as one pack. A coordinator reads only the pack's head, and adds 14 bytes a failure to the night's log. Another machine checks the whole pack,
 and the night then adds its failures to a count for each *class*: those that the sorter would file alike. Only a failure that is to be searched gets a job. The log moves into blobs as it grows.
 

@@ -23,11 +23,13 @@ from winnow.farm.messages import Audit, Audited, Fuzz, Fuzzed, Outcome, Task, ne
 from winnow.farm.packs.checking import check_pack
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import Storage
+from winnow.farm.tasks import start_watched, stop
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.outbox import Outbox
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
+from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
 _BY_CHANCE: tuple[Circumstance, ...] = ("write-lost", "reconnection", "takeover", "report-lost")
@@ -56,25 +58,25 @@ class FloodPerformer(StandinPerformer):
     run_s: float
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
-        if isinstance(task.work, Audit) and task.work.is_pack:
+        if isinstance(task.work, Audit) and task.work.in_pack:
             return await self._check_pack(task.work)
         if not isinstance(task.work, Fuzz):
             return await super().perform(task, permit)
         clock, runs, is_cut_short = asyncio.get_running_loop().time, list[RunOutcome](), True
-        end_s, self.warm_job = clock() + task.work.seconds, None
+        end_s, self.warm_job, unsaved = clock() + task.work.seconds, None, ""
         with suppress(asyncio.CancelledError):
             while not runs or clock() < end_s:
                 await asyncio.sleep(self.run_s * self._chance.uniform(0.5, 1.5))
                 trace = self.draw()
                 runs.append(RunOutcome(Reason.VIOLATION) if trace else CLEAN)
-                self.runs_so_far = OutcomeTally.of(runs)
-                if trace:
-                    await self.outbox.send(task.job, trace)
-            is_cut_short = False
-        if runs:
-            self.outbox.hurry(task.job)
+                unsaved = blob_id(trace) if trace else ""
+                self.runs_so_far = OutcomeTally.of(runs, unsaved)
+                if trace and not await self.outbox.send(task.job, trace):
+                    break
+                self.runs_so_far.unsaved, unsaved = (), ""
+            is_cut_short = bool(unsaved)
         self.runs_so_far = None
-        return Fuzzed(0, outcomes=OutcomeTally.of(runs), is_cut_short=is_cut_short)
+        return Fuzzed(0, outcomes=OutcomeTally.of(runs, unsaved), is_cut_short=is_cut_short)
 
     async def _check_pack(self, audit: Audit) -> Audited:
         def check_guess(_claim: Diagnosis, trace: bytes) -> None:
@@ -85,7 +87,7 @@ class FloodPerformer(StandinPerformer):
 
         plans, checked = [await self._blobs.get(it) for it in audit.logs.values()], list[bytes]()
         try:
-            check_pack(await self._blobs.get(audit.file), plans, check_guess)
+            check_pack(await self._blobs.get(audit.file), audit.in_pack, plans, check_guess)
         except BadInputError as error:
             return Audited(str(error))
         await asyncio.sleep(len(checked) * self.run_s / 100)  # as long as diagnoses would take
@@ -106,9 +108,11 @@ async def serve_agent(
     for worker in map(agent.add_worker, range(workers)):
         performer = performers[worker] = FloodPerformer(storage.blobs, chance, {}, lambda *_: None)
         performer.outbox, performer.draw, performer.run_s = outbox, draw, run_s
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(outbox.deliver(workers))
-        tasks.create_task(agent.serve(performers))
+    delivering = start_watched(outbox.deliver(workers))  # also while the agent is leaving
+    try:
+        await agent.serve(performers, outbox.hand_in_all)
+    finally:
+        await stop(delivering)
 
 
 class Flood(Struct, frozen=True):

@@ -130,6 +130,7 @@ class LeaseAccount(Struct, frozen=True, omit_defaults=True):
     faults: tuple[str, ...] = ()  # a few traces that show the build at fault
     shifts: int = 0  # that are under way
     is_closed: bool = False  # it has no shift, and will say so before it begins another
+    is_lost: bool = False  # it was closed because its coordinator had gone
 
 
 class Night(Struct, frozen=True, kw_only=True):
@@ -165,6 +166,7 @@ class Night(Struct, frozen=True, kw_only=True):
     shifts_booked: int = 0  # and `book` has the shifts in so many
     has_packs: bool = False
     packed: int = 0  # the failures that came in packs, and have been counted
+    unsaved: tuple[str, ...] = ()  # the failing traces that `leases` name, and that have not come
 
     @property
     def is_timed(self) -> bool:

@@ -36,7 +36,7 @@ from winnow.trace.outcome import OutcomeTally, Reason
 
 # Raise this for any change after which an old worker would misread a task, or would answer or check
 # it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
-WORKER_PROTOCOL = 6
+WORKER_PROTOCOL = 7
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
@@ -46,6 +46,8 @@ MAX_COMPLAINT_LENGTH = 4000
 MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32
 MAX_OUTLINE_BYTES = MAX_APPEND_BYTES - 2**12
 MAX_UNPACKED_OUTLINE_BYTES = 64 * 2**20
+# A larger pack would keep the heartbeats behind it waiting, and gains little by sharing a blob.
+MAX_ENCLOSED_BYTES = 2**19
 
 # The subjects on the bus that all coordinators publish to.
 ROLL = "winnow.roll"  # the coordinator's session, so that workers can find it
@@ -241,7 +243,8 @@ class Audit(_Tagged, frozen=True):
     shape: str = ""  # these two are as in the Assembled that came with a result
     explanation: str = ""
     first_guess: Diagnosis | None = None  # what a failing trace is said to show
-    is_pack: bool = False  # the file is a pack of a night, whose plans are in `logs`
+    # The places of the traces to check, if the file is a pack of a night. Its plans are in `logs`.
+    in_pack: tuple[int, ...] = ()
 
 
 class Fuzz(_Tagged, frozen=True):
@@ -443,6 +446,8 @@ class Found(_Tagged, frozen=True):
     trace: BlobId
     is_uploaded: bool = True
     is_pack: bool = False  # `trace` is a pack of many, which get no jobs (packs/file.py)
+    # That pack, if it is so small that the coordinator is to save it along with others.
+    enclosed: Annotated[bytes, Meta(max_length=MAX_ENCLOSED_BYTES)] = b""
 
 
 class Taken(_Tagged, frozen=True):

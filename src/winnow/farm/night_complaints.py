@@ -65,10 +65,17 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
 def remarks_on(report: NightReport) -> list[str]:
     """Says in sentences what the night covered, and what its counts leave out."""
     lines = report.coverage.in_words()
+    leases = report.job.night.leases.values() if report.job.night else ()
+    if lost := sum(each.is_lost for each in leases):
+        lines.append(
+            f"The night lost {counted(lost, 'coordinator')}. More workers than it counts may have "
+            "been cut off by that, each with at most one failing trace that it had yet to hand in."
+        )
     if report.lost_reports:
         lines.append(
             f"{counted(report.lost_reports, 'time')}, a worker's fuzzing was cut off before it had "
-            "finished a run. That run is counted as lost."
+            "finished a run. That run is counted as lost. If it had just failed, and its machine "
+            "never came back, its trace is lost too."
         )
     return lines
 

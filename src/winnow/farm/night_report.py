@@ -58,7 +58,9 @@ def report_on(
         unjudged_runs=tally.unjudged,
         lost_reports=lost + sum(it.lost_reports for it in runs) if is_timed else 0,
         unlike_any=tuple(sorted(sorter.unlike_any_result(found))),
+        # Each of these is a lower bound. The difference of the counts also covers a lost pack.
         missing_failures=max(
+            sum(not catalog.starting_with(trace, "trace") for trace in job.night.unsaved),
             counted_failures - catalog.count_failures_in(job),
             sum(map(catalog.lacks_a_finding, [job, *runs])),
         ),

@@ -17,10 +17,10 @@ counts are lost with it. No failure is, since each has a job or lies in a pack (
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Iterable
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
-from itertools import count
+from itertools import count, filterfalse
 
 import msgspec
 from msgspec.structs import replace
@@ -35,6 +35,7 @@ from winnow.farm.jobs import (
     Campaign,
     CampaignPlan,
     Job,
+    LeaseAccount,
     Night,
     NightTerms,
     NotFoundError,
@@ -124,6 +125,11 @@ class Nights:
             del self._logs[each]
         return self._logs[night_id]
 
+    def unsaved_among(self, night_id: str, traces: Iterable[str]) -> tuple[str, ...]:
+        """Those of a night's failing traces that are not known to have a job or to be in a pack."""
+        unpacked = filterfalse(self.log_of(night_id).is_known_to_have, traces)
+        return tuple(it for it in unpacked if not self._catalog.starting_with(it, "trace"))
+
     def note_late_work(self, night_id: str) -> None:
         """Notes that we have added to a night's log, perhaps after its home has put it away."""
         self._late_work[night_id] += 1
@@ -139,6 +145,7 @@ class Nights:
         """
         if job.night and job.night.is_timed:
             await self.log_of(job.job).archive()
+            self.log_of(job.job).drop_index()
         if self._late_work[job.job] == late_work:
             self._unfinished.pop(job.job, None)
 
@@ -387,16 +394,29 @@ class Nights:
             entries, read = await log.entries_from(read)
             leases |= {it.session: it.account for it in entries.values() if isinstance(it, Worked)}
         for session in gone if job.is_open else ():
-            leases[session] = cut_off(leases[session], COORDINATOR_LOST)
+            if not leases[session].is_closed:
+                leases[session] = replace(cut_off(leases[session], COORDINATOR_LOST), is_lost=True)
         packed = max(sum(it.count for it in self._triage.packed.classes_of(job.job)), night.packed)
-        if (leases, packed) == (night.leases, night.packed):
+        unsaved = await self._still_unsaved(job, leases)
+        if (leases, packed, unsaved) == (night.leases, night.packed, night.unsaved):
             return job
 
         def change(latest: Job) -> Job:
-            changed = latest.with_night(leases=leases, reports_read=read, packed=packed)
+            changed = latest.with_night(
+                leases=leases, reports_read=read, packed=packed, unsaved=unsaved
+            )
             return changed if latest.night == night else latest
 
         return await self._catalog.update(job.job, change)
+
+    async def _still_unsaved(self, job: Job, leases: dict[str, LeaseAccount]) -> tuple[str, ...]:
+        """The traces that these accounts name, and that have no job and are in no pack."""
+        assert job.night is not None
+        known_to_be_saved = _unsaved_in(job.night.leases).difference(job.night.unsaved)
+        if in_doubt := sorted(_unsaved_in(leases) - known_to_be_saved):
+            with suppress(StoreError):  # the night must end on time, and can only seem to lack more
+                await self.log_of(job.job).index()
+        return self.unsaved_among(job.job, in_doubt)
 
     async def _keep_workers_busy(
         self, job: Job, draft: Draft, campaigns: list[Job], now_unix_s: float
@@ -410,10 +430,11 @@ class Nights:
             await self._cancel(campaigns, ("queued",), now_unix_s)
 
     def _lacks_failures(self, job: Job, book: Book) -> bool:
-        """Whether workers have counted more failures than the farm has taken."""
+        """Whether workers have told of failures whose traces the farm has not taken."""
         assert job.night is not None
         reported = summed([*job.night.leases.values()]).outcomes.runs.get(Reason.VIOLATION, 0)
-        return max(book.total.knowledge.failures, reported) > self._catalog.count_failures_in(job)
+        counted = max(book.total.knowledge.failures, reported)
+        return bool(job.night.unsaved) or counted > self._catalog.count_failures_in(job)
 
     def _open_in(self, night_id: str, kind: str) -> list[Job]:
         return [job for job in self._open_parts.get(night_id, {}).values() if job.kind == kind]
@@ -514,6 +535,10 @@ def _if_it_is(wanted: NightRequest, plans: dict[str, str], job: Job) -> Job:
     if night is None or (night.plans, night.seed, night.events, night.most_campaigns) != asked:
         raise KeyInUseError(job)
     return job
+
+
+def _unsaved_in(leases: dict[str, LeaseAccount]) -> set[str]:
+    return {trace for each in leases.values() for trace in each.outcomes.unsaved}
 
 
 def _swapped(old: Job, new: Job, current: Job) -> Job:

@@ -137,15 +137,21 @@ def verdict_of(outcome: RunOutcome | Reason) -> Verdict:
     return VERDICTS[outcome.ending]
 
 
+_MOST_UNSAVED = 1000
+_StartOfId = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")]
+
+
 class OutcomeTally(Struct):
     """Counts runs by their reasons, and keeps the words of the first run that had each."""
 
     runs: dict[Reason, Annotated[int, Meta(ge=0, le=2**53)]] = {}
     examples: dict[Reason, Annotated[str, Meta(max_length=LONGEST_EXAMPLE)]] = {}
+    # How the ids of those failing traces begin for which a farm's worker had no receipt yet.
+    unsaved: Annotated[tuple[_StartOfId, ...], Meta(max_length=_MOST_UNSAVED)] = ()
 
     @classmethod
-    def of(cls, outcomes: Iterable[RunOutcome]) -> "OutcomeTally":
-        tally = cls()
+    def of(cls, outcomes: Iterable[RunOutcome], unsaved_trace: str = "") -> "OutcomeTally":
+        tally = cls(unsaved=(unsaved_trace[:16],) if unsaved_trace else ())
         for outcome in outcomes:
             tally.add(outcome)
         return tally
@@ -161,6 +167,8 @@ class OutcomeTally(Struct):
     def absorb(self, other: "OutcomeTally") -> None:
         for reason, times in other.runs.items():
             self.add(RunOutcome(reason, other.examples.get(reason, "")), times)
+        if other.unsaved:
+            self.unsaved = (*self.unsaved, *other.unsaved)[:_MOST_UNSAVED]
 
     def count(self, *endings: Ending) -> int:
         return sum(times for reason, times in self.runs.items() if reason.ending in endings)

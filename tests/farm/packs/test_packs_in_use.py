@@ -1,7 +1,7 @@
 import asyncio
-from itertools import count
+import random
 from pathlib import Path
-from typing import Any
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -16,12 +16,14 @@ from tests.farm.worker.test_performer import _performer, _permit
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm.client import Client
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import CampaignPlan
-from winnow.farm.messages import Audit, Audited, Task
+from winnow.farm.jobs import CampaignPlan, Receipt
+from winnow.farm.messages import MAX_ENCLOSED_BYTES, Audit, Audited, Found, Taken, Task
 from winnow.farm.packs.file import looks_of, make_pack, traces_in
+from winnow.farm.packs.intake import PackIntake
 from winnow.farm.packs.service import packed_id
+from winnow.farm.records.night_log import PackSaved
 from winnow.farm.teams import Commission
-from winnow.farm.worker.packer import make_packs
+from winnow.farm.worker.outbox import Outbox
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
@@ -34,29 +36,81 @@ def _pack(night: str, *traces: bytes) -> bytes:
     return make_pack(night, [(trace, looks_of(parse_cover(trace))) for trace in traces])
 
 
-@pytest.mark.parametrize("fatal_step", range(6))
-def test_each_trace_is_in_one_pack_wherever_its_agent_was_killed(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, fatal_step: int
+def _intake_of(farm: Coordinator) -> PackIntake:
+    return PackIntake(farm.storage, farm.catalog, farm.nights.log_of)
+
+
+def _found(night: str, pack: str | bytes, machine: str = "a") -> Found:
+    enclosed = pack if isinstance(pack, bytes) else b""
+    blob = pack if isinstance(pack, str) else blob_id(pack)
+    return Found(f"{machine}.agent.1", night, blob, is_pack=True, enclosed=enclosed)
+
+
+def test_traces_that_arrive_together_share_a_blob_and_count_once_however_they_are_repeated() -> (
+    None
+):
+    async def story() -> None:
+        storage = MemoryStorage()
+        farms = [Coordinator(name, storage, 0.1, Limits()) for name in ("one", "two")]
+        night = (await farms[0].nights.start(REQUEST, "key", "", 0)).job
+        one, two = map(_intake_of, farms)
+        await asyncio.gather(
+            one.take(_found(night, _pack(night, TRACES[0]), "a")),
+            one.take(_found(night, _pack(night, TRACES[1]), "b")),
+            one.take(_found(night, _pack(night, *TRACES[1:]), "b")),
+            two.take(_found(night, _pack(night, TRACES[2]), "b")),
+        )
+        await farms[1].nights.log_of(night).archive()
+        farms[1].nights.log_of(night).drop_index()
+        await two.take(_found(night, await storage.blobs.put(_pack(night, *TRACES))))
+        entries, end = await farms[1].nights.log_of(night).entries_from(0)
+        entries |= (await farms[1].nights.log_of(night).entries_from(end))[0]
+        packs = {at: it for at, it in entries.items() if isinstance(it, PackSaved)}
+        assert ("a", "b", "b", "b") in [each.finders for each in packs.values()]
+        kept = [
+            await farms[0].packs.trace(packed_id(night, at, trace.hex()))
+            for at, pack in packs.items()
+            for _, trace in pack.but_for().values()
+        ]
+        assert sorted(kept) == sorted(TRACES)
+
+    asyncio.run(story())
+
+
+def test_a_coordinator_saves_only_so_much_for_one_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def story() -> None:
+        farm = Coordinator("test", MemoryStorage(), 0.1, Limits())
+        night, intake = (await farm.nights.start(REQUEST, "key", "", 0)).job, _intake_of(farm)
+        await intake.take(_found(night, _pack(night, TRACES[0]), "a"))
+        with pytest.raises(BadInputError, match="must upload"):
+            await intake.take(_found(night, _pack(night, TRACES[1]), "a"))
+        await intake.take(_found(night, _pack(night, TRACES[2]), "b"))
+
+    monkeypatch.setattr("winnow.farm.packs.intake._SHARE_OF_A_QUOTA", 0)
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("padding_bytes", [0, MAX_ENCLOSED_BYTES])
+def test_a_restarted_agent_uploads_a_pack_that_is_large_or_that_a_coordinator_will_not_save(
+    tmp_path: Path, padding_bytes: int
 ) -> None:
-    for number, trace in enumerate(TRACES):
-        (tmp_path / f"night.{number}.packable").write_bytes(trace)
-    steps = count()
+    trace = standin_trace(PLANTED, "look", "a", random.Random(1).randbytes(padding_bytes))
+    (tmp_path / "night.1.packable.refused").write_bytes(trace)
+    blobs, offers = MemoryStorage().blobs, list[tuple[str, bool]]()
 
-    def or_die(act: Any) -> Any:
-        def step(*given: Any, **named: Any) -> Any:
-            if next(steps) >= fatal_step:
-                raise KeyboardInterrupt
-            return act(*given, **named)
+    async def offer_pack(night: str, pack: str, enclosed: bytes) -> Taken:
+        offers.append((pack, bool(enclosed)))
+        return Taken(Receipt(pack, None), "upload it" if enclosed else "")
 
-        return step
+    async def story() -> None:
+        outbox = Outbox(tmp_path, blobs, AsyncMock(), offer_pack=offer_pack)
+        delivering = asyncio.create_task(outbox.deliver())
+        await outbox.hand_in_all()
+        delivering.cancel()
+        assert [it for _, it in offers] == ([False] if padding_bytes else [True, False])
+        assert [it for _, it in traces_in(await blobs.get(offers[-1][0]))] == [trace]
 
-    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        for name in ("unlink", "rename", "replace"):
-            patch.setattr(Path, name, or_die(getattr(Path, name)))
-        make_packs(tmp_path, "night", {})
-    make_packs(tmp_path, "night", {})
-    packs = [path.read_bytes() for path in tmp_path.glob("night.*")]
-    assert [trace for pack in packs for _, trace in traces_in(pack)] == TRACES
+    asyncio.run(story())
 
 
 def test_a_real_worker_passes_only_a_pack_that_is_what_its_head_says(tmp_path: Path) -> None:
@@ -77,7 +131,8 @@ def test_a_real_worker_passes_only_a_pack_that_is_what_its_head_says(tmp_path: P
         performer = _performer(blobs, tmp_path)
         try:
             for pack in packs:
-                audit = Audit(plan, await blobs.put(pack), logs={0: plan}, is_pack=True)
+                places = (0, 1, 2) if pack in packs[:2] else (0,)
+                audit = Audit(plan, await blobs.put(pack), logs={0: plan}, in_pack=places)
                 verdict = await performer.perform(Task("task", "checks", audit, 120), _permit)
                 assert isinstance(verdict, Audited)
                 passed.append(not verdict.objection)
@@ -96,8 +151,8 @@ def test_a_client_fetches_a_packed_trace_only_of_its_own_team() -> None:
         night = (await farm.nights.start(REQUEST, team, "", 0, commission=Commission(team))).job
         for wrong in (b"junk", _pack("another night", *TRACES)):
             with pytest.raises(BadInputError):
-                await farm.packs.take(night, await storage.blobs.put(wrong), "machine")
-        await farm.packs.take(night, await storage.blobs.put(_pack(night, *TRACES)), "machine")
+                await _intake_of(farm).take(_found(night, await storage.blobs.put(wrong)))
+        await _intake_of(farm).take(_found(night, await storage.blobs.put(_pack(night, *TRACES))))
         return night
 
     own, other = (asyncio.run(flood(team)) for team in ("default", "red"))

@@ -1,24 +1,36 @@
 """A flooded night with real outboxes, packs and coordinators, in simulated time."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
-from bench.farm.flooding import CAUSES, MISTAKES, planted_bug, serve_agent
+from bench.farm.flooding import CAUSES, MISTAKES, FloodPerformer, planted_bug, serve_agent
 from bench.farm.standin import Planted, standin_trace
+from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_night import _jobs, _report, world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.world import Node, World
 from winnow.farm.coordinator import pack_sorting
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import NotFoundError
+from winnow.farm.jobs import NotFoundError, Receipt
+from winnow.farm.messages import Audit, Audited, Outcome, Task
+from winnow.farm.night_accounts import summed
+from winnow.farm.night_complaints import remarks_on
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive
+from winnow.farm.packs.counts import read_counts
 from winnow.farm.packs.duplicates import list_duplicates, unpack_duplicates
 from winnow.farm.packs.file import MAGIC
+from winnow.farm.packs.intake import PackIntake
+from winnow.farm.records.night_log import Entry, PackSaved
 from winnow.farm.teams import Commission
+from winnow.farm.worker.node import Permit
+from winnow.farm.worker.outbox import Outbox
 from winnow.trace.hashing import blob_id
 
 # ruff: noqa: F811
@@ -137,6 +149,60 @@ def test_each_packed_failure_counts_once_though_nodes_die_and_writes_go_unanswer
     world.run(story())
 
 
+async def _lost_traces(world: World, flood: Flood) -> set[str]:
+    kept = [*await world.ask(_packed_ids, 60), *(it.trace or "" for it in _jobs(world, "minimize"))]
+    return {it[:16] for it in flood.found} - {it.rpartition("-")[2][:16] for it in kept}
+
+
+def test_a_machine_that_is_destroyed_in_a_flood_takes_at_most_one_trace_for_each_worker(
+    world: World, flood: Flood
+) -> None:
+    async def story() -> None:
+        await flood.start()
+        night = await _start(world, replace(REQUEST, seconds=150))
+        await asyncio.sleep(95)
+        world.workers.pop().machine.is_dead = True
+        report, lost = await _ended(world, night), await _lost_traces(world, flood)
+        assert len(lost) <= min(4, report.missing_failures + report.lost_reports)
+
+    world.run(story())
+
+
+def test_a_night_says_that_it_lacks_traces_though_a_coordinator_died_with_reports_of_others(
+    world: World, flood: Flood, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The farm then has more traces than it has heard of, so no count can show the loss."""
+    send, stranded = Outbox.send, set[str]()
+
+    async def strand_two(outbox: Outbox, night: str, trace: bytes) -> Receipt | None:
+        if len(stranded) == 2:
+            return await send(outbox, night, trace)
+        stranded.add(blob_id(trace)[:16])
+        await asyncio.sleep(2)
+        if len(stranded) == 2 and (machine := current_machine()):
+            machine.is_dead = True
+        return None
+
+    async def story() -> None:
+        await flood.start(coordinators=1)
+        night = await _start(world, replace(REQUEST, seconds=200))
+        await asyncio.sleep(100)
+        world.coordinators.pop().machine.is_dead = True
+        world.coordinators.append(world.new_coordinator())
+        await asyncio.sleep(40)
+        monkeypatch.setattr(Outbox, "send", strand_two)
+        report, lost = await _ended(world, night), await _lost_traces(world, flood)
+        assert report.job.night is not None
+        reported = summed([*report.job.night.leases.values()]).outcomes.count("violated")
+        assert reported <= report.failing_runs and stranded <= lost
+        assert 2 <= report.missing_failures <= len(lost)
+        assert len(lost) <= report.missing_failures + report.lost_reports
+        assert report.verdict and any("The farm lacks" in it for it in report.verdict.complaints)
+        assert any("lost 1 coordinator" in it for it in remarks_on(report))
+
+    world.run(story())
+
+
 def test_a_bug_that_comes_once_in_a_flood_has_its_result_within_three_minutes(
     world: World, flood: Flood
 ) -> None:
@@ -190,6 +256,53 @@ def test_no_failure_is_counted_on_the_word_of_a_machine_whose_first_guesses_are_
         await _require_each_failure_once(world, flood, night)
 
     world.run(story())
+
+
+def test_each_trace_of_a_shared_pack_is_checked_elsewhere_and_a_lie_spoils_only_its_machines(
+    world: World, flood: Flood, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    perform, save = FloodPerformer.perform, PackIntake._save
+    checkers: dict[tuple[str, int], set[object]] = defaultdict(set)
+
+    async def note_checks(self: FloodPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await perform(self, task, permit)
+        if isinstance(task.work, Audit) and outcome == Audited():
+            for at in task.work.in_pack:
+                checkers[task.work.file, at].add(current_machine())
+        return outcome
+
+    async def save_slowly(*given: Any) -> None:
+        await asyncio.sleep(1)
+        await save(*given)
+
+    async def story() -> None:
+        await flood.start(coordinators=1)
+        night = await _start(world, replace(REQUEST, seconds=70))
+        await asyncio.sleep(50)
+        lies = [replace(flood.bug("common"), true_guess=MISTAKES["new"])]
+        flood.next_bug = lambda host: lies.pop() if lies and host == "c" else flood.bug("common")
+        await _ended(world, night)
+        counts, _ = await world.ask(lambda farm: read_counts(farm.storage.ledger, night))
+        machines = {host: it.machine for host, it in zip("abcd", world.workers, strict=True)}
+        first, blamed, shared = 0, set[str](), 0
+        while first < counts.read_up_to:
+            entries, first = await world.ask(partial(_entries_from, night, first))
+            for number, pack in entries.items():
+                if isinstance(pack, PackSaved):
+                    rejected = counts.rejected.get(number, [])
+                    blamed.update(pack.finders[at] for at in rejected)
+                    shared += len({*pack.finders}) > 1
+                    for at in pack.but_for(rejected):
+                        assert checkers[pack.key, at] - {machines[pack.finders[at]]}
+        assert shared and blamed == {"c"}
+
+    monkeypatch.setattr(FloodPerformer, "perform", note_checks)
+    monkeypatch.setattr(PackIntake, "_save", save_slowly)
+    world.run(story())
+
+
+async def _entries_from(night: str, first: int, farm: Coordinator) -> tuple[dict[int, Entry], int]:
+    return await farm.nights.log_of(night).entries_from(first)
 
 
 def test_a_night_with_too_many_kinds_of_failure_still_counts_and_keeps_them_all(

@@ -11,6 +11,7 @@ import asyncio
 import math
 import uuid
 from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -112,10 +113,13 @@ class NightLease:
     async def _report(self, *, is_closed: bool) -> None:
         """Adds a report to the night's log, however long that takes."""
         accounts = [self._earlier]
+        unsaved_among = partial(self._farm.nights.unsaved_among, self._night_id)
         if self._run:
             self._run.has_shifts_news = self._run.has_bad_news = False
+            self._run.forget_saved_traces(unsaved_among)
             accounts.append(self._run.account())
         account = replace(summed(accounts), is_closed=is_closed)
+        account.outcomes.unsaved = unsaved_among(account.outcomes.unsaved)
         ended = tuple(self._ended[:_MOST_SHIFTS_IN_A_REPORT])
         del self._ended[: len(ended)]
         report, tries = Worked(uuid.uuid4().hex, self._farm.session, account, ended), iter([True])

@@ -31,6 +31,7 @@ from winnow.farm.coordinator.admission import (
 from winnow.farm.coordinator.backlog import Backlog, line_of
 from winnow.farm.coordinator.claims import Bulletin
 from winnow.farm.coordinator.dispatcher import Dispatcher
+from winnow.farm.coordinator.finding_queue import FindingQueue
 from winnow.farm.coordinator.night_duties import NightDuties
 from winnow.farm.coordinator.plan_throttle import PlanningThreads
 from winnow.farm.coordinator.tenure import RETRY_S, Tenure
@@ -39,6 +40,7 @@ from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Job, Lane, Receipt
 from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
 from winnow.farm.nights import Nights
+from winnow.farm.packs.intake import PackIntake
 from winnow.farm.packs.service import Packs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.roster import Roster
@@ -70,8 +72,6 @@ RESIGN_S = 4.0
 TEND_EVERY_S = 1.0
 LOOK_S_FOR_EACH_JOB = 0.001
 MAX_CLAIMS_AT_ONCE = 50
-MAX_FINDINGS_AT_ONCE = 4
-MAX_PACKS_AT_ONCE = 32  # of which only the heads are read
 
 _call_decoder = msgspec.msgpack.Decoder(Call)
 _agent_decoder: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
@@ -114,7 +114,8 @@ class Coordinator:
         self._limits = limits
         self._tenures: dict[str, tuple[Tenure, asyncio.Task[None]]] = {}
         self._ending: set[str] = set()  # the jobs that are being ended without a search
-        self._findings: set[Found] = set()  # of failing traces that are being given jobs
+        self._pack_intake = PackIntake(storage, self.catalog, self.nights.log_of)
+        self._findings = FindingQueue()
         self._looked_at: object = None  # what `_take_jobs` last went by, and when
         self._looked_s = -math.inf
         self._calls: list[Call] = []
@@ -382,13 +383,8 @@ class Coordinator:
                 self._take_heartbeat(machine, message)
         elif not self._may_speak_for(machine, message.worker):
             return
-        elif message not in self._findings and self._has_room_for(message):
-            self._findings.add(message)
-            self.spawn(self._take_finding(message))
-
-    def _has_room_for(self, found: Found) -> bool:
-        alike = sum(each.is_pack == found.is_pack for each in self._findings)
-        return alike < (MAX_PACKS_AT_ONCE if found.is_pack else MAX_FINDINGS_AT_ONCE)
+        elif self._findings.admit(message):
+            self.spawn(self._take_in_turn(message))
 
     def _take_heartbeat(self, machine: str, heartbeat: Heartbeat) -> None:
         unheard = len(self._calls) + len(heartbeat.calls)
@@ -406,6 +402,10 @@ class Coordinator:
             logger.warning("the machine %s is revoked, or poses as %s", machine, worker)
         return may
 
+    async def _take_in_turn(self, found: Found) -> None:
+        async with self._findings.turn_of(found):
+            await self._take_finding(found)
+
     async def _take_finding(self, found: Found) -> None:
         """Takes a worker's failing trace or pack. The worker asks again if it gets no answer."""
         machine = "" if self.census.trusts_one_machine else messages.machine_of(found.worker)
@@ -415,19 +415,15 @@ class Coordinator:
                 return
             receipt = Receipt(found.trace, None)
             if found.is_pack:
-                await self.packs.take(
-                    found.campaign, found.trace, messages.machine_of(found.worker)
-                )
+                await self._pack_intake.take(found)
                 self.nights.note_late_work(found.campaign)
-            else:
+            elif not await self.packs.has(found.campaign, found.trace):
                 receipt = await self.frontend.take_finding(found.campaign, found.trace, machine)
         except (NoSuchBlobError, BadInputError) as error:
             self._send(found.worker, Taken(Receipt(found.trace, None), str(error)))
         else:
-            wants_packs = self.packs.are_wanted_for(found.campaign)
+            wants_packs = found.is_pack or self.packs.are_wanted_for(found.campaign)
             self._send(found.worker, Taken(receipt, wants_packs=wants_packs))
-        finally:
-            self._findings.discard(found)
 
     def _act(self) -> None:
         """Sends the dispatcher's orders to the workers, and has each job that changed save its

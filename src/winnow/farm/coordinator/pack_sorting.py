@@ -3,8 +3,8 @@
 Only the coordinator that looks after the night does this. Once a second it
 
 1. has another machine check each new pack of the night's log (job_runs/pack_run.py);
-2. adds the failures of each pack that has passed to the counts of their classes. Those of a pack
-   that has not passed each get a job, as if they had come one by one;
+2. adds the failures that have passed to the counts of their classes. The others each get a job, as
+   if they had come one by one;
 3. saves the counts by compare-and-set, so that no pack counts twice if two coordinators do this;
 4. unpacks the failures that the backlog wants to have minimized.
 """
@@ -13,7 +13,7 @@ import asyncio
 import logging
 import math
 from contextlib import suppress
-from itertools import islice
+from functools import partial
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -24,7 +24,7 @@ from winnow.farm.coordinator.admission import room_for_samples
 from winnow.farm.coordinator.job_runs.pack_run import PackRun
 from winnow.farm.jobs import Job
 from winnow.farm.packs.counts import ClassCount, PackCounts, encode_counts, save_counts
-from winnow.farm.packs.file import Looks, PackHead, fetch_head, traces_in
+from winnow.farm.packs.file import Looks, fetch_head, traces_in
 from winnow.farm.packs.service import OTHERS, packed_id
 from winnow.farm.records.night_log import PackSaved
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, StoreError
@@ -36,9 +36,9 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 MOST_UNCHECKED = 256
-_MOST_UNCOUNTED = 10_000
+_MOST_UNCOUNTED = 5000
 _LATEST_OF_A_CLASS = 4
-_TAKEN_APART_AT_ONCE = 8  # traces of packs that have not passed
+_TAKEN_APART_AT_ONCE = 8  # packs with rejected traces, and such traces of each
 # The counts are saved less often the larger they are, so that they write no more than this.
 _SAVED_BYTES_A_SECOND = 5000
 # The counts must fit in one write. Past the first of these sizes, only a mistake that the night has
@@ -103,49 +103,48 @@ class PackSorting:
         counts.read_up_to, counts.unchecked = end, list(self._unchecked)
 
     async def _take_verdicts(self) -> None:
-        verdicts = {number: self._verdict_on(pack) for number, pack in self._unchecked.items()}
-        passed = [number for number, verdict in verdicts.items() if verdict]
-        rejected = [number for number, verdict in verdicts.items() if verdict is False]
-        for number in [*passed, *rejected[:1]]:
-            pack, is_counted = self._unchecked[number], False
+        verdicts = {number: self._rejected_in(pack) for number, pack in self._unchecked.items()}
+        passed = [number for number, rejected in verdicts.items() if rejected == []]
+        doubted = [number for number, rejected in verdicts.items() if rejected]
+        for number in [*passed, *doubted[:_TAKEN_APART_AT_ONCE]]:
+            pack, rejected, counts = self._unchecked[number], verdicts[number] or [], self._counts
             try:
-                if verdicts[number]:
-                    await self._count(number, pack)
-                    is_counted = True
-                elif not await self._take_apart(pack):
+                if rejected and not await self._take_apart(pack, rejected):
                     continue
+                await self._count(number, pack, rejected)
             except (NoSuchBlobError, DamagedError, BadInputError) as error:
                 logger.error("the failures in the pack %s cannot be counted: %s", pack.key, error)
+                counts.uncounted = [*counts.uncounted, number][-_MOST_UNCOUNTED:]
             except StoreError as error:
                 logger.warning("the pack %s must wait: %s", pack.key, error)
                 self._unchecked[number] = self._unchecked.pop(number)  # behind the others
                 raise
             del self._unchecked[number]
-            self._counts.unchecked.remove(number)
-            if not is_counted:
-                self._counts.uncounted = [*self._counts.uncounted, number][-_MOST_UNCOUNTED:]
+            counts.unchecked.remove(number)
+            if rejected:
+                latest = [*counts.rejected.items(), (number, rejected)][-_MOST_UNCOUNTED:]
+                counts.rejected = dict(latest)
             self._has_news = True
             if self._run:
-                self._run.verdicts.pop(pack.key, None)
+                self._run.forget(pack.key)
 
-    def _verdict_on(self, pack: PackSaved) -> bool | None:
+    def _rejected_in(self, pack: PackSaved) -> list[int] | None:
         farm = self._farm
         if farm.census.trusts_one_machine:
-            return True
+            return []
         if self._run is None or self._run.is_over:
             self.close()
             name = f"{self._night.job}-checks-{digest(farm.session, _now_s())}"
             self._run = PackRun(self._night, farm.census, name)
             farm.dispatcher.adopt(self._run, _now_s(), False, is_taken_over=False)
-        self._run.check(pack.key, pack.machine)
-        return self._run.verdicts[pack.key]
+        return self._run.rejected_in(pack.key, pack.finders)
 
-    async def _count(self, number: int, pack: PackSaved) -> None:
-        classes, head = self._counts.classes, None
-        if any(name.hex() not in classes for name, _ in pack.failures):
+    async def _count(self, number: int, pack: PackSaved, rejected: list[int]) -> None:
+        classes, failures = self._counts.classes, pack.but_for(rejected)
+        if any(name.hex() not in classes for name, _ in failures.values()):
             head = await fetch_head(pack.key, self._farm.storage.blobs)
-            self._open_classes(head, number, pack.unix_s)
-        for name, trace in pack.failures:
+            self._open_classes([head.traces[at].looks for at in failures], number, pack.unix_s)
+        for name, trace in failures.values():
             counted = classes.get(name.hex()) or classes[OTHERS]
             counted.count += 1
             counted.first_entry = min(counted.first_entry, number)
@@ -154,9 +153,9 @@ class PackSorting:
             counted.latest.append(packed_id(self._night.job, number, trace.hex()))
             del counted.latest[:-_LATEST_OF_A_CLASS]
 
-    def _open_classes(self, head: PackHead, number: int, unix_s: float) -> None:
+    def _open_classes(self, failures: list[Looks], number: int, unix_s: float) -> None:
         classes = self._counts.classes
-        for looks in (each.looks for each in head.traces):
+        for looks in failures:
             name, is_new_mistake = looks.failure_class, looks.signature not in self._signatures
             if name in classes:
                 continue
@@ -169,17 +168,19 @@ class PackSorting:
                 self._signatures.add(looks.signature)
                 self._size_bytes += _size_of(looks)
 
-    async def _take_apart(self, pack: PackSaved) -> bool:
-        """Gives jobs to a few more traces of a pack. Returns True once all have been tried."""
-        farm, first = self._farm, self._taken_apart.get(pack.key, 0)
-        traces = traces_in(await farm.storage.blobs.get(pack.key))
-        for _, trace in islice(traces, first, first + _TAKEN_APART_AT_ONCE):
+    async def _take_apart(self, pack: PackSaved, rejected: list[int]) -> bool:
+        """Gives jobs to a few more of a pack's rejected traces. True once all have been tried."""
+        farm, first = self._farm, self._taken_apart.pop(pack.key, 0)
+        traces = [trace for _, trace in traces_in(await farm.storage.blobs.get(pack.key))]
+        due = sorted(pack.but_for().keys() & rejected)[first:]
+        for at in due[:_TAKEN_APART_AT_ONCE]:
             with suppress(BadInputError):
                 await farm.frontend.take_unpacked(
-                    self._night.job, trace, lambda job: replace(job, guessed_by=pack.machine)
+                    self._night.job, traces[at], partial(replace, guessed_by=pack.finders[at])
                 )
-        self._taken_apart[pack.key] = first + _TAKEN_APART_AT_ONCE
-        return self._taken_apart[pack.key] >= len(pack.failures)
+        if len(due) > _TAKEN_APART_AT_ONCE:
+            self._taken_apart[pack.key] = first + _TAKEN_APART_AT_ONCE
+        return pack.key not in self._taken_apart
 
     async def _save(self) -> None:
         farm, night = self._farm, self._night.job

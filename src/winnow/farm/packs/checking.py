@@ -33,12 +33,16 @@ def require_fuzzed_by(plans: Sequence[CampaignPlan], cover: Cover, is_their_buil
 
 
 def check_pack(
-    data: bytes, packed_plans: Iterable[bytes], check_guess: Callable[[Diagnosis, bytes], None]
+    data: bytes,
+    places: Iterable[int],
+    packed_plans: Iterable[bytes],
+    check_guess: Callable[[Diagnosis, bytes], None],
 ) -> None:
-    """Raises BadInputError unless every trace bears out what the pack's head says of it."""
+    """Raises BadInputError unless the traces at these places bear out what the pack's head says."""
     plans = [msgspec.msgpack.decode(each, type=CampaignPlan) for each in packed_plans]
     target = plans[0].target
-    for packed, trace in traces_in(data):
+    traces = [*traces_in(data)]
+    for packed, trace in (traces[at] for at in places):
         cover = parse_cover(trace)
         if (blob_id(trace), looks_of(cover)) != (packed.trace, packed.looks):
             raise BadInputError("one of its traces is not what its head says")

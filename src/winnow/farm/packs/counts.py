@@ -41,7 +41,8 @@ class ClassCount(Struct):
 class PackCounts(Struct):
     read_up_to: int = 0  # the packs in so many entries of the night's log are counted or unchecked
     unchecked: list[int] = []  # the numbers of entries
-    uncounted: list[int] = []  # and those of the latest packs that were rejected or lost
+    uncounted: list[int] = []  # and those of the latest packs that were lost
+    rejected: dict[int, list[int]] = {}  # by entry: the places of traces that failed their check
     classes: dict[str, ClassCount] = {}
 
 

@@ -27,7 +27,7 @@ MAGIC = b"winnow pack 1\n"
 MOST_TRACES = 256
 
 _START = struct.Struct(f">{len(MAGIC)}sI")
-_MOST_HEAD_BYTES = 8 * 2**20
+MOST_HEAD_BYTES = 8 * 2**20
 _LONGEST_WORDS = 200
 _Words = Annotated[str, Meta(max_length=_LONGEST_WORDS)]
 
@@ -119,6 +119,6 @@ def traces_in(data: bytes) -> Iterator[tuple[Packed, bytes]]:
 
 def _end_of_head(data: bytes) -> int:
     magic, size_bytes = _START.unpack(data[: _START.size].ljust(_START.size))
-    if magic != MAGIC or size_bytes > _MOST_HEAD_BYTES:
+    if magic != MAGIC or size_bytes > MOST_HEAD_BYTES:
         raise BadInputError("it is no pack of traces")
     return int(_START.size + size_bytes)

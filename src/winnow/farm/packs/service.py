@@ -1,4 +1,4 @@
-"""What any coordinator does with packs: it takes them in, finds traces in them, and deletes them.
+"""What any coordinator does with packs: it finds traces in them and deletes them.
 
 The id of a packed trace says where it lies, so the farm needs no index of them:
 
@@ -17,7 +17,7 @@ from winnow.farm.frontend.desk import Frontend
 from winnow.farm.ids import PACKED_ID
 from winnow.farm.jobs import Job, NotFoundError
 from winnow.farm.packs.counts import read_counts
-from winnow.farm.packs.file import fetch_head, traces_in
+from winnow.farm.packs.file import traces_in
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_log import NightLog, PackSaved
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, Storage
@@ -57,20 +57,15 @@ class Packs:
         is_timed = job is not None and job.night is not None and job.night.is_timed
         return is_timed and self._catalog.count_found_by(job_id) >= self.failures_before_packs
 
-    async def take(self, night_id: str, pack: str, machine: str) -> None:
-        """Records a pack that a worker has saved on the stores. It is safe to repeat."""
-        await self._storage.require_writable()
-        head = await fetch_head(pack, self._storage.blobs)
+    async def has(self, job_id: str, trace: str) -> bool:
+        """Whether a pack of this job has the trace, which must then not count by itself too."""
         await self._catalog.refresh()
-        night = self._catalog.get(night_id)
-        if not (night and night.night and night.night.is_timed and head.night == night_id):
-            raise BadInputError("the farm has no night that could have found it")
-        failures = tuple(
-            (bytes.fromhex(each.looks.failure_class), bytes.fromhex(each.trace[:_ID_DIGITS]))
-            for each in head.traces
-        )
-        saved = PackSaved(pack, machine, self._storage.ledger.unix_s(), failures)
-        await self._log_of(night_id).add(saved)
+        if not self.are_wanted_for(job_id):
+            return False
+        log = self._log_of(job_id)
+        await log.refresh()
+        await log.index()
+        return log.is_known_to_have(trace)
 
     async def trace(self, asked: str) -> bytes:
         """The bytes of the packed trace that has this id."""
@@ -100,7 +95,9 @@ class Packs:
             entries, start = await log.entries_from(start)
             for number, entry in entries.items():
                 is_counted = number < counts.read_up_to and number not in not_counted
-                for name, trace in entry.failures if isinstance(entry, PackSaved) else ():
+                if not isinstance(entry, PackSaved):
+                    continue
+                for name, trace in entry.but_for(counts.rejected.get(number, ())).values():
                     counted_as = name.hex() if name.hex() in counts.classes else OTHERS
                     if is_counted and counted_as in classes:
                         yield packed_id(night, number, trace.hex())

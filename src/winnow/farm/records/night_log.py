@@ -11,6 +11,7 @@ So an ended night leaves about a hundred bytes in the ledger for each thousand e
 import asyncio
 import bisect
 import logging
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from functools import partial
 from typing import Literal
@@ -21,6 +22,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.farm.jobs import Job, LeaseAccount
+from winnow.farm.records.digest_set import DigestSet
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import (
     EMPTY,
@@ -37,11 +39,27 @@ ENTRIES_IN_A_VOLUME = 1000
 VOLUME_MAGIC = b"winnow volume 1\n"
 
 
+PackedFailure = tuple[bytes, bytes]  # its class, and the start of its trace's id
+# This stands for a trace that its machine handed in again, since the first answer never came.
+REPEATED: PackedFailure = b"", b""
+
+
 class PackSaved(Struct, frozen=True, tag=True):
     key: str  # the pack's blob
-    machine: str  # that has made it
+    # The machine that found each trace. An early entry names only one, which found them all.
+    machine: str | tuple[str, ...]
     unix_s: float
-    failures: tuple[tuple[bytes, bytes], ...]  # the class of each, and the start of its trace's id
+    failures: tuple[PackedFailure, ...]
+
+    @property
+    def finders(self) -> tuple[str, ...]:
+        is_one = isinstance(self.machine, str)
+        return (str(self.machine),) * len(self.failures) if is_one else tuple(self.machine)
+
+    def but_for(self, rejected: Container[int] = ()) -> dict[int, PackedFailure]:
+        """Its failures by their places, without these and without those of earlier packs."""
+        failures = enumerate(self.failures)
+        return {at: it for at, it in failures if it != REPEATED and at not in rejected}
 
 
 class EndedShift(Struct, frozen=True, omit_defaults=True):
@@ -97,8 +115,9 @@ class NightLog:
         self._name = f"night.{night}"
         self._version = EMPTY
         self._recent: list[Entry] = []  # those that are in no volume
-        self._keys: set[int] = set()  # the hashes of the keys of the first `_known` entries
-        self._known = 0
+        self._index = DigestSet()  # the keys and the traces' ids of the first `_indexed` entries
+        self._indexed = 0
+        self._indexing = SharedRead(self._index_the_rest)
         self._reads = SharedRead(self._read)
         self._writing = asyncio.Lock()
         self._unsaved: dict[bool, dict[str, Entry]] = {False: {}, True: {}}
@@ -123,6 +142,32 @@ class NightLog:
         """
         self._unsaved[is_first_try][entry.key] = entry
         await self._saves[is_first_try].join()
+
+    def is_known_to_have(self, trace: str) -> bool:
+        """Whether a pack has the trace whose id begins so. Before `index`, it may miss old ones."""
+        return bytes.fromhex(trace) in self._index
+
+    async def index(self) -> None:
+        """Reads the volumes that were made of entries which this coordinator had not seen."""
+        while self._indexed < self.length:
+            await self._indexing.join()
+
+    async def _index_the_rest(self) -> None:
+        while self._indexed < self.length:
+            entries, end = await self.entries_from(first := self._indexed)
+            if first == self._indexed:
+                self._add_to_index(entries.values(), end)
+
+    def drop_index(self) -> None:
+        """Frees the memory of an ended night. A late pack has the index made again."""
+        self._index, self._indexed = DigestSet(), 0
+
+    def _add_to_index(self, entries: Iterable[Entry], end: int) -> None:
+        for entry in entries:
+            self._index.update([bytes.fromhex(entry.key)])
+            if isinstance(entry, PackSaved):
+                self._index.update(trace for _, trace in entry.but_for().values())
+        self._indexed = end
 
     async def entries_from(self, first: int) -> tuple[dict[int, Entry], int]:
         """Some entries from that number on, by their numbers, and the number after them.
@@ -169,16 +214,30 @@ class NightLog:
         async with self._writing:
             await self.refresh()
             while True:
-                while not is_first_try and self._known < self.archived:
-                    entries, self._known = await self.entries_from(self._known)
-                    self._keys.update(hash(each.key) for each in entries.values())
+                if not is_first_try:
+                    await self.index()
                 for each in self._recent:
                     batch.pop(each.key, None)
-                new: list[Entry | Volumes] = [
-                    batch[it] for it in batch if hash(it) not in self._keys
-                ]
+                new = self._new_among(batch.values())
                 if not new or await self._append(new):
                     return
+
+    def _new_among(self, entries: Iterable[Entry]) -> list[Entry | Volumes]:
+        new: list[Entry | Volumes] = []
+        traces: set[bytes] = set()
+        for entry in entries:
+            if bytes.fromhex(entry.key) in self._index:
+                continue
+            if isinstance(entry, Worked):
+                new.append(entry)
+                continue
+            failures = []
+            for name, trace in entry.failures:
+                is_repeated = trace in traces or trace in self._index
+                failures.append(REPEATED if is_repeated else (name, trace))
+                traces.add(trace)
+            new.append(replace(entry, failures=tuple(failures)))
+        return new
 
     async def _append(self, entries: list[Entry | Volumes], keep_up_to: int | None = None) -> bool:
         """Returns False if another coordinator has written first. The log is then read again."""
@@ -197,3 +256,5 @@ class NightLog:
             else:
                 self._recent.append(entry)
         self._version = page.version
+        if self._indexed >= self.archived:
+            self._add_to_index(self._recent[self._indexed - self.archived :], self.length)

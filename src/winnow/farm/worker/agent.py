@@ -106,9 +106,11 @@ class Agent:
         """
         return await self._offer(Found(self.session, campaign, trace))
 
-    async def offer_pack(self, night: str, pack: str) -> Taken | None:
-        """The same for a pack of failing traces, which get no jobs."""
-        return await self._offer(Found(self.session, night, pack, is_pack=True))
+    async def offer_pack(self, night: str, pack: str, enclosed: bytes) -> Taken | None:
+        """The same for a pack of failing traces, which get no jobs. If its bytes are enclosed, the
+        coordinator saves them.
+        """
+        return await self._offer(Found(self.session, night, pack, is_pack=True, enclosed=enclosed))
 
     async def _offer(self, found: Found) -> Taken | None:
         if (coordinator := self._any_coordinator()) is None:

@@ -125,8 +125,8 @@ class Child:
                 return _with_explanation(assemble(certificate, logs))
             case child_requests.CheckFile(audit, packed_plan, file) if audit.clean:
                 check_clean_run(packed_plan, audit.clean, file)
-            case child_requests.CheckFile(audit, _, file, logs=plans) if audit.is_pack:
-                check_pack(file, plans.values(), check_first_guess)
+            case child_requests.CheckFile(audit, _, file, logs=plans) if audit.in_pack:
+                check_pack(file, audit.in_pack, plans.values(), check_first_guess)
             case child_requests.CheckFile(audit, _, file) if audit.first_guess:
                 check_first_guess(audit.first_guess, file)
             case child_requests.CheckFile(audit, _, file) if audit.replayed:

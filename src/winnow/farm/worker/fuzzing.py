@@ -35,6 +35,7 @@ from winnow.night.book import pack
 from winnow.night.counts import ShiftCounts
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
+from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
 
 # A task that is told to stop gets this long for each of the things that it has yet to hand in.
@@ -73,13 +74,14 @@ class Fuzzing:
         self._answer = Fuzzed(0)
         self._counts: list[ShiftCounts] = []  # one for each child that has worked on the shift
         self._trace: bytes | None = None  # of a single clean run, or of a run that went wrong
+        self._failure = ""  # the id of the latest failing trace
         self._handing_in: asyncio.Task[None] | None = None
         self._has_started = False  # a judged run has shown that the build can start here
         self._end_s = 0.0
 
     @property
     def outcomes(self) -> OutcomeTally:
-        return OutcomeTally.of(self._runs)
+        return OutcomeTally.of(self._runs, self._failure if self._answer.is_undelivered else "")
 
     @property
     def _has_runs_to_tell(self) -> bool:
@@ -108,8 +110,6 @@ class Fuzzing:
             if not self._has_runs_to_tell:
                 return Failed(str(error), "task", is_failed_start=True, trace=self._answer.log)
             self._answer = replace(self._answer, is_cut_short=True)
-        if self._handing_in:  # this may have been the night's last shift
-            self._worker.outbox.hurry(self._task.job)
         return replace(self._answer, outcomes=self.outcomes)
 
     async def _make_runs(self) -> None:
@@ -218,6 +218,7 @@ class Fuzzing:
         Its new job wants workers at once, and may well stop the very worker that has found it.
         """
         self._runs.append(RunOutcome(Reason.VIOLATION))
+        self._failure = blob_id(trace)
         self._answer = replace(self._answer, is_undelivered=True)
         self._handing_in = asyncio.create_task(self._hand_in(trace))
         await asyncio.shield(self._handing_in)

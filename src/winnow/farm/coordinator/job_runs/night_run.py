@@ -6,7 +6,7 @@ no job, and lives only in this coordinator's memory. What must outlast the coord
 `account` and `ended`, which night_lease.py writes to the night's log.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -73,6 +73,12 @@ class NightRun(JobRun):
     def account(self) -> LeaseAccount:
         under_way = (each.account for each in (*self._at_work.values(), *self._waiting))
         return replace(summed([self._closed, *under_way]), shifts=self.shifts)
+
+    def forget_saved_traces(
+        self, unsaved_among: Callable[[Iterable[str]], tuple[str, ...]]
+    ) -> None:
+        """Makes room in the account for the names of further traces that have no receipt."""
+        self._closed.outcomes.unsaved = unsaved_among(self._closed.outcomes.unsaved)
 
     @property
     def _free_slots(self) -> int:
