@@ -29,6 +29,7 @@ from winnow.farm.operate.one_process import OneProcessNight
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
+from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -102,6 +103,26 @@ def test_a_failure_that_is_still_being_handed_in_when_the_night_ends_is_kept(
     report = asyncio.run(night.run(request, 1, lambda _: bool(offered)))
     assert offered and offered <= {job.trace for job in night.failures.values()}
     assert report.bugs and not report.missing_failures
+
+
+def test_a_failure_that_its_worker_is_still_checking_when_the_night_ends_is_kept(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    found = set[str]()
+
+    async def slowly(check: Any, trace: bytes) -> Any:
+        found.add(blob_id(trace))
+        while night.coordinator.nights.open:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(1)
+        return check(trace)
+
+    monkeypatch.setattr("winnow.farm.worker.fuzzing.vet", slowly)
+    target = load_target(toy_target(tmp_path / "toy", "crash"))
+    request = NightRequest(target, {"ring:4": load_topology("ring:4")}, 600, seed=1)
+    night = OneProcessNight(tmp_path / "night", lambda _: None)
+    asyncio.run(night.run(request, 1, lambda _: bool(found)))
+    assert found and found <= {job.trace for job in night.failures.values()}
 
 
 def _latest_records(folder: Path) -> dict[str, Any]:

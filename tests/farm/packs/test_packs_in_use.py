@@ -113,6 +113,13 @@ def test_a_restarted_agent_uploads_a_pack_that_is_large_or_that_a_coordinator_wi
     asyncio.run(story())
 
 
+def test_a_pack_that_an_earlier_release_left_in_an_outbox_loses_no_trace(tmp_path: Path) -> None:
+    (tmp_path / "night.1.pack.trace").write_bytes(_pack("night", TRACES[0]))
+    (tmp_path / "night.2.pack.sealed").write_bytes(_pack("night", *TRACES[1:]))
+    Outbox(tmp_path, MemoryStorage().blobs, AsyncMock())
+    assert sorted(path.read_bytes() for path in tmp_path.iterdir()) == sorted(TRACES)
+
+
 def test_a_real_worker_passes_only_a_pack_that_is_what_its_head_says(tmp_path: Path) -> None:
     guessed = replace(PLANTED, first_guess=Diagnosis("crash", "made up"))
     other_looks = replace(looks_of(parse_cover(TRACES[0])), invariant="another")

@@ -62,6 +62,7 @@ from winnow.replay.plan import PLAN
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.outcome import Reason
 from winnow.trace.seeds import Seed
+from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation
 
@@ -496,6 +497,8 @@ def test_a_machine_gets_no_job_for_a_trace_that_would_run_a_program_of_its_own(
         await _start_with_a_liar(world, monkeypatch)
         assert not await is_accepted(target=replace(TARGET, command=("evil",)))
         assert not await is_accepted(target=replace(TARGET, fuzz_commands=(("evil",),)))
+        evil = replace(TARGET, command=("evil", *TARGET.command))
+        assert not await is_accepted(target=upgraded_from(evil, TARGET))
         assert not await is_accepted(made_by="record")
         assert not await is_accepted(seeds=(Seed("FAIL_AFTER", (1,)),))
         assert not await is_accepted("no-such-campaign")

@@ -31,6 +31,7 @@ from winnow.farm.records.night_log import Entry, PackSaved
 from winnow.farm.teams import Commission
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.outbox import Outbox
+from winnow.minimize.search import Limits
 from winnow.trace.hashing import blob_id
 
 # ruff: noqa: F811
@@ -145,6 +146,26 @@ def test_each_packed_failure_counts_once_though_nodes_die_and_writes_go_unanswer
         await _ended(world, night)
         await asyncio.sleep(200)
         await _require_each_failure_once(world, flood, night)
+
+    world.run(story())
+
+
+def test_a_coordinator_that_never_listed_bugs_gives_the_latest_status_of_packed_failures(
+    world: World, flood: Flood
+) -> None:
+    async def compare(farm: Coordinator) -> None:
+        await farm.triage.refresh()
+        known = [*farm.catalog.stand_ins.values()]
+        other = Coordinator("other", farm.storage, 0.1, Limits())
+        assert known
+        for like in known:
+            assert (await other.frontend.status(like.job)).version >= like.version
+
+    async def story() -> None:
+        await flood.start(coordinators=1)
+        await _start(world, replace(REQUEST, seconds=150))
+        await asyncio.sleep(70)
+        await world.ask(compare)
 
     world.run(story())
 

@@ -7,7 +7,7 @@ from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
-from winnow.farm.worker.disk import BlobCache, gather_folders_of_cores
+from winnow.farm.worker.disk import BlobCache, clear_scratch, gather_folders_of_cores
 from winnow.farm.worker.outbox import Outbox
 
 
@@ -125,6 +125,16 @@ def test_failing_traces_in_the_outbox_of_a_cores_worker_outlast_the_upgrade(tmp_
         (tmp_path / core / "outbox" / name).write_text(core)
     gather_folders_of_cores(tmp_path)
     assert {path.read_text(): path.name for path in tmp_path.glob("outbox/*")} == names
+
+
+def test_a_worker_clears_a_scratch_folder_only_if_it_has_made_it(tmp_path: Path) -> None:
+    (tmp_path / "users").mkdir()
+    clear_scratch(tmp_path / "own")
+    for name in ("users", "own"):
+        (tmp_path / name / "failure.trace").touch()
+        clear_scratch(tmp_path / name)
+        clear_scratch(tmp_path / name)
+    assert [*tmp_path.glob("*/*.trace")] == [tmp_path / "users" / "failure.trace"]
 
 
 def test_an_offer_that_gets_no_answer_holds_up_no_other_workers_trace(tmp_path: Path) -> None:

@@ -38,7 +38,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover
 from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _PAUSES_FOR_A_CLEAN_RUN_S = [2.0**doublings for doublings in range(17)]  # a day and a half in all
 _MOST_TURNED_AWAY = 8  # traces that a job's record names
@@ -438,6 +438,8 @@ class Frontend:
     async def status(self, job_id: str, team: str | None = None) -> Job:
         """A job's latest record, freshly read from the stores. The start of its id is enough."""
         await self._catalog.refresh()
+        if "-" in job_id:  # it stands for a class of packed failures
+            await self._catalog.refresh_stand_ins()
         job = self._catalog.find(job_id, team)
         job = job or await find_archived_job(self._storage, job_id)
         if job is None or team not in (None, job.team):
@@ -501,7 +503,9 @@ async def _examine(data: bytes, slots: asyncio.Semaphore) -> tuple[Cover, str, B
 
 def _identify(data: bytes, cover: Cover) -> tuple[Cover, str, Build]:
     # The controller's files are dropped at once, since unpacked they may take much memory.
-    header = replace(cover.header, target=replace(cover.header.target, files=()))
+    # Those of its old build stay, since the digest does not cover them.
+    old = tuple(it for it in cover.header.target.files if it.path.startswith(OLD_BUILDS_FOLDER))
+    header = replace(cover.header, target=replace(cover.header.target, files=old))
     # Of the attachments, only the diagnosis and the others' names are needed.
     attached = dict.fromkeys(cover.attachments, b"")
     attached[FIRST_GUESS] = cover.attachments.get(FIRST_GUESS, b"")

@@ -33,6 +33,7 @@ from winnow.farm.frontend.api.shapes import NightReport, NightRequest
 from winnow.farm.jobs import Job
 from winnow.farm.operate.folder_storage import FolderStorage
 from winnow.farm.storage.access.interface import StoreError
+from winnow.farm.tasks import stop
 from winnow.farm.triage.records import Bug
 from winnow.farm.worker.__main__ import work
 from winnow.farm.worker.sandbox import Sandbox
@@ -159,6 +160,9 @@ class OneProcessNight:
                 with suppress(StoreError):
                     job = await self._follow(request, should_stop)
                     await self._wait_for_outboxes(Path(scratch))
+                    # A worker may still find a failure, so the coordinator must outlast them all.
+                    await asyncio.gather(*map(stop, nodes[1:]))
+                    await self._take_what_is_left(job, Path(scratch))
                     await self.coordinator.triage.refresh()
                     report = await self.coordinator.nights.report(job)
                 for node in nodes:
@@ -216,6 +220,13 @@ class OneProcessNight:
                 return
             await asyncio.sleep(POLL_S)
             await self._storage.require_writable()
+
+    async def _take_what_is_left(self, night: Job, scratch: Path) -> None:
+        """Takes the failing traces that the workers had no time to hand in as they stopped."""
+        for path in scratch.glob("*/outbox/*.trace"):
+            trace = await self._storage.blobs.put(path)
+            await self.coordinator.frontend.take_finding(night.job, trace)
+            path.unlink()
 
     def _take_job(self, job: Job) -> None:
         if job.kind != "minimize":

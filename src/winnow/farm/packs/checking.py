@@ -13,6 +13,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import Target
 
 
 def require_fuzzed_by(plans: Sequence[CampaignPlan], cover: Cover, is_their_build: bool) -> None:
@@ -28,8 +29,15 @@ def require_fuzzed_by(plans: Sequence[CampaignPlan], cover: Cover, is_their_buil
     # No digest covers the fuzzer's commands.
     are_offered = {*header.target.fuzz_commands} <= {*target.fuzz_commands}
     are_offered &= {seed.name for seed in header.seeds} <= {*target.drawn_seeds}
+    # Nor does a build's digest cover the build that its replicas begin as in an upgrade.
+    is_their_build &= _old_digest_of(header.target) == _old_digest_of(target)
     if not (are_offered and is_their_build and header.topology in [it.topology for it in plans]):
         raise BadInputError("it is not a run of what its job fuzzes")
+
+
+def _old_digest_of(target: Target) -> str:
+    old = target.old_build
+    return build_of(old).digest if old else ""
 
 
 def check_pack(

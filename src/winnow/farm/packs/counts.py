@@ -88,6 +88,7 @@ class PackedFailures:
     ) -> None:
         """`sorter_of` gives the sorter of a team."""
         catalog.on_read.append(self._take_job)
+        catalog.refresh_stand_ins = self.refresh
         self.unlisted: dict[str, set[str]] = defaultdict(set)  # the spot checks of each night
         self._ledger = ledger
         self._catalog = catalog

@@ -134,6 +134,7 @@ class Catalog:
         self.held: dict[str, Job] = {}  # the jobs that some coordinator holds
         # Records that are in no ledger, each of which stands for a class of packed failures.
         self.stand_ins: dict[str, Job] = {}
+        self.refresh_stand_ins: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self.on_claim: Callable[[str], None] = lambda owner: None  # a coordinator has taken a job
         # These are called with every record, in the ledger's order, once we have read it.
         self.on_read: list[Callable[[Job], None]] = []

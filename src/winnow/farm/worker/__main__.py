@@ -21,7 +21,7 @@ from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import Storage
 from winnow.farm.tasks import keep_running, start_watched, stop
 from winnow.farm.worker.agent import Agent
-from winnow.farm.worker.disk import gather_folders_of_cores, watch_disk
+from winnow.farm.worker.disk import clear_scratch, gather_folders_of_cores, watch_disk
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.outbox import Outbox
@@ -29,7 +29,6 @@ from winnow.farm.worker.performer import Commons, SandboxedPerformer
 from winnow.farm.worker.reach import WatchedBlobs
 from winnow.farm.worker.sandbox import Sandbox, end_stranded_sandboxes, sandbox_for
 from winnow.trace.errors import BadInputError
-from winnow.trace.removal import remove_folder
 
 THREADS_FOR_EACH_WORKER = 8
 
@@ -51,7 +50,7 @@ async def serve(config_path: Path, name: str, folder: Path, cores: Sequence[int]
         except BlockingIOError:
             raise BadInputError(f"{folder}: another worker uses it (give each its own)") from None
         end_stranded_sandboxes(folder)
-        remove_folder(folder / "scratch")
+        clear_scratch(folder / "scratch")
         gather_folders_of_cores(folder)
         sandbox = await _wait_for_sandbox(config, config_path, folder)
         if sandbox.warning:

@@ -14,6 +14,8 @@ from winnow.farm.messages import Replay
 from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.storage.access.slim_traces import whole_trace
 from winnow.trace import hashing
+from winnow.trace.errors import BadInputError
+from winnow.trace.own_folders import claim, is_own
 from winnow.trace.removal import remove_folder
 
 logger = logging.getLogger(__name__)
@@ -52,8 +54,16 @@ def gather_folders_of_cores(folder: Path) -> None:
     for trace in [*folder.glob("core-*/outbox/*")]:
         (folder / "outbox").mkdir(exist_ok=True)
         trace.rename(folder / "outbox" / trace.name)
-    for unused in [*folder.glob("core-*/cache"), *folder.glob("core-*/scratch")]:
-        remove_folder(unused)
+
+
+def clear_scratch(scratch: Path) -> None:
+    """Removes what a killed worker has left, unless the folder may be somebody else's."""
+    if is_own(scratch):
+        remove_folder(scratch)
+    try:
+        claim(scratch)
+    except (OSError, BadInputError) as error:
+        logger.warning("what a killed worker leaves behind will stay: %s", error)
 
 
 class BlobCache:
@@ -100,9 +110,10 @@ class BlobCache:
     def _write(self, blob_id: str, data: bytes) -> None:
         with suppress(OSError):
             total_bytes = len(data)
-            held_bytes = sum(path.stat().st_size for path in self._folder.iterdir())
+            cached = [path for path in self._folder.iterdir() if hashing.is_blob_id(path.name)]
+            held_bytes = sum(path.stat().st_size for path in cached)
             room_bytes = min(CACHE_BYTES, (held_bytes + shutil.disk_usage(self._folder).free) // 4)
-            for path in sorted(self._folder.iterdir(), key=lambda each: -each.stat().st_mtime):
+            for path in sorted(cached, key=lambda each: -each.stat().st_mtime):
                 total_bytes += path.stat().st_size
                 if total_bytes > room_bytes:
                     path.unlink()

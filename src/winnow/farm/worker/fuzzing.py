@@ -221,6 +221,7 @@ class Fuzzing:
         self._failure = blob_id(trace)
         self._answer = replace(self._answer, is_undelivered=True)
         self._handing_in = asyncio.create_task(self._hand_in(trace))
+        self._worker.outbox.expect(self._handing_in)
         await asyncio.shield(self._handing_in)
 
     async def _hand_in(self, trace: bytes) -> None:

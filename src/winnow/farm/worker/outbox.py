@@ -69,6 +69,7 @@ class Outbox:
         self._flooded: set[str] = set()  # the nights that have asked for packs
         self._untried: set[Path] = set()  # single traces that were never offered
         self._under_way: set[Path] = set()
+        self._expected: set[asyncio.Task[None]] = set()
         self._packing: set[str] = set()  # the nights of which a pack is under way
         self._turn_of_job: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         for cut_short in folder.glob("*.draft"):
@@ -102,9 +103,14 @@ class Outbox:
             raise OSError(f"its trace was refused: {taken.complaint}")
         return taken.receipt
 
+    def expect(self, sending: asyncio.Task[None]) -> None:
+        """Has `hand_in_all` wait for a task whose trace is not on the disk yet."""
+        self._expected.add(sending)
+        sending.add_done_callback(self._expected.discard)
+
     async def hand_in_all(self) -> None:
         """Returns once the farm has taken or refused every trace. `deliver` must be running."""
-        while any(
+        while self._expected or any(
             each.suffix in (".draft", ".trace", ".packable") for each in self._folder.iterdir()
         ):
             await asyncio.sleep(0.05)
