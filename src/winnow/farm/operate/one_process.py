@@ -33,7 +33,6 @@ from winnow.farm.frontend.api.shapes import NightReport, NightRequest
 from winnow.farm.jobs import Job
 from winnow.farm.operate.folder_storage import FolderStorage
 from winnow.farm.storage.access.interface import StoreError
-from winnow.farm.tasks import stop
 from winnow.farm.triage.records import Bug
 from winnow.farm.worker.__main__ import work
 from winnow.farm.worker.sandbox import Sandbox
@@ -161,7 +160,9 @@ class OneProcessNight:
                     job = await self._follow(request, should_stop)
                     await self._wait_for_outboxes(Path(scratch))
                     # A worker may still find a failure, so the coordinator must outlast them all.
-                    await asyncio.gather(*map(stop, nodes[1:]))
+                    for worker in nodes[1:]:
+                        worker.cancel()
+                    await asyncio.gather(*nodes[1:], return_exceptions=True)
                     await self._take_what_is_left(job, Path(scratch))
                     await self.coordinator.triage.refresh()
                     report = await self.coordinator.nights.report(job)

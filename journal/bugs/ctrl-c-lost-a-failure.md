@@ -1,0 +1,11 @@
+# Ctrl-C lost a failure of `fuzz --keep-going`
+
+**Found by** an independent check of nights at 8c64a323, in 2 of 29 interrupted commands.
+
+**Cause.** The command found the outboxes empty while a worker was still checking a trace. It then stopped the coordinator together with the workers, and deleted their folders.
+
+**Fix.** The workers stop first, and each waits for a trace that it is still checking. The coordinator then takes whatever lies in their outboxes.
+
+**Test.** `test_a_failure_that_its_worker_is_still_checking_when_the_night_ends_is_kept`.
+
+**Cost, and what is left.** After SIGKILL or a second Ctrl-C, a trace that was just being handed in is still not taken up by the next command.
