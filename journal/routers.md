@@ -71,3 +71,32 @@ wait of 26 s between them, and a local search for another such failure had no fi
 
 - bgpd reads `TCP_INFO`, which stopped all skipping: a link failure on 8 routers took 36.6 s. To correct its ages by the skipped time would be inexact, as they count in ticks of the kernel. So the target says that it reads none.
 - The fuzzer waited a fifth of `grace` for a FLOW_MOD after each move of a host. A router cannot miss a move, so that care is off for routers.
+
+## Two results on FRR
+
+| Bug | What is left of the trace |
+|---|---|
+| Once zebra has been restarted alone, routes are missing, or new connected ones are not announced | zebra is killed and starts, and perhaps a host moves to that router |
+| After a link has flapped, zebra uses a next-hop object that the kernel has removed, logs "Route install failed", and never tries again | Both uplinks of a leaf flap in turn, and then the port of a host elsewhere |
+
+A farm of two workers on two cores made these results of the failures of seeds 31002 and 31003 on `leaf-spine:4`:
+
+| Bug | Inputs | Replays | Time | It came back in |
+|---|---|---|---|---|
+| The restart | 78, cut to 2 | 26 | 4 minutes | 20 of 20 replays |
+| The flaps | 51, cut to 6 with three waits, played up to 18 times | 264 | 19 minutes | 20 of 20 |
+
+## What is not modelled gives no verdict
+
+Correct routers were blamed if their sessions had TCP passwords, or if they forwarded by a VRF or by policy rules. A rule could also hide a black hole, since the main table looked correct.
+
+| What | How it is noticed | Why it is not supported |
+|---|---|---|
+| A TCP password | The filter for uncarried packets also keeps a SYN with a signature | Winnow ends each connection itself, so it would have to take both routers' keys from their sockets, compare them, and sign its own resets |
+| Policy rules and VRFs | At the end of each settle, a router's rules differ from the kernel's usual three | Rules select by marks, ports and users, which the probe of a pair of hosts does not have |
+| Tunnels, bridges and VLANs | A virtual interface that is no port and no dummy is up | A route into one was taken to discard its traffic |
+
+Nothing reads a daemon's configuration. The kernel that we tested on has neither VRFs nor TCP-AO, so those two are noticed by the same code, but untried.
+
+A test of orderings failed once while this was built. Its trace showed the first input at 1.08 s and the OPEN of one session at 1.12 s: a ring is correct with one session down, so the start had ended too soon.
+The start now waits, for at most `grace`, until a call has crossed each link.

@@ -66,7 +66,9 @@ def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
     source = tmp_path / "source"
     for part in ("src", "targets/kestrel"):
         shutil.copytree(
-            TOP / part, source / part, ignore=shutil.ignore_patterns("*.egg-info", "timekeeper")
+            TOP / part,
+            source / part,
+            ignore=shutil.ignore_patterns("*.egg-info", "timekeeper", "*.so"),
         )
     for name in ("pyproject.toml", "setup.py", "README.md", "LICENSE"):
         shutil.copy(TOP / name, source)
@@ -82,6 +84,7 @@ def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
     _run(*pip, "--python", venv / "bin/python", "install", "--no-deps", "--no-index", wheel)
     assert wheel.name.endswith("-py3-none-linux_x86_64.whl")
     assert os.access(next(venv.rglob("timekeeper")), os.X_OK)
+    assert [each.name for each in venv.rglob("*.so")] == ["line_buffers.so"]
     libraries = [path for path in sys.path if "site" in Path(path).name]
     (next(venv.glob("lib/*/site-packages")) / "libraries.pth").write_text("\n".join(libraries))
     shutil.copy(Path(sys.executable).with_name("nats-server"), venv / "bin")

@@ -29,7 +29,7 @@ def _as_if_heard(violation: Violation) -> Violation:
     return replace(violation, witnesses=witnesses)
 
 
-def test_it_is_no_hit_unless_the_recording_was_just_as_unfair() -> None:
+def test_an_unheard_move_is_no_hit_unless_the_recording_was_just_as_unfair() -> None:
     trace = api.record(HERON, "ring:4", [PAUSE, MOVE])
     unfair = trace.summary.violation
     assert unfair is not None and unfair.witnesses[0].is_unheard
@@ -77,5 +77,21 @@ def test_a_move_that_is_lost_in_an_election_which_no_input_caused_is_marked() ->
         yield Line("host-move", host="h1", switch=SPARE.switch, port=SPARE.port)
 
     violation = record(load_target(HERON), load_topology("ring:4"), lines, None).violation
+    assert violation and violation.witnesses[0].is_unheard
+    assert not same_violation(_as_if_heard(violation), violation)
+
+
+def test_a_move_that_is_lost_while_a_healed_replica_takes_its_switch_back_is_marked() -> None:
+    """The dropped claim draws the handover out, so that the move surely falls into it."""
+    claim = {"switch": SPARE.switch, "replica": PAUSE["replica"], "type": "ROLE_REQUEST"}
+    lines: list[dict[str, object]] = [
+        PAUSE | {"do": "partition"},
+        {"do": "settle", "wait": 1.5},
+        {"do": "drop"} | claim,
+        {"do": "drop"} | claim,
+        PAUSE | {"do": "heal"},
+        MOVE | {"wait": 0.7},
+    ]
+    violation = api.record(HERON, "ring:4", lines).summary.violation
     assert violation and violation.witnesses[0].is_unheard
     assert not same_violation(_as_if_heard(violation), violation)

@@ -5,6 +5,9 @@ taken over its switches, and then moves a host. If a replay leaves the wait out,
 goes to the paused replica. Frames then go to the host's old port, just as they do with the bug, but
 they would with a correct controller too. Such a violation is marked, so that it is not taken for
 the recorded one (see trace/sameness.py).
+
+The same can happen after a recovery. A replica that comes back takes its switches over again, and a
+move in the middle of that handover is announced to a master that is just stepping down.
 """
 
 from dataclasses import dataclass
@@ -16,11 +19,12 @@ from winnow.trace.events import Message
 from winnow.trace.scenarios.lines import Line
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Announcement:
     switch: int
     told: set[int]  # the replicas that were sent the host's ARP
     changes: int  # how many changes the controller had made to the switches by then
+    is_calm: bool  # no fault was in force at the move, and none has come since
 
 
 class UnheardMoves:
@@ -30,7 +34,6 @@ class UnheardMoves:
         self.by_minority: set[str] = set()
         self._testbed = testbed
         self._has_masters = False
-        self._is_calm = True  # nothing in this group of inputs, or before it, explains an election
         self._in_this_burst: dict[str, _Announcement] = {}
 
     def note_input(self, line: Line, position: int) -> None:
@@ -39,7 +42,8 @@ class UnheardMoves:
         Call it for each input that changed something, with the position of that input in the trace.
         """
         testbed = self._testbed
-        self._is_calm &= line.do.startswith(("link-", "port-", "host-"))
+        for each in self._in_this_burst.values():
+            each.is_calm &= line.do.startswith(("link-", "port-", "host-"))
         if line.host is not None and line.do in ("host-move", "host-send"):
             self.hosts.discard(line.host)
             self.by_minority.discard(line.host)
@@ -51,7 +55,8 @@ class UnheardMoves:
                 # A replica with a fast clock may take a live peer for dead, and take over from it.
                 if any(each.is_hurrying for each in testbed.policy.orders.timers):
                     told = set()
-                announcement = _Announcement(line.switch, told, testbed.network.changes)
+                is_calm = testbed.is_whole() and not testbed.exchange.holds_any
+                announcement = _Announcement(line.switch, told, testbed.network.changes, is_calm)
                 self._in_this_burst[line.host] = announcement
         # Until the controller has acted on a move, it is lost if the replicas that were told fail.
         for host, each in self._in_this_burst.items():
@@ -62,13 +67,13 @@ class UnheardMoves:
                     self.by_minority = self.by_minority - {host} | ({host} if awake else set())
 
     def end_burst(self) -> None:
-        # An election that no input caused may also have deposed the one replica that was told.
+        # An election that was already under way, or that no input caused, may also have deposed the
+        # one replica that was told.
         for host, each in self._in_this_burst.items():
             is_deposed = self._testbed.network.master_of(each.switch) not in each.told
-            if self._has_masters and is_deposed and self._is_calm and host not in self.hosts:
+            if self._has_masters and is_deposed and each.is_calm and host not in self.hosts:
                 self.hosts.add(host)
                 self.by_minority.add(host)
-        self._is_calm = self._testbed.is_whole() and not self._testbed.exchange.holds_any
         self._has_masters |= self._testbed.network.leading_replica() is not None
         self._in_this_burst.clear()
 

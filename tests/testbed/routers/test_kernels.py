@@ -101,6 +101,33 @@ def test_a_protocol_that_winnow_does_not_carry_gives_no_verdict(
     assert raised.value.reason is Reason.UNCONFIRMED
 
 
+ROUTE = "ip route add default via {{ links[0].neighbour_address }}"
+REACH = 'reach = [{ expect = "reach" }]'
+
+
+def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> None:
+    summary = run(tmp_path, TARGET % (f"{ROUTE}; {ROUTE} table 7", REACH), {"do": "settle"})
+    assert summary.outcome.ending == "clean"
+
+
+@pytest.mark.parametrize(
+    ("script", "named"),
+    [
+        (f"{ROUTE} table 7; ip rule add lookup 7", "policy rules"),
+        (f"{ROUTE}; ip rule add to 10.0.0.0/8 blackhole", "policy rules"),
+        (f"{ROUTE}; ip rule del lookup main", "policy rules"),
+        ("ip link add near up type veth peer far", "the veth interface near"),
+    ],
+    ids=["correct by a rule", "broken by a rule", "broken for want of a rule", "another device"],
+)
+def test_forwarding_that_the_main_table_does_not_show_gives_no_verdict(
+    tmp_path: Path, script: str, named: str
+) -> None:
+    summary = run(tmp_path, TARGET % (script, REACH), {"do": "settle"})
+    assert summary.outcome.ending == "unknown"
+    assert f"router 1 has {named}" in summary.unjudged
+
+
 @pytest.mark.parametrize(
     ("text", "line", "spec", "complaint"),
     [

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from itertools import takewhile
 from pathlib import Path
 
 import pytest
@@ -11,10 +12,12 @@ from msgspec.structs import replace
 
 from winnow.fuzz.campaign import fuzz
 from winnow.onboarding.checkup import check_up
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
-from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Trace
+from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Settle, Trace
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Action, Line
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target_file import load_target
@@ -121,6 +124,21 @@ def test_a_fabric_is_not_blamed_while_its_only_spine_has_no_daemon(
     )
     assert trace.summary.violation is None
     assert "blackhole" in trace.summary.idle_invariants
+
+
+def test_sessions_with_a_password_are_refused_by_name_and_not_blamed(tmp_path: Path) -> None:
+    target = bird_with(tmp_path, "  bfd;", '  password "secret";')
+    with pytest.raises(ControllerError, match="sent a call with a TCP password") as raised:
+        run(tmp_path, target, "ring:2", SETTLE)
+    assert raised.value.reason is Reason.UNCONFIRMED
+
+
+def test_the_first_input_waits_for_a_session_that_no_route_needs(tmp_path: Path) -> None:
+    delay = "connect delay time {{ 1 if 3 in (switch, link.neighbour) else 5 }};"
+    records = run(tmp_path, bird_with(tmp_path, "  bfd;", delay), "ring:3", SETTLE).records
+    start = takewhile(lambda each: not isinstance(each, Settle), records)
+    opens = (each for each in start if isinstance(each, Message) and each.label == "BGP OPEN")
+    assert len({(each.source, each.dest) for each in opens}) == 6
 
 
 def test_a_session_that_ignores_its_link_comes_back_after_a_flap(tmp_path: Path) -> None:

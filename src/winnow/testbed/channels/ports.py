@@ -15,6 +15,8 @@ from pathlib import Path
 from winnow.testbed.errors import StartError
 
 LOOPBACK = "127.0.0.1"
+# A new network namespace gives these ports to outgoing connections, however the machine is tuned.
+DEFAULT_EPHEMERAL_PORTS = range(32768, 61000)
 
 _PORTS = range(20000, 65536)  # a farm on this machine listens on lower ports
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
@@ -24,21 +26,23 @@ _INODE_COLUMN, _ESTABLISHED = 9, "01"  # in /proc/net/tcp
 
 @cache
 def ephemeral_ports() -> range:
-    """The range of ports that Linux gives to outgoing connections."""
+    """The range of ports that Linux gives to outgoing connections in the machine's own network."""
     try:
         first, last = map(int, _EPHEMERAL_RANGE.read_text().split())
     except OSError:
-        first, last = 32768, 60999
+        return DEFAULT_EPHEMERAL_PORTS
     return range(first, last + 1)
 
 
 @cache
-def _usable_ports() -> Sequence[int]:
+def _usable_ports(ephemeral: range) -> Sequence[int]:
     """The ports that a run may reserve. Ephemeral ones are left out, because the switches' outgoing
     connections take thousands of them, and could take a port while its replica is down.
+
+    `ephemeral` is the machine's own range, which only a run without private networks uses.
     """
-    ephemeral = ephemeral_ports()
-    return [port for port in _PORTS if port not in ephemeral] or _PORTS
+    private = [port for port in _PORTS if port not in DEFAULT_EPHEMERAL_PORTS]
+    return [port for port in private if port not in ephemeral] or private
 
 
 class Ports(ExitStack):
@@ -52,7 +56,7 @@ class Ports(ExitStack):
 
     def reserve(self) -> int:
         for _ in range(_TRIES):
-            port = secrets.choice(_usable_ports())
+            port = secrets.choice(_usable_ports(ephemeral_ports()))
             if port in self._fixed:
                 continue
             with suppress(OSError), ExitStack() as claim, socket.socket() as probe:

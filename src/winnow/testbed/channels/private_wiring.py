@@ -28,7 +28,7 @@ from winnow.testbed.channels.bounces import Bounces
 from winnow.testbed.channels.datagrams import Datagrams, PathToPort
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Bell, Door, DoorState, Ring
-from winnow.testbed.channels.ports import LOOPBACK, ephemeral_ports
+from winnow.testbed.channels.ports import DEFAULT_EPHEMERAL_PORTS, LOOPBACK, ephemeral_ports
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.exchange import Exchange
@@ -238,7 +238,7 @@ class PrivateWiring(ProcessWiring):
         udp = self._udp_ports_of(owner) - declared
         # A UDP socket that only sends cannot be told from a server, except by its port.
         found = {(_TCP, it) for it in tcp} | {
-            (_UDP, it) for it in udp if it not in ephemeral_ports()
+            (_UDP, it) for it in udp if it not in DEFAULT_EPHEMERAL_PORTS
         }
         for gone in known.keys() - found:
             self._remove(known.pop(gone))

@@ -25,7 +25,7 @@ _HEADER = struct.Struct("=IHH8x")  # length, type and flags
 _REQUEST, _ACKNOWLEDGE, _DUMP, _CREATE = 0x1, 0x4, 0x300, 0x400
 _ERROR, _DONE = 2, 3
 _NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20, 24, 20
-_DELETE_ADDRESS, _DELETE_ROUTE, _GET_ROUTE = 21, 25, 26
+_DELETE_ADDRESS, _DELETE_ROUTE, _GET_ROUTE, _GET_RULE = 21, 25, 26, 34
 _NAME, _LINK_INFO, _NAMESPACE, _KIND, _DATA, _PEER = 3, 18, 28, 1, 2, 1
 _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
 _PEER_ADDRESS, _METRIC, _NEXT_HOPS, _NEXT_HOP_ID = 1, 6, 9, 30
@@ -37,6 +37,8 @@ _NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS = 0x1 | 0x40 | 1 << 31
 _ROUTE = struct.Struct("=xBxxBBxBI")  # the prefix's length, the table, the author, the kind, flags
 _NEXT_HOP = struct.Struct("=HBxi")  # its length, its flags and its interface
 _MAIN_TABLE, _BY_THE_KERNEL, _DEAD = 254, 2, 0x1
+_RULES_PRIORITY, _SUPPRESSED_BITS, _RULES_TABLE, _BY_VRF, _RULES_AUTHOR = 6, 14, 15, 19, 21
+_LOOK_UP, _USUAL_TABLES = 1, (255, 254, 253)  # the local, the main and the default one
 _KEEPALIVE = 2  # among the timers of a socket
 _LOCAL_TABLE, _STATIC, _SCOPE_LINK, _SCOPE_HOST, _UNICAST, _LOCAL = 255, 4, 253, 254, 1, 2
 _ANY_STATE, _ANY_COOKIE = 0xFFFFFFFF, b"\xff" * 8
@@ -148,8 +150,12 @@ def _parts(data: bytes) -> Iterator[bytes]:
         data = data[length + -length % 4 :]
 
 
-def _details_of(route: bytes) -> dict[int, bytes]:
-    return {struct.unpack_from("=2xH", it)[0]: it[4:] for it in _parts(route[_ROUTE.size :])}
+def _attributes_in(data: bytes) -> dict[int, bytes]:
+    return {struct.unpack_from("=2xH", it)[0]: it[4:] for it in _parts(data)}
+
+
+def _details_of(route_or_rule: bytes) -> dict[int, bytes]:
+    return _attributes_in(route_or_rule[_ROUTE.size :])
 
 
 def live_routes(kernel: socket.socket) -> Iterator[tuple[int, int, int, list[int]]]:
@@ -167,6 +173,40 @@ def live_routes(kernel: socket.socket) -> Iterator[tuple[int, int, int, list[int
             prefix = int.from_bytes(details.get(_DESTINATION, b""))
             metric = int.from_bytes(details.get(_METRIC, b""), sys.byteorder)
             yield prefix, prefix_bits, metric, live if kind == _UNICAST else []
+
+
+def detour_from_the_main_table(kernel: socket.socket) -> str:
+    """Names what may forward IPv4 otherwise than the main table says, if the namespace has any."""
+    try:
+        rules = _ask(kernel, _GET_RULE, _DUMP, struct.pack("=B11x", socket.AF_INET))
+    except OSError as error:
+        if error.errno in (errno.EAFNOSUPPORT, errno.EOPNOTSUPP):
+            return ""  # this kernel was built with one table only
+        raise
+    if any(_BY_VRF in _details_of(rule) for rule in rules):
+        return "a VRF"
+    if tuple(map(_table_for_all_traffic, rules)) != _USUAL_TABLES:
+        return "policy rules"
+    return ""
+
+
+def _table_for_all_traffic(rule: bytes) -> int | None:
+    """None if the rule selects some traffic, or does anything but look it up in a table."""
+    selectors, table, action, flags = struct.unpack_from("=x3sB2xBI", rule)
+    details = _details_of(rule)
+    suppresses = details.pop(_SUPPRESSED_BITS, b"").strip(b"\xff")
+    selects = any(selectors) or details.keys() - {_RULES_PRIORITY, _RULES_TABLE, _RULES_AUTHOR}
+    return None if selects or suppresses or flags or action != _LOOK_UP else table
+
+
+def live_interfaces(kernel: socket.socket) -> Iterator[tuple[int, str, str]]:
+    """Yields the index, the name and the kind, such as "vxlan", of each virtual one that is up."""
+    for link in _ask(kernel, _GET_LINK, _DUMP, _link(0)):
+        index, flags = struct.unpack_from("=4xiI", link)
+        details = _attributes_in(link[len(_link(0)) :])
+        kind = _attributes_in(details.get(_LINK_INFO, b"")).get(_KIND)
+        if kind and flags & _UP:
+            yield index, details[_NAME][:-1].decode(errors="replace"), kind[:-1].decode()
 
 
 def flush_routes(kernel: socket.socket) -> None:

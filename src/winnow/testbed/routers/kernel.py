@@ -92,6 +92,15 @@ class RouterKernel:
             for prefix, prefix_bits, metric, interfaces in netlink.live_routes(self._near)
         ]
 
+    def unmodelled_forwarding(self) -> str:
+        """Names what makes this router forward otherwise than `routes` says, if anything does."""
+        devices = (
+            f"the {kind} interface {name}"
+            for index, name, kind in netlink.live_interfaces(self._near)
+            if kind != "dummy" and index - _FIRST_INDEX not in self._carriers
+        )
+        return netlink.detour_from_the_main_table(self._near) or next(devices, "")
+
     def _ports_of(self, interfaces: list[int]) -> tuple[int, ...]:
         """A route into an interface that is no port, such as the loopback, discards its traffic."""
         return tuple(sorted({index - _FIRST_INDEX for index in interfaces} & self._carriers.keys()))

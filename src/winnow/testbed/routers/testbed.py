@@ -23,6 +23,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.routers import suits_routers
+from winnow.trace.targets.target import AT_ONCE
 
 
 class RouterTestbed(Testbed):
@@ -60,7 +61,8 @@ class RouterTestbed(Testbed):
                 raise BadInputError(f"{what} (make it, or take it out of `scratch`)") from error
         ports = resources.enter_context(Ports(self.layout.fixed_ports))
         addresses = Addresses(self.layout, ports, has_fronts=False)
-        wiring = RouterWiring(addresses, self.exchange, self._kernels)
+        judges_routes = bool({*self.target.check.invariants} - {*AT_ONCE})
+        wiring = RouterWiring(addresses, self.exchange, self._kernels, judges_routes=judges_routes)
         try:
             for switch, plan in self._plans.items():
                 kernel = self._kernels[switch] = RouterKernel(plan, namespaces, resources)

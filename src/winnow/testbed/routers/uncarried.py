@@ -1,5 +1,5 @@
-"""Notices what a router sends on its links that Winnow does not carry, such as OSPF's multicast or
-a session with a router further away. A correct daemon may fail for the lack of it.
+"""Notices what a router sends on its links that Winnow does not carry, such as OSPF's multicast, a
+session with a router further away, or one with a password. A correct daemon may fail without it.
 """
 
 import socket
@@ -11,9 +11,13 @@ from winnow.testbed.isolation.stacks import PrivateStack
 _IPV4, _IPV6, _ANY_ETHERTYPE = 0x0800, 0x86DD, 3
 # Classic BPF, as in linux/filter.h.
 _LOAD_WORD, _LOAD_BYTE, _LOAD_HALF_AFTER, _FIND_HEADERS_END = 0x20, 0x30, 0x48, 0xB1
+_LOAD_WORD_AFTER, _LOAD_BYTE_AFTER, _IF_ANY_BIT = 0x40, 0x50, 0x45
 _REMEMBER, _XOR_REMEMBERED, _IF_EQUAL, _KEEP_BYTES = 0x07, 0xAC, 0x15, 0x06
 _ETHERTYPE, _PACKET_TYPE = 0xFFFFF000, 0xFFFFF004
 _PROTOCOL_AT, _SOURCE_AT, _DESTINATION_AT, _NEXT_HEADER_AT = 9, 12, 16, 6
+# Linux puts a signature first among TCP's options: two pads and MD5's, or else that of TCP-AO.
+_OPTIONS_AT, _PADDED_MD5_OPTION, _AO_OPTION = 20, 0x01011312, 29
+_FLAGS_AT, _SYN = 13, 0x02
 _HEAD_BYTES = 64
 _IGNORE, _KEEP = (_KEEP_BYTES, 0, 0, 0), (_KEEP_BYTES, 0, 0, _HEAD_BYTES)
 
@@ -23,6 +27,20 @@ _Program = list[tuple[int, int, int, int]]
 def _ignoring(load: int, at: int, values: Collection[int]) -> _Program:
     tests = (step for value in values for step in ((_IF_EQUAL, 0, 1, value), _IGNORE))
     return [(load, 0, 0, at), *tests]
+
+
+def _keeping_signed_calls() -> _Program:
+    return [
+        (_LOAD_BYTE, 0, 0, _PROTOCOL_AT),
+        (_IF_EQUAL, 0, 7, socket.IPPROTO_TCP),
+        (_LOAD_BYTE_AFTER, 0, 0, _FLAGS_AT),
+        (_IF_ANY_BIT, 0, 5, _SYN),
+        (_LOAD_WORD_AFTER, 0, 0, _OPTIONS_AT),
+        (_IF_EQUAL, 2, 0, _PADDED_MD5_OPTION),
+        (_LOAD_BYTE_AFTER, 0, 0, _OPTIONS_AT),
+        (_IF_EQUAL, 0, 1, _AO_OPTION),
+        _KEEP,
+    ]
 
 
 def _all_but_the_carried(ports: Collection[int]) -> _Program:
@@ -46,6 +64,7 @@ def _all_but_the_carried(ports: Collection[int]) -> _Program:
         (_IF_EQUAL, 1, 0, 1),
         _KEEP,
         (_FIND_HEADERS_END, 0, 0, 0),
+        *_keeping_signed_calls(),
         *_ignoring(_LOAD_HALF_AFTER, 0, ports),
         *_ignoring(_LOAD_HALF_AFTER, 2, ports),
         _KEEP,
@@ -67,4 +86,8 @@ class UncarriedWatch:
         protocol, dest = packet[_PROTOCOL_AT], socket.inet_ntoa(packet[_DESTINATION_AT:][:4])
         if protocol not in (socket.IPPROTO_TCP, socket.IPPROTO_UDP):
             return f"IP protocol {protocol} to {dest}"
-        return f"a packet to {dest}:{int.from_bytes(packet[4 * (packet[0] & 0xF) :][2:4])}"
+        segment = packet[4 * (packet[0] & 0xF) :]
+        signatures = _PADDED_MD5_OPTION.to_bytes(4), _AO_OPTION.to_bytes(1)
+        is_signed = protocol == socket.IPPROTO_TCP and segment.startswith(signatures, _OPTIONS_AT)
+        what = "a call with a TCP password" if is_signed else "a packet"
+        return f"{what} to {dest}:{int.from_bytes(segment[2:4])}"

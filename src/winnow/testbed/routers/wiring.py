@@ -27,10 +27,16 @@ class RouterWiring(ProcessWiring):
     is_private = True
 
     def __init__(
-        self, addresses: Addresses, exchange: Exchange, kernels: dict[int, RouterKernel]
+        self,
+        addresses: Addresses,
+        exchange: Exchange,
+        kernels: dict[int, RouterKernel],
+        *,
+        judges_routes: bool,
     ) -> None:
         super().__init__(addresses, exchange)
         self._kernels = kernels
+        self._judges_routes = judges_routes
         self._datagrams = Datagrams(
             partial(next, self.numbers), self.note_use, addresses.layout.channels
         )
@@ -39,6 +45,7 @@ class RouterWiring(ProcessWiring):
         self._watches: list[UncarriedWatch] = []
         self._uncarried = ""
         self._alive: set[ProcessId] = set()
+        self.uncalled_links: set[frozenset[str]] = set()  # each by its two addresses
 
     def connect_all(self) -> None:
         for switch, kernel in self._kernels.items():
@@ -58,6 +65,7 @@ class RouterWiring(ProcessWiring):
         door = Door(endpoint, caller, near, link.address, far, self.poller, self._take_call)
         self._doors[link.address, port] = door
         door.set_state("guarded")
+        self.uncalled_links.add(frozenset((link.address, link.neighbour_address)))
         way = PathToPort(caller, near, owner, far, port, link.address)
         self._datagrams.open(way, link.address, endpoint.channel, self.exchange)
 
@@ -73,15 +81,26 @@ class RouterWiring(ProcessWiring):
 
     def _take_call(self, door: Door, call: AcceptedCall) -> None:
         assert door.caller
+        self.uncalled_links = {each for each in self.uncalled_links if door.host not in each}
         dial = Dial(door.far_stack, [door.host], door.endpoint.real_port, call.source)
         self.on_call(Incoming(call, door.caller, door.endpoint, dial, may_wait=False))
 
     def _note_uncarried(self, switch: int, watch: UncarriedWatch) -> None:
         self.poller.forget(watch.socket.fileno())
         self._uncarried = self._uncarried or (
-            f"router {switch} sent {watch.describe_next()}, which Winnow does not carry (only TCP "
-            "and UDP pass, between the IPv4 addresses of one link, to a port under `ports`)"
+            f"router {switch} sent {watch.describe_next()}, which Winnow does not carry (only "
+            "plain TCP and UDP pass, between a link's IPv4 addresses, to a port under `ports`)"
         )
+
+    def why_unfaithful(self) -> str:
+        """The main table may then show a black hole that is none, or hide one."""
+        for switch, kernel in self._kernels.items() if self._judges_routes else ():
+            if what := kernel.unmodelled_forwarding():
+                return (
+                    f"router {switch} has {what}, which Winnow cannot judge (it follows only the "
+                    "main IPv4 table, from port to port)"
+                )
+        return ""
 
     def missed_calls(self) -> list[str]:
         return [self._uncarried] if self._uncarried else []
