@@ -438,9 +438,10 @@ class Frontend:
     async def status(self, job_id: str, team: str | None = None) -> Job:
         """A job's latest record, freshly read from the stores. The start of its id is enough."""
         await self._catalog.refresh()
-        if "-" in job_id:  # it stands for a class of packed failures
-            await self._catalog.refresh_stand_ins()
         job = self._catalog.find(job_id, team)
+        if "-" in job_id:  # it stands for a class of packed failures, whose counts are read apart
+            await self._catalog.refresh_stand_ins()
+            job = self._catalog.find(job_id, team)
         job = job or await find_archived_job(self._storage, job_id)
         if job is None or team not in (None, job.team):
             raise NotFoundError(f"there is no job {job_id} (`winnow status` lists them)")
