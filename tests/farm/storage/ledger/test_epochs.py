@@ -276,6 +276,24 @@ async def test_a_coordinator_refuses_stores_that_have_all_gone_back_in_time(rig:
         assert (await patiently(lambda: storage.ledger.read("job"))).entries == []
 
 
+async def test_a_coordinator_refuses_stores_that_went_back_and_have_written_as_much_anew(
+    rig: Rig,
+) -> None:
+    await rig.kill(*STORES)
+    rig.back_up(*STORES)
+    await rig.up()
+    async with rig.client("coordinator") as storage:
+        await patiently(lambda: storage.ledger.append("job", [b"forgotten"], EMPTY, "first"))
+        await asyncio.sleep(1)
+    await rig.kill(*STORES)
+    rig.restore(*STORES)
+    await rig.up()
+    await save_things(rig, client="newcomer")
+    async with rig.client("coordinator") as storage:
+        with pytest.raises(UnavailableError, match="gone back in time"):
+            await storage.ledger.read("job")
+
+
 async def test_a_disk_from_a_start_that_failed_never_outranks_the_epoch_that_ran(rig: Rig) -> None:
     await _outlive_a_failed_start(rig, Epoch(0, 2, "zzzzzzzz"))
 

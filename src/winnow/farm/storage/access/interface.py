@@ -17,6 +17,9 @@ EMPTY = 0
 
 # The most that the entries of one append may add up to.
 MAX_APPEND_BYTES = 2 * 2**20
+# An append that has been superseded stays for this many more versions. Until then, a writer that
+# repeats it for want of an answer is still told that it landed.
+COMPACTION_LAG = 20_000
 
 
 class StoreError(Exception):

@@ -21,6 +21,7 @@ from winnow.farm.storage.access import names
 from winnow.farm.storage.access.calls import (
     Answer,
     Caller,
+    Epoch,
     LedgerCall,
     Read,
     ReplacedError,
@@ -28,6 +29,7 @@ from winnow.farm.storage.access.calls import (
     Write,
 )
 from winnow.farm.storage.access.interface import (
+    COMPACTION_LAG,
     EMPTY,
     MAX_APPEND_BYTES,
     Append,
@@ -37,7 +39,7 @@ from winnow.farm.storage.access.interface import (
     UnavailableError,
     UnknownOutcomeError,
 )
-from winnow.farm.storage.access.monitor import StoreMonitor
+from winnow.farm.storage.access.monitor import Landmark, StoreMonitor
 
 # Every append carries its writer's format. Adding a field with a default needs no new one. Raise it
 # for any change that an older coordinator would misread: that one then stops at the first such
@@ -52,6 +54,9 @@ FIRST_TRY_S, LONGEST_TRY_S = 1.0, 4.0
 RETRY_S = 0.05
 # The most reads that one call carries, since each may bring back some megabytes.
 READS_IN_A_CALL = 16
+# Stores that get old disks start a new epoch. Those that are all reverted with their memory do not,
+# but that takes longer than this.
+GAP_S = 2.0
 
 _write_decoder = msgspec.msgpack.Decoder(Write)
 
@@ -75,6 +80,8 @@ class ReplicatedLedger:
         self._waiting: list[_PendingRequest] = []
         self._has_waiting = asyncio.Event()
         self._decree: int | None = None
+        self._epoch: Epoch | None = None  # of the last answer
+        self._asked_at_s = 0.0  # for that answer
         self._failed_at_s = collections.defaultdict[StoreAddress, float](lambda: -random.random())
         self._complaint = "the stores do not answer"
         # After either of these, this client is of no more use. If the ledger was replaced, the
@@ -187,7 +194,7 @@ class ReplicatedLedger:
         return self._waiting[:]
 
     async def _send(self, batch: list[_PendingRequest], store: StoreAddress, try_s: float) -> None:
-        floor = self._monitor.floor()
+        floor, asked_at_s = self._monitor.floor(), time.monotonic()
         call = LedgerCall(self._decree, tuple(each.request for each in batch if each.request))
         for each in batch:
             each.open_tries += 1
@@ -198,12 +205,37 @@ class ReplicatedLedger:
                 each.open_tries -= 1
             raise
         self._monitor.saw(reply.head, floor)
+        if reply.head.epoch != self._epoch or time.monotonic() - self._asked_at_s > GAP_S:
+            await self._require_the_landmark(store, reply.head.epoch, try_s)
+        self._epoch, self._asked_at_s = reply.head.epoch, asked_at_s
         self._decree = reply.head.epoch.decree
         answers = iter(reply.answers)
         for each in batch:
             answer = next(answers) if each.request else Answer()
+            if isinstance(each.request, Write) and answer.version is not None:
+                self._monitor.saw_append(answer.version, each.request)
+            for version, record in answer.found[-1:]:
+                self._monitor.saw_append(version, _write_decoder.decode(record))
             with contextlib.suppress(asyncio.InvalidStateError):  # its caller has given up
                 each.answer.set_result(answer)
+
+    async def _require_the_landmark(self, store: StoreAddress, epoch: Epoch, try_s: float) -> None:
+        """Raises a StoreError unless the ledger still has the latest append that we have seen."""
+        if (landmark := self._monitor.landmark) is None:
+            return
+        call = LedgerCall(epoch.decree, (Read(landmark.log, landmark.version - 1, 1),))
+        reply = await self._caller.ask(store, "call", call, Reply, try_s)
+        for version, record in reply.answers[0].found:
+            if Landmark.of(version, _write_decoder.decode(record)) == landmark:
+                return
+            if landmark.version < version <= reply.head.version - COMPACTION_LAG:
+                # It may just have been compacted away. Nothing proves that, so whoever remembers
+                # anything of the ledger must read it afresh.
+                self._monitor.landmark = None
+                if self._epoch is None:
+                    return
+                raise ReplacedError("the ledger has moved on too far to check what was read of it")
+        self._monitor.refuse_the_stores()
 
     async def _pause_or_give_up(self, batch: list[_PendingRequest], error: StoreError) -> None:
         if isinstance(error, ReplacedError):

@@ -3,7 +3,9 @@
 Their health lets it refuse new work quickly, and say why. No promise rests on that.
 
 The highest version of the replicated log that it has seen is called its floor. It keeps that on its
-own disk, so that it notices if three or more stores lose writes together.
+own disk, so that it notices if three or more stores lose writes together. They may have written
+as much anew before it asks again, so it also keeps a *landmark*: the latest append that it has read
+or written. A ledger that still has that one has all that came before it too.
 """
 
 import asyncio
@@ -12,9 +14,10 @@ import logging
 import time
 import zlib
 from pathlib import Path
+from typing import NamedTuple, NoReturn
 
 from winnow.farm.config import COPIES
-from winnow.farm.storage.access.calls import Caller, Head, Report
+from winnow.farm.storage.access.calls import Caller, Head, Report, Write
 from winnow.farm.storage.access.clock import FarmClock
 from winnow.farm.storage.access.interface import Health, StoreHealth, UnavailableError
 from winnow.farm.tasks import keep_running
@@ -30,6 +33,18 @@ _OUT_OF_REACH = 2**62
 logger = logging.getLogger(__name__)
 
 
+class Landmark(NamedTuple):
+    """Tells one append from any other that is later given the same version."""
+
+    version: int
+    log: str
+    id_checksum: int
+
+    @classmethod
+    def of(cls, version: int, write: Write) -> "Landmark":
+        return cls(version, write.log, zlib.crc32(write.write_id.encode()))
+
+
 class StoreMonitor:
     def __init__(self, caller: Caller, folder: Path) -> None:
         self.clock = FarmClock()
@@ -37,10 +52,13 @@ class StoreMonitor:
         self._heard: dict[str, tuple[float, Report]] = {}
         self._path = folder / f"ledger-floor-{caller.access.farm_id}"
         self._floor = (0, 0)  # a decree and a version
+        self.landmark: Landmark | None = None
         with contextlib.suppress(OSError, ValueError):
-            decree, version, checksum = map(int, self._path.read_text().split())
-            if checksum == _checksum((decree, version)):
-                self._floor = (decree, version)
+            decree, version, *landmark, checksum = self._path.read_text().split()
+            if int(checksum) == zlib.crc32(" ".join((decree, version, *landmark)).encode()):
+                self._floor = (int(decree), int(version))
+                if landmark:
+                    self.landmark = Landmark(int(landmark[0]), landmark[1], int(landmark[2]))
 
     async def run(self) -> None:
         await keep_running(self._keep_saving(), self._caller.for_each_store(self._keep_asking))
@@ -66,9 +84,19 @@ class StoreMonitor:
         """
         position = (head.epoch.decree, head.version)
         if position < floor_when_asked:
-            self._floor = (self._floor[0], _OUT_OF_REACH)
-            raise UnavailableError(_GONE_BACK)
+            self.refuse_the_stores()
+        if head.epoch.decree > self._floor[0]:
+            self.landmark = None  # The operator may have given it up.
         self._floor = max(self._floor, position)
+
+    def saw_append(self, version: int, write: Write) -> None:
+        if self.landmark is None or version > self.landmark.version:
+            self.landmark = Landmark.of(version, write)
+
+    def refuse_the_stores(self) -> NoReturn:
+        """Notes that the stores have lost writes, and raises UnavailableError."""
+        self._floor = (self._floor[0], _OUT_OF_REACH)
+        raise UnavailableError(_GONE_BACK)
 
     def lack_of_ledger(self) -> str | None:
         """Why the farm's replicated log cannot be used now, such as a lack of quorum.
@@ -150,24 +178,23 @@ class StoreMonitor:
         That lets the coordinator notice lost writes even after a restart. The file is not synced,
         since its loss only weakens that check.
         """
-        saved = self._floor
+        saved = self._as_text()
         while True:
             await asyncio.sleep(ASK_EVERY_S)
-            if (floor := self._floor) != saved:
+            if (text := self._as_text()) != saved:
                 try:
-                    await asyncio.to_thread(self._save, floor)
-                    saved = floor
+                    await asyncio.to_thread(self._save, text)
+                    saved = text
                 except OSError as error:
                     logger.warning("%s cannot be written: %s", self._path, error)
                     await asyncio.sleep(10)
 
-    def _save(self, floor: tuple[int, int]) -> None:
+    def _as_text(self) -> str:
+        return " ".join(map(str, (*self._floor, *(self.landmark or ()))))
+
+    def _save(self, text: str) -> None:
         self._path.parent.mkdir(parents=True, exist_ok=True)
-        self._path.write_text(f"{floor[0]} {floor[1]} {_checksum(floor)}\n")
-
-
-def _checksum(floor: tuple[int, int]) -> int:
-    return zlib.crc32(b"%d %d" % floor)
+        self._path.write_text(f"{text} {zlib.crc32(text.encode())}\n")
 
 
 _GONE_BACK = (

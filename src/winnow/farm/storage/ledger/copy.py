@@ -43,13 +43,10 @@ from winnow.farm.storage.access.calls import (
     Write,
     framed,
 )
-from winnow.farm.storage.access.interface import EMPTY, UnavailableError
+from winnow.farm.storage.access.interface import COMPACTION_LAG, EMPTY, UnavailableError
 from winnow.farm.storage.ledger.watchdog import in_a_thread
 
 PAGE_BYTES = 2**20
-# An append that has been superseded stays for this many more versions. Until then, a writer that
-# repeats it for want of an answer is still told that it landed.
-COMPACTION_LAG = 20_000
 
 _SUFFIXES = ("", "-wal", "-shm")  # of the files that SQLite makes of one
 _FIRST_WORD = "substr(log, 1, instr(log || '.', '.') - 1)"
