@@ -26,7 +26,9 @@ class Sabotage(NamedTuple):
 
 _CALM = ("clock-skew:worker",) * 4
 _ANSWER_BEFORE_SAVING = (
-    Edit("farm/frontend/api/routing.py", "await farm.prove(farm.storage.require_writable())", ""),
+    Edit(
+        "farm/frontend/api/routing.py", "await farm.prove(farm.storage.require_writable())", "pass"
+    ),
     Edit(
         "farm/frontend/desk.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",

@@ -339,7 +339,8 @@ class Client:
 
     def _try(self, call: _Call) -> bytes:
         was_chosen = self._chosen
-        url = self._chosen = was_chosen or self._choose(to_write=bool(call.body))
+        to_write = bool(call.body) and shapes.needs_room(call.path)
+        url = self._chosen = was_chosen or self._choose(to_write)
         timeout_s = READ_TIMEOUT_S
         if call.method != "GET":
             size_bytes = call.body.stat().st_size if isinstance(call.body, Path) else len(call.body)

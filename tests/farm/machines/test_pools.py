@@ -18,6 +18,7 @@ from winnow.farm.machines.pools import JoinRequest, name_in_pool, voice_of
 from winnow.farm.machines.shares import DiskQuotas
 from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.roster import MISSING_S, Presence, Roster
+from winnow.farm.storage.access.interface import UnavailableError
 
 
 @pytest.fixture
@@ -75,6 +76,31 @@ def test_revoking_a_token_shuts_out_the_machines_of_its_pool_alone(farm: Served)
     assert [machine in revoked for machine in machines] == [True, False]
     with pytest.raises(TokenError):
         _joined(farm, stolen)
+
+
+def test_tokens_and_machines_are_revoked_while_the_disks_are_nearly_full(
+    farm: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def refuse(_: MemoryStorage) -> None:
+        raise UnavailableError("the disk of store1 is nearly full")
+
+    monkeypatch.setattr(MemoryStorage, "require_writable", refuse)
+    machine = _joined(farm, stolen := _pool(farm, "stolen"))
+    assert machine in Client([farm.url], "a").revoke_machine(machine).revoked
+    Client([farm.url], "a").revoke_token("stolen")
+    with pytest.raises(TokenError):
+        _joined(farm, stolen)
+
+
+@pytest.mark.anyio
+async def test_revoking_a_pools_host_ends_the_keys_of_its_earlier_starts_too() -> None:
+    roster = Roster(MemoryStorage().ledger)
+    earlier, other = _in_a_pool("node.7"), _in_a_pool("node.70")
+    _hear(roster, "node.7", _in_a_pool("node.7"))
+    await roster.revoke("node.7")
+    assert earlier in roster.revoked
+    assert other not in roster.revoked
+    assert _in_a_pool("node.7") not in roster.revoked
 
 
 def test_a_machine_keeps_its_identity_only_within_its_pool(farm: Served) -> None:

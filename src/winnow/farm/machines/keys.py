@@ -17,7 +17,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from winnow.farm.config import Access, WorkerConfig, load_config
-from winnow.farm.machines.pools import voice_of
+from winnow.farm.machines.pools import revocable_name_of, voice_of
 from winnow.trace.errors import BadInputError
 
 KEY_FILE = "machine.key"
@@ -50,6 +50,7 @@ class Revoked(set[str]):
         host = str(machine).rpartition("-")[0]
         if not self.isdisjoint((machine, host, voice_of(str(machine)))):
             return True
+        host = revocable_name_of(str(machine))
         if host not in self._until_unix_s or not (identity := IDENTITY.fullmatch(str(machine))):
             return False
         return int(identity["date"] or "0", 16) <= self._until_unix_s[host]

@@ -39,6 +39,22 @@ def voice_of(machine: str) -> str:
     return pool_of_token(pooled["pool"]) if pooled else machine
 
 
+def in_any_pool(host: str) -> str:
+    """The name under which all the keys are revoked that this host has got by joining."""
+    return f"{host[:_LONGEST_HOST]}_in_any_pool"
+
+
+def revocable_name_of(machine: str) -> str:
+    """The name that stands for this machine's key, and for all others of its host."""
+    pooled = _POOLED.fullmatch(machine)
+    return in_any_pool(pooled["host"]) if pooled else machine.rpartition("-")[0]
+
+
+def is_told_apart(host: str) -> bool:
+    """Whether identities have all of this name. Other hosts may share the start of a longer one."""
+    return len(host) < _LONGEST_HOST
+
+
 def is_ephemeral(machine: str) -> bool:
     """Whether this machine is expected to vanish, so that nobody should miss it."""
     pooled = _POOLED.fullmatch(machine)

@@ -26,7 +26,7 @@ from winnow.farm.machines.keys import (
     host_entry,
     stem_of,
 )
-from winnow.farm.machines.pools import is_ephemeral, voice_of
+from winnow.farm.machines.pools import in_any_pool, is_ephemeral, is_told_apart, voice_of
 from winnow.farm.messages import WORKER_PROTOCOL, worker_name
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
@@ -207,8 +207,9 @@ class Roster:
         await self.revoke_identities(machines)
         if machines != {name}:
             unix_s = self._ledger.unix_s()
-            while not await self._append_revocation(host_entry(name, unix_s)):
-                pass
+            for host in (name, in_any_pool(name)) if is_told_apart(name) else (name,):
+                while not await self._append_revocation(host_entry(host, unix_s)):
+                    pass
             await asyncio.sleep(1 - unix_s % 1)  # a key that is made after the answer must work
 
     async def revoke_identities(self, machines: set[str]) -> None:

@@ -18,7 +18,7 @@ from fastapi import APIRouter, Depends, Request, Response
 from fastapi.responses import PlainTextResponse, StreamingResponse
 
 from winnow.farm.frontend.api.common import MAY_READ, MAY_SUBMIT, Farm
-from winnow.farm.frontend.api.shapes import CampaignRequest, NightRequest, Problem
+from winnow.farm.frontend.api.shapes import CampaignRequest, NightRequest, Problem, needs_room
 from winnow.farm.vetting import vet
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
@@ -44,7 +44,8 @@ class JsonRouter(APIRouter):
         parameters = dict(signature.parameters)
         for name, parameter in parameters.items():
             if (shape := parameter.annotation) is bytes or isinstance(shape, msgspec.StructMeta):
-                parameters[name] = parameter.replace(annotation=Annotated[shape, _body(shape)])
+                body = _body(shape, f"{self.prefix}{path}".removeprefix("/v1/"))
+                parameters[name] = parameter.replace(annotation=Annotated[shape, body])
                 options["openapi_extra"] = takes(shape)
         vars(respond)["__signature__"] = inspect.Signature(list(parameters.values()))
         options["responses"] = gives(signature.return_annotation)
@@ -52,16 +53,19 @@ class JsonRouter(APIRouter):
         super().add_api_route(path, respond, **options)
 
 
-def _body(shape: type) -> Any:
+def _body(shape: type, path: str) -> Any:
     """A FastAPI dependency that reads and checks a request's body of the type `shape`.
 
-    It refuses the request first if the stores could not save anything.
+    It refuses the request first if the stores could not save it.
     """
 
     async def read(request: Request, farm: Farm) -> AsyncIterator[object]:
         has_target = shape in (Target, CampaignRequest, NightRequest)
         limit = MAX_REQUEST_WITH_TARGET_BYTES if has_target else MAX_REQUEST_BYTES
-        await farm.prove(farm.storage.require_writable())
+        if needs_room(path):
+            await farm.prove(farm.storage.require_writable())
+        else:
+            await farm.prove(farm.tokens.refresh())
         async with farm.intake.body(
             request, farm.max_trace_bytes if shape is bytes else limit
         ) as data:

@@ -207,3 +207,11 @@ class WorkerListing(Struct, frozen=True):
 
 class Ready(Struct, frozen=True):
     coordinator: str
+
+
+def needs_room(path: str) -> bool:
+    """Whether a write to this path under /v1/ is refused while the disks are down to their reserve.
+
+    That reserve is there for small records, such as a revocation.
+    """
+    return path.partition("/")[0] not in ("tokens", "teams", "workers", "bugs")
