@@ -11,8 +11,8 @@ import pytest
 
 from bench.storage.rig import flip_bit
 from winnow.farm.storage.access.calls import Epoch, Head, MismatchError, Read, Write
-from winnow.farm.storage.access.interface import EMPTY
-from winnow.farm.storage.ledger.copy import COMPACTION_LAG, PAGE_BYTES, Copy, send, verify
+from winnow.farm.storage.access.interface import COMPACTION_LAG, EMPTY
+from winnow.farm.storage.ledger.copy import PAGE_BYTES, Copy, send, verify
 
 pytestmark = pytest.mark.anyio
 
