@@ -6,8 +6,10 @@
 
 **Cause.** Archives were kept beside their unpacked copies, which really are a cache.
 
-**Fix.** They are kept in `$XDG_DATA_HOME/winnow/bundles`. Those in the cache are all moved there when any bundle is first used, each synced before its old copy goes. A folder that `WINNOW_INSTALLS` names stays as it is, since its owner chose it.
+**Fix.** Whenever a bundle is used, each archive in the cache gets a spare in `$XDG_DATA_HOME/winnow/bundles`, if that can be written. A lost or damaged archive is restored from its spare. A folder that `WINNOW_INSTALLS` names stays as it is, since its owner chose it.
 
-**Cost.** A new archive is written twice.
+**What failed.** The first fix moved the archives there. An independent attempt to break that fix found that a user with no home could then not record, and that setting `WINNOW_INSTALLS` to its default hid the archives.
+
+**Cost.** Archives take twice the room.
 
 **Test.** `test_clearing_the_cache_loses_no_build` in `tests/builds/test_bundles.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** Packing, exporting, reading a standalone file, uploading and fetching each took the archive's existence for its soundness.
 
-**Fix.** All five ask `has_archive`, which checks the hash and sets a damaged archive aside. It is then packed again from its folder, or taken from the farm or the standalone file. The case that showed it was run again with one change: it looks for the archive in the whole home folder, since [archives have left the cache](a-build-lay-only-in-a-cache.md).
+**Fix.** All five ask `has_archive`, which checks the hash and sets a damaged archive aside. It is then packed again from its folder, or taken from the farm or the standalone file.
 
 **Cost.** Each command that reads a target with a bundle or an image hashes its archive once.
 

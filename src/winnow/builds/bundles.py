@@ -26,14 +26,14 @@ from winnow.builds.layers import Layer
 from winnow.builds.records import Bundle
 from winnow.builds.store import (
     SPARE_BYTES,
-    archives_folder,
     draft_file,
     installs_folder,
-    move_durably,
+    spares_folder,
 )
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id, is_blob_id
 from winnow.trace.removal import locked, remove_folder
+from winnow.trace.saving import CannotSaveError, saving, sync
 
 # Before a bundle is unpacked, those that no run has used for the first of these times are deleted.
 # If the disk is short of room, the second time applies. A bundle that a run holds is never deleted.
@@ -55,19 +55,42 @@ def layer_of(bundle: Bundle) -> Layer:
 
 def archive_of(bundle: Bundle) -> Path:
     """The path at which this machine keeps the archive of a large build. The file may not exist."""
-    return archives_folder() / layer_of(bundle).archive.name
+    return layer_of(bundle).archive
 
 
 def has_archive(bundle: Bundle) -> bool:
-    """Whether this machine has the archive, with the right hash. A damaged one is set aside, so
-    that the bundle can be packed or fetched again.
-    """
-    path = archive_of(bundle)
-    with suppress(FileNotFoundError):
+    """Whether this machine has the archive, with the right hash, if need be from its spare copy."""
+    path, spares = archive_of(bundle), spares_folder()
+    if _is_archive_of(bundle, path):
+        _keep_spares()
+        return True
+    if spares and _is_archive_of(bundle, spares / path.name):
+        _copy(spares / path.name, path)
+        return True
+    return False
+
+
+def _is_archive_of(bundle: Bundle, path: Path) -> bool:
+    """A damaged file is set aside, so that the bundle can be packed or fetched again."""
+    with suppress(OSError):
         if blob_id(path) == bundle.blob_id:
             return True
         path.rename(path.with_suffix(".damaged"))
     return False
+
+
+def _keep_spares() -> None:
+    if spares := spares_folder():
+        for cached in (installs_folder() / "bundles").glob("*.tar.zst"):
+            with suppress(OSError, CannotSaveError):  # a user with no home can still record
+                if not (spares / cached.name).exists():
+                    _copy(cached, spares / cached.name)
+
+
+def _copy(source: Path, destination: Path) -> None:
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    with source.open("rb") as content, saving(destination) as copy:
+        shutil.copyfileobj(content, copy)
 
 
 def require_archive(bundle: Bundle) -> Path:
@@ -99,7 +122,7 @@ def packed_once(state: str, pack: Callable[[Path], int]) -> Bundle:
     with draft_file() as draft:
         unpacked_bytes = pack(draft)
         bundle = Bundle(blob_id(draft), draft.stat().st_size, unpacked_bytes)
-        move_durably(draft, archive_of(bundle))
+        _keep(draft, bundle)
     memo.parent.mkdir(exist_ok=True)
     memo.write_bytes(msgspec.json.encode(bundle))
     return bundle
@@ -144,7 +167,7 @@ def keep_archive(draft: Path, bundle: Bundle) -> None:
     against its hash.
     """
     _require_hash(draft, bundle)
-    move_durably(draft, archive_of(bundle))
+    _keep(draft, bundle)
 
 
 def is_unpacked(bundle: Bundle) -> bool:
@@ -199,6 +222,12 @@ def hold(bundle: Bundle) -> Iterator[None]:
         with suppress(BlockingIOError):
             locks.enter_context(locked(unpacked_folder(bundle), fcntl.LOCK_SH | fcntl.LOCK_NB))
         yield
+
+
+def _keep(draft: Path, bundle: Bundle) -> None:
+    sync(draft)
+    draft.rename(archive_of(bundle))
+    _keep_spares()
 
 
 def _state_of(folder: Path) -> str:

@@ -9,13 +9,10 @@ locks/NAME.lock        held while a layer is made or repaired
 
 import os
 import secrets
-import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-
-from winnow.trace.saving import saving
 
 INSTALLS_VARIABLE = "WINNOW_INSTALLS"
 # A worker sets this for its child, since it provides and checks each build from outside.
@@ -30,28 +27,13 @@ def installs_folder() -> Path:
     return Path(os.environ.get(INSTALLS_VARIABLE) or cache / "winnow" / "installs").resolve()
 
 
-def archives_folder() -> Path:
-    """Where bundles' archives are kept. One may be the only copy of a trace's build, and people
-    clear their caches. So unless they have named the folder of installs, the archives are kept with
-    their data, and any that lie in the cache are moved there.
+def spares_folder() -> Path | None:
+    """Where a second copy of each bundle's archive is kept. The first may be a trace's only build,
+    and people clear their caches. A folder of installs that they have named is no cache.
     """
-    beside_layers = installs_folder() / "bundles"
     if os.environ.get(INSTALLS_VARIABLE):
-        return beside_layers
-    data = Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local" / "share")
-    folder = data / "winnow" / "bundles"
-    for cached in beside_layers.glob("*.tar.zst"):
-        with suppress(FileNotFoundError):  # another process has just moved it
-            move_durably(cached, folder / cached.name)
-    return folder
-
-
-def move_durably(source: Path, destination: Path) -> None:
-    """Moves a file, to another disk too, so that a power cut leaves at least one whole copy."""
-    destination.parent.mkdir(parents=True, exist_ok=True)
-    with source.open("rb") as content, saving(destination) as copy:
-        shutil.copyfileobj(content, copy)
-    source.unlink(missing_ok=True)
+        return None
+    return Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local/share") / "winnow/bundles"
 
 
 def locks_folder() -> Path:
