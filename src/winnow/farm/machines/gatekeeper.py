@@ -82,6 +82,7 @@ class Gatekeeper:
         call = LedgerCall(requests=(Read(REVOKED_LOG, EMPTY, None),))
         source = random.choice(self.members().voters)
         known: tuple[tuple[int, bytes], ...] = ()
+        failed = []
         async with contextlib.aclosing(Caller(self._access)) as caller:
             while True:
                 asked_s = time.monotonic()
@@ -89,11 +90,15 @@ class Gatekeeper:
                     reply = await caller.ask(source, "call", call, Reply, READ_EVERY_S)
                 except StoreError:
                     voters = self.members().voters
-                    # Every other try goes to its own store, which is not among any that are frozen.
-                    is_own_turn = self._store in voters and source != self._store
-                    source = self._store if is_own_turn else random.choice(voters)
-                    await asyncio.sleep(RETRY_S)
+                    failed.append(source)
+                    if all(each in failed for each in voters):
+                        failed.clear()
+                        await asyncio.sleep(RETRY_S)
+                    untried = [each for each in voters if each not in failed]
+                    # Its own store comes first, since that is not among any that are frozen.
+                    source = self._store if self._store in untried else random.choice(untried)
                     continue
+                failed.clear()
                 if reply.answers[0].found != known:
                     known, self._checks_due = reply.answers[0].found, CHECKS_AFTER_A_REVOCATION
                     for _, record in known:
