@@ -155,6 +155,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [One order for every queue](one-order-for-every-queue.md)
 - [Signing out ends a cookie](signing-out.md)
 
+See also [A flood that loses nothing](a-flood-that-loses-nothing.md).
+
 ## The repository
 
 - [One word, one meaning](one-word-one-meaning.md)
@@ -536,3 +538,24 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`winnow up` stopped a farm that was still checking a large ledger](bugs/up-gave-up-on-a-large-ledger.md)
 - [pytest passed a scenario in which no input was ever judged](bugs/pytest-passed-a-scenario-that-was-never-judged.md)
 - [pytest passed over a broken link such as `bugs-1.x`](bugs/pytest-passed-over-a-link-with-a-dot.md)
+- [A trace's only build lay in a cache](bugs/a-build-lay-only-in-a-cache.md)
+- [A coordinator missed that the stores had gone back](bugs/a-coordinator-missed-that-the-stores-went-back.md)
+- [A standalone file enclosed a damaged archive](bugs/a-damaged-archive-was-exported.md)
+- [A finding could bring its own program, as the old build of an upgrade](bugs/a-finding-brought-its-own-old-build.md)
+- [A declared fixed port voided every violation](bugs/a-fixed-port-voided-every-violation.md)
+- [A failing trace was lost for its list of opened files](bugs/a-list-of-files-lost-a-trace.md)
+- [A move that a handover lost counted as the recorded bug](bugs/a-move-lost-in-a-handover.md)
+- [A new store kept turning workers away](bugs/a-new-store-kept-turning-workers-away.md)
+- [Revoking a pool's host left its earlier keys](bugs/a-pools-host-kept-its-earlier-keys.md)
+- [A run deleted its user's traces from the temporary folder](bugs/a-run-deleted-its-users-traces.md)
+- [On a machine with a tuned range of ports, a correct replica could not listen](bugs/a-tuned-machine-lost-a-replicas-port.md)
+- [A violation with no verdict left no trace](bugs/a-violation-with-no-verdict-left-no-trace.md)
+- [A worker deleted `scratch/` in the folder that it was given](bugs/a-worker-deleted-scratch.md)
+- [A worker's old disk counted failures twice](bugs/an-old-disk-counted-failures-twice.md)
+- [Ctrl-C lost a failure of `fuzz --keep-going`](bugs/ctrl-c-lost-a-failure.md)
+- [Failing traces waited for a pack, and went with the disk](bugs/failing-traces-waited-for-a-pack.md)
+- [Nothing could be revoked while the disks were nearly full](bugs/no-revocation-on-nearly-full-disks.md)
+- [By default, a farm's passwords crossed the network in the clear](bugs/passwords-crossed-the-network-in-the-clear.md)
+- [The example with etcd failed about 3 times in 100](bugs/the-etcd-example-failed-now-and-then.md)
+- [The status of packed failures went back](bugs/the-status-of-packed-failures-went-back.md)
+- [Wheels lacked the library that flushes lines](bugs/wheels-lacked-the-library-that-flushes-lines.md)
