@@ -80,7 +80,7 @@ class Access(Struct, forbid_unknown_fields=True):
         Copies are placed by store, so that machine would hold two of some blobs' three.
         """
         hosts = [store.host.lower().rstrip(".") for store in self.stores]
-        if len({*hosts[: self.voter_count]}) < FEWEST_STORES:
+        if len({*hosts[: self.voter_count]}) < COPIES:
             return None
         return next((host for host in hosts if hosts.count(host) > 1), None)
 

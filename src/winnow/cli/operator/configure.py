@@ -197,6 +197,8 @@ def configure(
     if six_voters:
         farm.use_six_voters()
     store_list.require_few_old_machines(Members.of(farm.store.access))
+    if not before.has_bucket:
+        store_list.require_a_copy_to_stay(Members.of(before), Members.of(farm.store.access))
     farm.set_zones(zone_of)
     if rotate_secrets:
         farm.renew_secrets()

@@ -53,6 +53,7 @@ from winnow.farm.storage.ledger import epochs
 from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send, verify
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import digest, is_blob_id, manifest_of
+from winnow.trace.own_folders import mark_as_own, remove_abandoned
 
 LEDGER_FILE = "ledger.sqlite"
 BLOBS_AT_ONCE = 8
@@ -137,9 +138,9 @@ def _scratch_in(folder: Path) -> Iterator[Path]:
         except OSError:
             pass  # some network file systems cannot lock a folder
         else:
-            for abandoned in folder.glob(".draft-*"):
-                shutil.rmtree(abandoned)
+            remove_abandoned(folder, ".draft-")
         with tempfile.TemporaryDirectory(dir=folder, prefix=".draft-") as scratch:
+            mark_as_own(Path(scratch))
             yield Path(scratch)
     finally:
         os.close(descriptor)

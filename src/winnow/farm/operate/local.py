@@ -105,12 +105,14 @@ class LocalFarm:
         That has the same ports and secrets, so it would answer whatever is asked of this farm.
         """
         ours = self.config().store.access
+        ports = {(store.host, store.ledger_port) for store in ours.stores}
         for twin in map(LocalFarm, _folders_of_running_stores() - {self.folder}):
             try:
                 theirs = twin.config().store.access
             except (BadInputError, OSError):
                 continue
-            is_twin = (theirs.ledger_secret, theirs.voters) == (ours.ledger_secret, ours.voters)
+            shares_a_port = any((it.host, it.ledger_port) in ports for it in theirs.stores)
+            is_twin = shares_a_port and theirs.ledger_secret == ours.ledger_secret
             if is_twin and not twin.folder.samefile(self.folder):
                 raise BadInputError(
                     f"the farm in {twin.folder} is running on the same ports as that in "

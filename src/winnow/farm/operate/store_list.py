@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import structs
 
-from winnow.farm.config import FEWEST_STORES, StoreAddress
+from winnow.farm.config import COPIES, FEWEST_STORES, StoreAddress
 from winnow.farm.operate.zones import voters_first
 from winnow.farm.storage.access.members import Members, with_a_new_identity
 from winnow.trace.errors import BadInputError
@@ -70,6 +70,20 @@ def require_few_old_machines(members: Members) -> None:
             f"the old machines of {', '.join(names)} are too many, since they could come back and"
             " go on without the last writes (erase one for good, with its store.json and its"
             f" snapshots, and add --erased {names[0]} or whichever it was)"
+        )
+
+
+def require_a_copy_to_stay(before: Members, after: Members) -> None:
+    """Refuses to shut out so many machines at once that they may have all the copies of a blob.
+
+    Those that are declared erased do not count, since they have nothing left to give.
+    """
+    left = {store.identity for store in before.stores} | {*after.sole}
+    names = [it.name for it in after.stores if it.is_a_replacement and it.identity not in left]
+    if len(names) >= COPIES:
+        raise BadInputError(
+            f"{', '.join(names)} may have the only copies of some traces, which would be lost"
+            " (replace two at most, and wait until `winnow stores` exits with 0 before the next)"
         )
 
 

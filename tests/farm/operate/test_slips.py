@@ -1,0 +1,47 @@
+"""An operator's commands leave alone what they could only lose."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.farm.operate.test_commands import configure
+from winnow.farm.operate import backup, local
+from winnow.farm.operate.configure import LOOPBACK, load_farm, new_farm
+from winnow.trace.errors import BadInputError
+from winnow.trace.own_folders import is_own, mark_as_own
+
+
+def test_three_stores_that_may_share_a_trace_are_not_replaced_at_once(tmp_path: Path) -> None:
+    (before := new_farm([*"abcdefghi"])).save(tmp_path)
+    three = [f"--replace-store=store{number}" for number in (7, 8, 9)]
+    assert "only copies" in configure(tmp_path, *three, status=2)
+    assert load_farm(tmp_path) == before
+    configure(tmp_path, *three[:2])
+
+
+def test_two_stores_on_each_of_three_machines_are_refused() -> None:
+    with pytest.raises(BadInputError, match="has a store already"):
+        new_farm([*"aabbcc"])
+
+
+def test_a_backup_removes_only_the_drafts_that_winnow_made(tmp_path: Path) -> None:
+    for name in (".draft-notes", ".draft-abandoned"):
+        (tmp_path / name).mkdir()
+    mark_as_own(tmp_path / ".draft-abandoned")
+    with backup._scratch_in(tmp_path) as scratch:
+        assert is_own(scratch)
+    assert [each.name for each in tmp_path.iterdir()] == [".draft-notes"]
+
+
+def test_a_copy_of_a_running_farm_is_refused_after_that_has_got_a_sixth_store(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    farm = local.LocalFarm(tmp_path / "farm")
+    (config := new_farm([LOOPBACK] * 5)).save(farm.config_folder)
+    shutil.copytree(farm.folder, tmp_path / "copy")
+    config.add_stores([LOOPBACK])
+    config.save(farm.config_folder)
+    monkeypatch.setattr(local, "_folders_of_running_stores", lambda: {farm.folder})
+    with pytest.raises(BadInputError, match="same ports"):
+        local.LocalFarm(tmp_path / "copy").require_no_running_twin()
