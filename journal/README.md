@@ -559,3 +559,6 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The example with etcd failed about 3 times in 100](bugs/the-etcd-example-failed-now-and-then.md)
 - [The status of packed failures went back](bugs/the-status-of-packed-failures-went-back.md)
 - [Wheels lacked the library that flushes lines](bugs/wheels-lacked-the-library-that-flushes-lines.md)
+- [A failing trace could hold a command that its machine had put in](bugs/a-finding-held-its-machines-command.md)
+- [An ephemeral worker left with a failing trace](bugs/an-ephemeral-worker-left-with-a-trace.md)
+- [A night's log could outgrow one write](bugs/a-nights-log-outgrew-one-write.md)

@@ -31,7 +31,8 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       hostUsers: false
-      terminationGracePeriodSeconds: 30
+      # A pod stays this long only if it holds a failing trace while the farm is out of reach.
+      terminationGracePeriodSeconds: 630
       containers:
         - name: workers
           image: winnow  # built from deploy/container

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_failure_that_its_worker_is_still_checking_when_the_night_ends_is_kept`.
 
-**Cost, and what is left.** After SIGKILL or a second Ctrl-C, a trace that was just being handed in is still not taken up by the next command.
+**After SIGKILL or a second Ctrl-C,** the folder keeps a link to the workers' temporary folder, and the next command takes what lies in those outboxes (`test_the_next_command_takes_a_trace_that_a_killed_one_had_in_an_outbox`).

@@ -176,6 +176,17 @@ def parse_trace(data: bytes, name: str = "") -> Trace:
         return Trace(cover.header, records, cover.summary, cover.attachments)
 
 
+def records_in(data: bytes) -> Iterator[Record]:
+    """Yields a trace's records unchecked, and keeps only one block of them in memory."""
+    with _reported_as(""):
+        count = 0
+        for block in split_blocks(data)[2:-2]:
+            content = block.unpack()
+            if (count := count + _declared_length(content)) > MAX_RECORDS:
+                raise corrupt(f"it has more than {MAX_RECORDS:,} records")
+            yield from _decode(content, list[Record])
+
+
 def skim_trace(data: bytes) -> Trace:
     """Opens a trace quickly, and decodes each block of records only when it is first read. The
     records are not checked, so use it only for bytes that `parse_trace` has accepted before.

@@ -19,7 +19,7 @@ import pytest
 
 from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, winnow
-from tests.night.toys import toy_target
+from tests.night.toys import record_cuts, toy_target
 from winnow.cli.local import keep_going
 from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.frontend.desk import Frontend
@@ -123,6 +123,22 @@ def test_a_failure_that_its_worker_is_still_checking_when_the_night_ends_is_kept
     night = OneProcessNight(tmp_path / "night", lambda _: None)
     asyncio.run(night.run(request, 1, lambda _: bool(found)))
     assert found and found <= {job.trace for job in night.failures.values()}
+
+
+def test_the_next_command_takes_a_trace_that_a_killed_one_had_in_an_outbox(tmp_path: Path) -> None:
+    toy, folder = toy_target(tmp_path / "toy", "crash"), tmp_path / "night"
+    request = NightRequest(load_target(toy), {"ring:4": load_topology("ring:4")}, 0, seed=1)
+
+    def run() -> tuple[str, set[str | None]]:
+        night = OneProcessNight(folder, lambda _: None)
+        report = asyncio.run(night.run(request, 1, lambda _: True))
+        return report.job.job, {job.trace for job in night.failures.values()}
+
+    left = tmp_path / "killed" / "0" / "outbox" / f"{run()[0]}.1.trace"
+    left.parent.mkdir(parents=True)
+    trace = blob_id(record_cuts(toy, left, (1, 2)))
+    (folder / ".winnow-workers").symlink_to(tmp_path / "killed")
+    assert run()[1] == {trace}
 
 
 def _latest_records(folder: Path) -> dict[str, Any]:

@@ -21,7 +21,7 @@ from winnow.farm.messages import MAX_ENCLOSED_BYTES, Audit, Audited, Found, Take
 from winnow.farm.packs.file import looks_of, make_pack, traces_in
 from winnow.farm.packs.intake import PackIntake
 from winnow.farm.packs.service import packed_id
-from winnow.farm.records.night_log import PackSaved
+from winnow.farm.records.night_log import NightLog, PackSaved
 from winnow.farm.teams import Commission
 from winnow.farm.worker.outbox import Outbox
 from winnow.minimize.search import Limits
@@ -169,3 +169,19 @@ def test_a_client_fetches_a_packed_trace_only_of_its_own_team() -> None:
         for absent in ((other, 0, trace), (own, 1, trace), (own, 0, "0" * 64)):
             with pytest.raises(BadInputError, match="there is no"):
                 client.fetch(packed_id(*absent))
+
+
+def test_a_nights_log_takes_more_entries_at_once_than_fit_in_one_write() -> None:
+    def pack(number: int) -> PackSaved:
+        failures = tuple((b"class", random.randbytes(8)) for _ in range(256))
+        return PackSaved(blob_id(bytes(number)), ("machine" * 10,) * 256, 0.0, failures)
+
+    async def story() -> None:
+        log = NightLog(MemoryStorage(), "night")
+        await log.add(pack(0))
+        await log.archive()
+        await asyncio.gather(*(log.add(pack(number)) for number in range(1, 200)))
+        await log.mark_packs(0, "deleting")
+        assert (log.length, log.volumes[0].packs) == (200, "deleting")
+
+    asyncio.run(story())

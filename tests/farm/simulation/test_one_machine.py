@@ -59,8 +59,10 @@ from winnow.minimize.outline import Outline
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
 from winnow.replay.plan import PLAN
+from winnow.trace.events import Input
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.outcome import Reason
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
@@ -503,6 +505,8 @@ def test_a_machine_gets_no_job_for_a_trace_that_would_run_a_program_of_its_own(
         assert not await is_accepted(seeds=(Seed("FAIL_AFTER", (1,)),))
         assert not await is_accepted("no-such-campaign")
         assert not await is_accepted(topology=load_topology("ring:4"))
+        own_command = Input(0, 0, Line("run", command=("evil",)), None, True)
+        assert not await _offer(world, encode_trace(replace(trace, records=[own_command])), LIAR)
         with_a_plan = replace(trace, attachments=trace.attachments | {PLAN: b"a plan"})
         assert not await _offer(world, encode_trace(with_a_plan), LIAR, None)
         assert await is_accepted(target=replace(TARGET, fuzz_commands=(("reload",),)))

@@ -355,6 +355,25 @@ def test_an_agent_that_is_told_to_stop_hands_in_the_traces_that_it_was_gathering
     world.run(story())
 
 
+def test_an_ephemeral_agent_that_is_told_to_stop_waits_out_an_outage_with_its_traces(
+    world: World, flood: Flood
+) -> None:
+    async def story() -> None:
+        spot = flood.machine("a_spot_0123456789ab-0123456789abc")
+        await world.start(coordinators=1, workers=0)
+        await _start(world, replace(REQUEST, seconds=150))
+        await world.until(lambda: flood.found, within_s=60)
+        world.coordinators.pop().machine.is_dead = True
+        await asyncio.sleep(3)
+        spot.serving.cancel()
+        await asyncio.sleep(60)
+        await world.start(coordinators=1, workers=0)
+        await world.until(spot.serving.done, within_s=60)
+        assert {job.trace for job in _jobs(world, "minimize")} == flood.found
+
+    world.run(story())
+
+
 def test_packed_duplicates_get_jobs_for_the_check_of_a_fix_and_still_count_once(
     world: World, flood: Flood
 ) -> None:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.record import FIRST_GUESS
 from winnow.farm import jobs
 from winnow.farm.jobs import CampaignPlan, Job, NotFoundError, Receipt, job_id_for, night_id_for
-from winnow.farm.packs.checking import require_fuzzed_by
+from winnow.farm.packs.checking import check_fuzzed_inputs, require_fuzzed_by
 from winnow.farm.packs.file import looks_of
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
@@ -35,7 +35,7 @@ from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import Cover, parse_cover
+from winnow.trace.file import Cover, parse_cover, records_in
 from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
@@ -175,7 +175,7 @@ class Frontend:
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
         if guessed_by:
-            await self._require_made_by(run, cover, build)
+            await self._require_made_by(run, data, cover, build)
         job = replace(self._finding(run, campaign, cover, trace, build), guessed_by=guessed_by)
         await self._register(data, cover, trace, job.submitted_by, job.team)
         with _partly_done():
@@ -188,7 +188,7 @@ class Frontend:
         """Saves a trace of a night's pack by itself, and gives it a job, which `change` alters."""
         cover, trace, build = await _examine(data, self._workers_slot)
         night = self._catalog.get(night_id)
-        await self._require_made_by(night, cover, build)
+        await self._require_made_by(night, data, cover, build)
         job = change(self._finding(night, night_id, cover, trace, build))
         await self.registry.put(data)
         await self._register(data, cover, trace, job.submitted_by, job.team)
@@ -253,7 +253,9 @@ class Frontend:
         cover, _, build = await _examine(data, self._workers_slot)
         return data, cover, build
 
-    async def _require_made_by(self, run: Job | None, cover: Cover, build: Build) -> None:
+    async def _require_made_by(
+        self, run: Job | None, data: bytes, cover: Cover, build: Build
+    ) -> None:
         """Refuses a worker's failing trace unless the fuzzing job `run` could have made it."""
         blobs = [*run.night.plans.values()] if run and run.night else []
         blobs += [run.campaign.plan] if run and run.campaign else []
@@ -263,6 +265,8 @@ class Frontend:
             packed = [await self._storage.blobs.get(each) for each in blobs]
             self._latest_plans = blobs, [*map(_plan_decoder.decode, packed)]
         require_fuzzed_by(self._latest_plans[1], cover, build.digest == run.build.digest)
+        async with self._workers_slot:
+            await asyncio.to_thread(check_fuzzed_inputs, cover.header, records_in(data))
 
     async def start_campaign(
         self,

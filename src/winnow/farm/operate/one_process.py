@@ -42,6 +42,7 @@ from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
 
+_LINK_TO_WORKERS = ".winnow-workers"  # to their temporary folder, while the command runs
 POLL_S = 0.25
 _OUTBOXES_WITHIN_S = 120.0
 
@@ -157,17 +158,20 @@ class OneProcessNight:
                         tasks.create_task(work(self._storage, sandbox, name, "local", True))
                     )
                 with suppress(StoreError):
+                    await self._take_over_outboxes(Path(scratch))
                     job = await self._follow(request, should_stop)
                     await self._wait_for_outboxes(Path(scratch))
                     # A worker may still find a failure, so the coordinator must outlast them all.
                     for worker in nodes[1:]:
                         worker.cancel()
                     await asyncio.gather(*nodes[1:], return_exceptions=True)
-                    await self._take_what_is_left(job, Path(scratch))
+                    await self._take_what_is_left(Path(scratch))
                     await self.coordinator.triage.refresh()
                     report = await self.coordinator.nights.report(job)
                 for node in nodes:
                     node.cancel()
+            with suppress(OSError):
+                (self._folder / _LINK_TO_WORKERS).unlink()
             if report is None:
                 problem = (
                     f"{self._folder}: cannot keep a night there: {self._storage.trouble} "
@@ -222,12 +226,21 @@ class OneProcessNight:
             await asyncio.sleep(POLL_S)
             await self._storage.require_writable()
 
-    async def _take_what_is_left(self, night: Job, scratch: Path) -> None:
+    async def _take_over_outboxes(self, scratch: Path) -> None:
+        """Takes what a killed command's workers have left, and notes where ours will leave it."""
+        link = self._folder / _LINK_TO_WORKERS
+        await self._take_what_is_left(link)
+        with self._storage.writing():
+            link.unlink(missing_ok=True)
+            link.symlink_to(scratch)
+
+    async def _take_what_is_left(self, scratch: Path) -> None:
         """Takes the failing traces that the workers had no time to hand in as they stopped."""
         for path in scratch.glob("*/outbox/*.trace"):
-            trace = await self._storage.blobs.put(path)
-            await self.coordinator.frontend.take_finding(night.job, trace)
-            path.unlink()
+            if night := self.coordinator.catalog.get(path.name.partition(".")[0]):
+                trace = await self._storage.blobs.put(path)
+                await self.coordinator.frontend.take_finding(night.job, trace)
+                path.unlink()
 
     def _take_job(self, job: Job) -> None:
         if job.kind != "minimize":

@@ -10,7 +10,8 @@ from winnow.farm.packs.file import looks_of, traces_in
 from winnow.minimize.certificate import CERTIFICATE
 from winnow.replay.plan import PLAN
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import Cover, parse_cover
+from winnow.trace.events import Header, Input, Record
+from winnow.trace.file import Cover, parse_cover, records_in
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
@@ -35,6 +36,30 @@ def require_fuzzed_by(plans: Sequence[CampaignPlan], cover: Cover, is_their_buil
         raise BadInputError("it is not a run of what its job fuzzes")
 
 
+def check_fuzzed_inputs(header: Header, records: Iterable[Record]) -> None:
+    """Raises BadInputError if a fuzzer's trace has a command that its target does not offer.
+
+    The machine that made such a trace has put that command in, to have it run wherever
+    the trace or its result is replayed.
+    """
+    target = header.target
+    if header.made_by != "fuzz":
+        return
+    offered = {
+        (declared.name, name, str(value))
+        for declared in target.inputs
+        for name, values in declared.arguments.items()
+        for value in values
+    }
+    hosts = {None, *(host.name for host in header.topology.hosts)}
+    lines = (record.line for record in records if isinstance(record, Input))
+    for line in filter(None, (header.opening, *lines)):
+        has_own_words = any((line.name, *each) not in offered for each in line.arguments or ())
+        has_own_words |= bool(line.name) and not {line.host, line.to} <= hosts
+        if has_own_words or (line.command and line.command not in target.fuzz_commands):
+            raise BadInputError(f"no fuzzer made this trace: its target offers no such `{line.do}`")
+
+
 def _old_digest_of(target: Target) -> str:
     old = target.old_build
     return build_of(old).digest if old else ""
@@ -57,5 +82,6 @@ def check_pack(
         own = cover.header.target
         is_their_build = own == target or build_of(own).digest == build_of(target).digest
         require_fuzzed_by(plans, cover, is_their_build)
+        check_fuzzed_inputs(cover.header, records_in(trace))
         if packed.looks.first_guess:
             check_guess(packed.looks.first_guess, trace)

@@ -22,6 +22,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.farm.jobs import Job, LeaseAccount
+from winnow.farm.messages import in_batches
 from winnow.farm.records.digest_set import DigestSet
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import (
@@ -108,6 +109,11 @@ def entries_in(volume: bytes) -> list[Entry]:
     return msgspec.msgpack.decode(data, type=list[Entry])
 
 
+def _one_write_of(entries: list[Entry | Volumes]) -> list[Entry | Volumes]:
+    """As many of the first entries as the ledger takes at once."""
+    return entries[: len(next(in_batches(map(msgspec.msgpack.encode, entries))))]
+
+
 class NightLog:
     def __init__(self, storage: Storage, night: str) -> None:
         self.volumes: tuple[Volume, ...] = ()
@@ -187,27 +193,36 @@ class NightLog:
 
     async def archive(self) -> None:
         """Moves the entries that are in the ledger into a volume."""
-        start, entries = self.archived, self._recent[:]
-        if not entries:
-            return
-        data = VOLUME_MAGIC + zstandard.compress(msgspec.msgpack.encode(entries))
-        blob = await self._storage.blobs.put(data)
-        volume = Volume(blob, start + len(entries), self._storage.ledger.unix_s())
-        async with self._writing:
-            await self.refresh()
-            while self.archived == start:
-                await self._restate((*self.volumes, volume))
+        while entries := self._recent[:]:
+            start = self.archived
+            data = VOLUME_MAGIC + zstandard.compress(msgspec.msgpack.encode(entries))
+            blob = await self._storage.blobs.put(data)
+            volume = Volume(blob, start + len(entries), self._storage.ledger.unix_s())
+            async with self._writing:
+                await self.refresh()
+                while self.archived == start and await self._restate((*self.volumes, volume)):
+                    pass
+            if self.archived > start:
+                return
 
     async def mark_packs(self, at: int, fate: Literal["deleting", "deleted"]) -> None:
         """Records what the retention is doing with the packs of the volume at that place."""
-        async with self._writing:
-            while self.volumes[at].packs not in (fate, "deleted"):
-                marked = replace(self.volumes[at], packs=fate)
-                await self._restate((*self.volumes[:at], marked, *self.volumes[at + 1 :]))
+        while self.volumes[at].packs not in (fate, "deleted"):
+            async with self._writing:
+                volumes = list(self.volumes)
+                if volumes[at].packs != "deleted":
+                    volumes[at] = replace(volumes[at], packs=fate)
+                fits = await self._restate(tuple(volumes))
+            if not fits:
+                await self.archive()
 
-    async def _restate(self, volumes: tuple[Volume, ...]) -> None:
-        kept = self._recent[volumes[-1].end - self.archived :]
-        await self._append([Volumes(volumes), *kept], keep_up_to=EMPTY)
+    async def _restate(self, volumes: tuple[Volume, ...]) -> bool:
+        """Tries to write the log anew. Returns False if too much is in no volume for one write."""
+        whole: list[Entry | Volumes] = [Volumes(volumes)]
+        whole += self._recent[volumes[-1].end - self.archived :]
+        if fits := len(_one_write_of(whole)) == len(whole):
+            await self._append(whole, keep_up_to=EMPTY)
+        return fits
 
     async def _save(self, is_first_try: bool) -> None:
         batch, self._unsaved[is_first_try] = self._unsaved[is_first_try], {}
@@ -219,7 +234,8 @@ class NightLog:
                 for each in self._recent:
                     batch.pop(each.key, None)
                 new = self._new_among(batch.values())
-                if not new or await self._append(new):
+                some = _one_write_of(new)
+                if not new or (await self._append(some) and len(some) == len(new)):
                     return
 
     def _new_among(self, entries: Iterable[Entry]) -> list[Entry | Volumes]:

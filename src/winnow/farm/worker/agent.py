@@ -20,6 +20,7 @@ from functools import cache
 import msgspec
 
 from winnow.farm import messages
+from winnow.farm.machines.pools import is_ephemeral
 from winnow.farm.messages import CALL_EVERY_S, Found, Heartbeat, Order, Taken, ToAgent
 from winnow.farm.storage.access.interface import Bus
 from winnow.farm.tasks import start_watched, stop
@@ -33,6 +34,9 @@ LOOK_FOR_A_COORDINATOR_S = 0.2
 FINDING_PATIENCE_S = 10.0
 # Its tasks take up to 6 s to stop before this, and it is killed 15 s after SIGTERM.
 LEAVE_WITHIN_S = 7.0
+# The disk of an ephemeral machine goes with it. So while that has a failing trace, it waits out an
+# outage of the farm for up to this long, unless it is killed first.
+EPHEMERAL_STAYS_FOR_S = 600.0
 
 _decoder: msgspec.msgpack.Decoder[ToAgent] = msgspec.msgpack.Decoder(ToAgent)
 _order_decoder = msgspec.msgpack.Decoder(tuple[str, Order])
@@ -82,7 +86,8 @@ class Agent:
         """Waits until the farm has all its answers and traces, unless no coordinator is heard."""
         handing_in, until_s = asyncio.ensure_future(hand_in_traces()), _now_s() + LEAVE_WITHIN_S
         try:
-            await asyncio.wait([handing_in], timeout=0.05)
+            stays = is_ephemeral(messages.machine_of(self.session))
+            await asyncio.wait([handing_in], timeout=EPHEMERAL_STAYS_FOR_S if stays else 0.05)
             while not handing_in.done() or any(it.holds_a_task for it in self._workers.values()):
                 if _now_s() > until_s or self._any_coordinator() is None:
                     logger.warning("it leaves before the farm has taken all that it has")

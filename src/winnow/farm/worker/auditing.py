@@ -90,29 +90,6 @@ def _is_same_attachment(name: str, made: bytes, due: bytes) -> bool:
     return name.startswith("log/") and parse_trace(made) == parse_trace(due)
 
 
-def check_fuzzed_inputs(trace: Trace) -> None:
-    """Raises BadInputError if a fuzzer's trace has a command that its target does not offer.
-
-    The machine that made such a trace has put that command in, to get it into a result.
-    """
-    header, target = trace.header, trace.header.target
-    if header.made_by != "fuzz":
-        return
-    offered = {
-        (declared.name, name, str(value))
-        for declared in target.inputs
-        for name, values in declared.arguments.items()
-        for value in values
-    }
-    hosts = {None, *(host.name for host in header.topology.hosts)}
-    lines = (record.line for record in trace.records if isinstance(record, Input))
-    for line in filter(None, (header.opening, *lines)):
-        has_own_words = any((line.name, *each) not in offered for each in line.arguments or ())
-        has_own_words |= bool(line.name) and not {line.host, line.to} <= hosts
-        if has_own_words or (line.command and line.command not in target.fuzz_commands):
-            raise BadInputError(f"no fuzzer made this trace: its target offers no such `{line.do}`")
-
-
 def check_first_guess(claim: Diagnosis, data: bytes) -> None:
     """Raises BadInputError unless the trace's own diagnosis has the same look-alikes as `claim`."""
     found = diagnose(parse_trace(data))

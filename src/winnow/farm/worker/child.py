@@ -21,12 +21,11 @@ from typing import BinaryIO
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm.packs.checking import check_pack
+from winnow.farm.packs.checking import check_fuzzed_inputs, check_pack
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.auditing import (
     check_clean_run,
     check_first_guess,
-    check_fuzzed_inputs,
     check_log,
     check_result,
 )
@@ -112,7 +111,7 @@ class Child:
                 gc.freeze()  # all this lasts as long as the child, so no replay need go through it
             case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
-                check_fuzzed_inputs(self._trace)
+                check_fuzzed_inputs(self._trace.header, self._trace.records)
                 outline = outline_of(self._trace)
                 # The coordinator checks the outline against the summary. It would otherwise blame
                 # this worker for the trace's flaw.

@@ -11,8 +11,10 @@ from functools import partial
 from pathlib import Path
 
 from winnow.farm import service
-from winnow.farm.machines.keys import load_worker_config
+from winnow.farm.machines.keys import load_worker_config, machine_named_in
+from winnow.farm.machines.pools import is_ephemeral
 from winnow.farm.storage.ledger.watchdog import child
+from winnow.farm.worker.agent import EPHEMERAL_STAYS_FOR_S
 from winnow.trace.errors import BadInputError
 
 RESTART_S = 2.0
@@ -23,11 +25,12 @@ logger = logging.getLogger(__name__)
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
-    load_worker_config(config_path)
+    machine = machine_named_in(load_worker_config(config_path).access.password)
+    stop_s = STOP_S + EPHEMERAL_STAYS_FOR_S * is_ephemeral(machine)
     command = [sys.executable, "-m", __name__]
     command += ["--config", str(config_path), "--name", name, "--dir", str(folder)]
     while True:
-        async with child(command, stop_s=STOP_S) as agent:
+        async with child(command, stop_s=stop_s) as agent:
             status = await agent.wait()
         if status == service.BAD_INPUT_STATUS:
             raise BadInputError(f"the workers of {name} cannot run, for the reason given above")
