@@ -23,7 +23,7 @@ from winnow.minimize.local.driver import Driver, finding_path, uncertified_path
 from winnow.minimize.local.pool import Pool, Replay
 from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.search import Limits, Search
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import ON_THE_WAY, Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import encode_trace, parse_trace, read_trace
 from winnow.trace.violation import LastWords, Violation, Witness
@@ -77,7 +77,7 @@ def test_what_cannot_be_certified_is_handed_over_under_another_name(tmp_path: Pa
     assert read_certificate(best.attachments) is None
 
 
-def test_and_so_is_the_only_hit_that_a_search_ever_had(tmp_path: Path) -> None:
+def hitting_once(tmp_path: Path) -> Replay:
     def replay(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
         bug = replace(BUG, rate=0.0 if (tmp_path / "has-hit").exists() else 1.0)
         attempt = replay_with_log(bug, subsequence, log)
@@ -85,7 +85,22 @@ def test_and_so_is_the_only_hit_that_a_search_ever_had(tmp_path: Path) -> None:
             (tmp_path / "has-hit").touch()
         return attempt
 
-    assert minimize(tmp_path, replay).best is None
+    return replay
+
+
+def test_a_resumed_search_hands_over_its_only_hit(tmp_path: Path) -> None:
+    def interrupt(ledger: SearchLedger) -> None:
+        if any(each.hits for each in ledger.standings.values()):
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        minimize(tmp_path, hitting_once(tmp_path), watch=interrupt)
+    assert minimize(tmp_path, hitting_once(tmp_path)).best is None
+    assert uncertified_path(tmp_path / "out.trace").exists()
+
+
+def test_and_so_is_the_only_hit_that_a_search_ever_had(tmp_path: Path) -> None:
+    assert minimize(tmp_path, hitting_once(tmp_path)).best is None
     assert read_trace(uncertified_path(tmp_path / "out.trace")).summary.violation == RECORDED
 
 
@@ -273,3 +288,17 @@ def test_another_violation_is_saved_as_a_trace_of_its_own(tmp_path: Path) -> Non
     path = finding_path(tmp_path / "out.trace", finding.attempt_number)
     assert read_trace(path).summary.violation == ANOTHER
     assert result_inputs(tmp_path) == CAUSE
+
+
+def test_a_result_keeps_the_input_without_which_another_violation_comes_first(
+    tmp_path: Path,
+) -> None:
+    def replay(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
+        attempt = replay_with_log(BUG, subsequence, log)
+        if attempt.violation and 3 not in subsequence.inputs:
+            attempt = structs.replace(attempt, reason=f"{ON_THE_WAY}: a forbidden line")
+        log.write_bytes(encode_trace(log_of(BUG, subsequence, attempt)))
+        return attempt
+
+    minimize(tmp_path, replay)
+    assert result_inputs(tmp_path) == (3, *CAUSE)

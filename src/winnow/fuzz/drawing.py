@@ -17,11 +17,11 @@ from msgspec.structs import replace
 from winnow.fuzz.narrowing import at_a_router, narrowed
 from winnow.fuzz.terrain import Scene, Spot, Terrain
 from winnow.trace.errors import BadInputError
+from winnow.trace.scenarios.fairness import fair_faults, weight_of
 from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
 from winnow.trace.scenarios.lines import Action, Line, ReplicaName, Way
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import ON_A_REPLICA
-from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import EdgePort, Topology
 
@@ -162,13 +162,6 @@ DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
 }
 
 
-def _weight_of(kind: Action, target: Target) -> float:
-    if target.routers and not suits_routers(Line(kind)):
-        return 0
-    is_ruled_out = target.fuzz_weights.get(KINDS[kind].variety_of or kind) == 0
-    return target.fuzz_weights.get(kind, 0 if is_ruled_out else KINDS[kind].weight or 0)
-
-
 def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
     """Returns the kinds of fault that this controller and this topology allow, each with a weight
     that says how often the fuzzer picks it.
@@ -183,12 +176,13 @@ def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
             Setting(kind, scene.spot(0), 0, chance, target, terrain, scene, lambda: free)
             for scene in scenes
         )
-        return kind in TRAP_KINDS or (kind in DRAWERS and any(map(DRAWERS[kind], settings)))
+        drawn = filter(None, map(DRAWERS[kind], settings)) if kind in DRAWERS else ()
+        return kind in TRAP_KINDS or any(map(fair_faults(target).allows, drawn))
 
     weights = {
         kind: weight
         for kind in FAULT_KINDS
-        if (weight := _weight_of(kind, target)) > 0 and can_be_had(kind)
+        if (weight := weight_of(kind, target)) > 0 and can_be_had(kind)
     }
     if set(weights) <= set(TRAP_KINDS):
         raise BadInputError(

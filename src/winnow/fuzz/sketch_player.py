@@ -25,6 +25,7 @@ from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import SOUTHBOUND, class_named
+from winnow.trace.scenarios.fairness import fair_faults, may_last, most_to_spare, quorums_of
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Action, Line, Ordering, ReplicaName, Selector
 from winnow.trace.targets.layout import Layout
@@ -75,7 +76,8 @@ class SketchPlayer:
     ) -> None:
         self.announcements = Announcements(terrain, target.check.grace_s)
         self._target = target
-        self._quorums = [frozenset(range(target.replicas)), *Layout(target).services]
+        self._quorums = quorums_of(target)
+        self._fair_faults = fair_faults(target)
         self._weights = weights
         self._terrain = terrain
         self._chance = terrain.chance
@@ -170,7 +172,7 @@ class SketchPlayer:
                 self._add_step([outage.recovery], self._wait_before_ending(outage.failure, timing))
                 timing = SETTLE
         for group in self._quorums:
-            while len(cut_off := self._cut_off(group)) > (len(group) - 1) // 2:
+            while len(cut_off := self._cut_off(group)) > most_to_spare(group):
                 self._add_step([self._chance.choice(cut_off).recovery], timing)
                 timing = SETTLE
         # A settle ends the holds at once, perhaps before the last input has been answered.
@@ -185,17 +187,7 @@ class SketchPlayer:
         return self._burst
 
     def _must_end_in_its_burst(self, failure: Line) -> bool:
-        # Plain Raft may never get a working leader while a partition is one-way or leaves a
-        # bridge. So the network is judged under one only if the target asks for that.
-        is_partial = failure.peer is not None or failure.way is not None
-        is_unfair = (
-            is_partial
-            and failure.replica is not None
-            and not self._target.fuzz_lasting_partial_partitions
-        )
-        # Routers are judged only while all their daemons run and hear each other.
-        is_unfair |= bool(self._target.routers) and KINDS[failure.do].cuts_off
-        return KINDS[failure.do].lasts == "burst" or is_unfair
+        return KINDS[failure.do].lasts == "burst" or not may_last(failure, self._target)
 
     def _wait_before_ending(self, failure: Line, timing: Line) -> Line:
         """Chooses the wait before the recovery from this fault, and returns it as a line of a
@@ -227,7 +219,7 @@ class SketchPlayer:
         line = DRAWERS[step.do](
             Setting(step.do, spot, replica, random.Random(step.variant), *surroundings)
         )
-        if line is None or self._is_too_much(line):
+        if line is None or self._fair_faults.spares(line) or self._is_too_much(line):
             return None
         if step.role == "master" and line.replica == replica:
             line = replace(line, replica=self._leader_for(line))
@@ -267,7 +259,7 @@ class SketchPlayer:
         if restarts and KINDS[failure.do].cuts_off:
             return any(map(self._cut_off, self._quorums)) or restarts != [failure]
         if group := self._quorum_hit_by(failure):  # one more than it can spare, for one burst
-            return len(self._cut_off(group)) > (len(group) - 1) // 2
+            return len(self._cut_off(group)) > most_to_spare(group)
         is_repeated = subject_of(failure) in (subject_of(it.failure) for it in self._outages)
         return is_repeated or len(alike) >= self._most_down.get(failure.do, _HOLDS_PER_BURST)
 

@@ -181,6 +181,11 @@ def verified(result: Trace) -> Verified:
         certificate.reproduced >= HITS_TO_CERTIFY,
         f"only {certificate.reproduced} of its five replays reproduced the violation",
     )
+    hits = (each.attempt for each in attempts if each.attempt.outcome == "reproduced")
+    _require(
+        sum(not each.has_passed_another for each in hits) >= HITS_TO_CERTIFY,
+        "its replays met another violation before the recorded one",
+    )
     own = {
         name: content
         for name, content in result.attachments.items()

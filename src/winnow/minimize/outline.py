@@ -19,6 +19,7 @@ from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
+from winnow.trace.scenarios.fairness import FairFaults, fair_faults
 from winnow.trace.scenarios.rounds import as_one_round
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import AT_ONCE
@@ -36,6 +37,7 @@ class Outline(Struct, frozen=True):
     seeds: tuple[Seed, ...] = ()  # as they were recorded
     diagnosis: Diagnosis | None = None
     rewrites: tuple[Rewrite, ...] = ()  # strong faults to try in the place of its accidents
+    fair_faults: FairFaults = FairFaults()
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -62,6 +64,7 @@ def outline_of(trace: Trace) -> Outline:
         seeds=header.seeds,
         diagnosis=diagnosis,
         rewrites=rewrites_of(trace, diagnosis),
+        fair_faults=fair_faults(header.target),
     )
 
 

@@ -256,7 +256,8 @@ class Workbench:
         as the search ran them, and as they would take with no idle time skipped.
         """
         attempts = (trial if trial.hits else self.first_rounds.trial(trial.subsequence)).attempts
-        hits = [each for each in attempts if each.outcome == "reproduced"]
+        # A batch goes on to its verdict even if the hits that earned it have been taken back.
+        hits = [each for each in attempts if each.outcome == "reproduced"] or attempts
         return fmean(it.seconds for it in hits), fmean(it.seconds + it.skipped_s for it in hits)
 
     def is_dear(self, trial: Trial, lead: Trial) -> bool:

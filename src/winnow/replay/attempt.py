@@ -165,6 +165,9 @@ class Phases(Struct, frozen=True):
     teardown_s: float
 
 
+ON_THE_WAY = "on the way, another violation came"
+
+
 class Attempt(Struct, frozen=True):
     """The outcome of one replay of a whole or shortened trace, on a freshly started controller."""
 
@@ -225,6 +228,11 @@ class Attempt(Struct, frozen=True):
         return CLEAN
 
     @property
+    def has_passed_another(self) -> bool:
+        """Whether it got to the recorded violation only by carrying on past another one."""
+        return self.reason.startswith(ON_THE_WAY)
+
+    @property
     def is_unknown(self) -> bool:
         """Whether it could not be judged, for a cause that may lie in the build."""
         return self.cause is not None and self.cause.ending == "unknown"
@@ -263,12 +271,15 @@ def for_a_batch(attempt: Attempt) -> Attempt:
     not reproduce the bug on an overloaded machine is always discarded. So one that does must be
     too, or the stated rate would be too high. For the same reason, a replay is a miss if the
     controller itself kept it from a verdict: a user who replays the result will meet that too.
+    So it is if another violation came first, since the exported scenario would end there.
     """
     if attempt.skipped_s:
         return replace(attempt, outcome="inconclusive", reason="it did not run in real time")
     if attempt.was_starved and attempt.outcome == "reproduced":
         reason = "it reproduced, but on a machine so overloaded that a miss would not have counted"
         return replace(attempt, outcome="inconclusive", reason=reason)
+    if attempt.has_passed_another:
+        return replace(attempt, outcome="missed", violation=None)
     if attempt.outcome == "inconclusive" and attempt.has_run and not attempt.is_spoilt:
         return replace(attempt, outcome="missed")
     return attempt

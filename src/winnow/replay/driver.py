@@ -1,7 +1,7 @@
 """Replays a trace, or some of its inputs, on a freshly started controller."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -26,7 +26,8 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Trace
+from winnow.trace.events import Input, Record, Trace
+from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.targets.target import Target
@@ -47,6 +48,10 @@ def _by_its_clean_rounds(attempt: Attempt, strain: Strain) -> Attempt:
     reason = f"round {attempt.rounds} could not be judged: {attempt.reason}"
     attempt = replace(attempt, cause=None, violation=None, doubted_violation=None)
     return replace(attempt, outcome="missed", reason=reason, rounds=attempt.rounds - 1)
+
+
+def _excesses_in(records: Iterable[Record], target: Target) -> set[str]:
+    return excesses_of((each.line for each in records if type(each) is Input), target)
 
 
 class Replayer:
@@ -182,6 +187,8 @@ class Replayer:
                 if asked and not real_time:
                     attempt = _by_its_clean_rounds(attempt, strain)
                 records = run.testbed.recording.since(0)
+                if asked and attempt.violation:
+                    attempt = self._unless_unfair(attempt, records)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 if is_short and attempt.outcome != "inconclusive":
                     fingerprinter = self.planner.fingerprinter
@@ -215,6 +222,18 @@ class Replayer:
             seen = player.first_passed if player else None
             return replace(attempt, cause=error.reason, doubted_violation=seen)
         return attempt
+
+    def _unless_unfair(self, attempt: Attempt, records: list[Record]) -> Attempt:
+        """Drops the violation of a shortened trace that asks more of the controller than both its
+        target and the recording do. That is neither a hit nor a finding.
+        """
+        target = self._trace.header.target
+        if excesses := _excesses_in(records, target):
+            excesses -= _excesses_in(self._trace.records, target)
+        if not excesses or attempt.outcome == "inconclusive":
+            return attempt
+        reason = f"the target does not claim to survive {min(excesses)}"
+        return replace(attempt, outcome="missed", violation=None, reason=reason)
 
     def whole_plan(self) -> ReplayPlan:
         """The plan for a replay of the whole trace: all its inputs, each with all that it waits

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Tally
+from winnow.replay.attempt import MAX_LISTED_EDGES, ON_THE_WAY, Attempt, Tally
 from winnow.replay.departures import explain_miss
 from winnow.replay.learn.leadership import is_unsettling
 from winnow.replay.plan import ReplayPlan
@@ -26,7 +26,7 @@ from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
 
-_MOST_INPUTS_OF_A_RESULT = 32
+_MOST_INPUTS_OF_A_SHORT_TRACE = 32
 _LONGEST_EXIT_S = 1.0  # a JVM rests for 0.3 s as it exits
 _MOST_PASSED = 6  # each costs a whole `grace`
 # A correct build may break an invariant too if an input comes before it is ready, or misses it.
@@ -194,15 +194,15 @@ class ReplayPlayer(Player):
         """Lets the run continue past a violation that is not the recorded one. True if it does.
 
         A long trace passes close to other bugs, which a change of timing can set off, and the
-        recorded violation may still come after them. A short trace is not continued: it may become
-        a result, and must then fail just as its exported scenario does, which stops at the first
-        violation.
+        recorded violation may still come after them. Such a hit guides the cuts, but certifies
+        nothing: a result must fail as its exported scenario does, which stops at the first
+        violation. So a short trace, which is likely to become one, is not continued.
         """
         seen, sought = self._run.violation if self._run.is_over else None, self._plan.violation
         if not (seen and sought) or same_violation(sought, seen):
             return False
         numbers = [cue.number for cue in self._plan.cues if cue.number is not None]
-        is_long = len(numbers) > _MOST_INPUTS_OF_A_RESULT and seen.after_input != numbers[-1]
+        is_long = len(numbers) > _MOST_INPUTS_OF_A_SHORT_TRACE and seen.after_input != numbers[-1]
         if not (is_long or self._plan.is_neighbour) or len(self._passed) >= _MOST_PASSED:
             return False
         self._passed.append(seen)
@@ -298,7 +298,7 @@ class ReplayPlayer(Player):
         late_s = round(max(seen_s - self._last_input_s, 0.0), 3)
         attempt = replace(attempt, outcome="reproduced", late_s=late_s)
         if self._passed:
-            reason = f"on the way, another violation came: {describe_violation(self._passed[0])}"
+            reason = f"{ON_THE_WAY}: {describe_violation(self._passed[0])}"
             attempt = replace(attempt, reason=reason)
         listed = [each for each in self._plan.edges if each.edge.rule != "gap"]
         if len(listed) > MAX_LISTED_EDGES:

@@ -14,7 +14,8 @@ last run's crash notes the template "FATAL request * has no route", and so repro
 crash whose line fits that. Had two runs said "mbxrte", theirs would have remained another crash.
 What a recording has noted says nothing of a later run, whose word may be another bug's fixed one.
 
-An uncaught exception is treated like a crash whose only line is the exception's name.
+An uncaught exception, a forbidden line or a disputed state is treated like a crash whose only line
+is its name.
 """
 
 import re
@@ -25,7 +26,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from winnow.trace.crashes import digest_of, is_same_crash
-from winnow.trace.violation import LastWords, Witness, Words
+from winnow.trace.violation import NAMED_BY_WORDS, LastWords, Witness, Words
 
 _ANY_WORD = "*"
 _WORD = re.compile(r"([\w#*:./-]+)")
@@ -55,7 +56,7 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
 
 
 def differ_only_in_noise(recorded: Witness, seen: Witness) -> bool:
-    """Whether two uncaught exceptions fit a template that the later one has noted."""
+    """Whether two names, as of uncaught exceptions, fit a template that the later one has noted."""
     then, now = _words_of(recorded), _words_of(seen)
     templates = now.noise[:_MOST_TEMPLATES]
     return any(_fitting(each, [then.names]) and _fitting(each, [now.names]) for each in templates)
@@ -111,7 +112,7 @@ def with_noise(witness: Witness, templates: Iterable[str]) -> Witness:
 
 
 def _words_of(witness: Witness) -> LastWords:
-    return witness.last_words or LastWords(witness.place if witness.kind == "uncaught" else "")
+    return witness.last_words or LastWords(witness.place if witness.kind in NAMED_BY_WORDS else "")
 
 
 def _lines_of(words: LastWords) -> list[str]:

@@ -99,6 +99,7 @@ _VALUE = re.compile(
     r"Mar(?:ch)?|Apr(?:il)?|May|June?|July?|Aug(?:ust)?|Sep(?:tember)?|Oct(?:ober)?|"
     r"Nov(?:ember)?|Dec(?:ember)?)\b"
 )
+_APOSTROPHE = re.compile(r"(?<=[A-Za-z0-9])'(?=(?:s|t|d|m|re|ve|ll)\b(?!'))")  # it opens no quote
 _LIST = re.compile(r"[\[{](?:[^\[\]{}#,]*[#,][^\[\]{}]*)?[\]}]|\bset\(\)|\([#, ]*\)|#(?:, ?#)+")
 
 
@@ -108,6 +109,14 @@ def masked(text: str) -> str:
     while count:  # from the innermost list outwards
         text, count = _LIST.subn("#", text)
     return text.strip()
+
+
+def name_of_line(line: str) -> str:
+    """Masks one line of a log, but keeps the message and any stack of a structured one."""
+    line = _APOSTROPHE.sub("\N{RIGHT SINGLE QUOTATION MARK}", line)
+    message, quoted = _unfolded(line)
+    parts = masked(line), masked(message), *(each.name for each in quoted)
+    return ": ".join(each[:_LONGEST_LINE] for each in parts if _unmasked(each)) or "#"
 
 
 def frame_in(line: str) -> tuple[str, bool] | None:

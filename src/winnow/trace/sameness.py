@@ -24,7 +24,7 @@ from enum import IntEnum
 from msgspec.structs import replace
 
 from winnow.trace.crash_names import differ_only_in_noise, is_one_crash, noise_in_words
-from winnow.trace.violation import Violation, Witness
+from winnow.trace.violation import NAMED_BY_WORDS, Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
 _MISROUTED = frozenset(("empty-port", "dead-port", "wrong-host", "ingress-port"))
@@ -121,10 +121,8 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
         return _Likeness.NONE
     if recorded.invariant == "crash":
         return _Likeness.SAME_PLACE if is_one_crash(one, other) else _Likeness.NONE
-    if one.kind == "uncaught":  # its message cannot always be read, and is then left out
-        less, more = sorted((one.place, other.place), key=len)
-        is_same = f"{more}:".startswith(f"{less}:") or differ_only_in_noise(one, other)
-        return _Likeness.SAME_PLACE if is_same else _Likeness.NONE
+    if one.kind in NAMED_BY_WORDS:
+        return _Likeness.SAME_PLACE if _has_the_same_words(one, other) else _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
         # If a replay leaves out some of a host's moves, its frames go to a different wrong port.
@@ -153,6 +151,20 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     return (
         _Likeness.SAME_BURST if is_on_a_path and _is_same_burst(recorded, seen) else _Likeness.NONE
     )
+
+
+def _has_the_same_words(recorded: Witness, seen: Witness) -> bool:
+    if recorded.coarse_place is None or seen.coarse_place is None:
+        names = [each.coarse_place or each.place for each in (recorded, seen)]
+    elif set(recorded.patterns) <= set(seen.patterns):  # a later build's target may add some
+        names = [recorded.place, seen.place]
+    else:
+        return False
+    less, more = sorted(names, key=len)
+    # An exception's message cannot always be read, and is then left out.
+    lacks_its_message = recorded.kind == "uncaught" and ": " not in less.partition(" in ")[2]
+    is_same = less == more or (lacks_its_message and more.startswith(f"{less}:"))
+    return is_same or differ_only_in_noise(recorded, seen)
 
 
 def _deafness(witness: Witness) -> int:

@@ -6,6 +6,9 @@ from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import AT_ONCE, HITLESS
 
+# The kinds of witness whose place is made of the controller's own words, which may be random.
+NAMED_BY_WORDS = frozenset(("uncaught", "forbidden-line", "disagree", "clash"))
+
 
 class Hop(Struct, frozen=True, array_like=True):
     switch: int
@@ -58,6 +61,9 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     is_real: bool = False  # a host really sent the frame, so the tables alone may not show the harm
     # In a replay: the recorded harm, if the same mistake did this one (replay/elsewhere.py).
     stands_for: str = ""
+    patterns: tuple[str, ...] = ()  # of a forbidden line: those under `never` that match it
+    # Of the kinds in NAMED_BY_WORDS: the place as stored traces that lack this field have it.
+    coarse_place: str | None = None
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):

@@ -25,10 +25,12 @@ from winnow.trace.violation import Violation
 LOGS = Path(__file__).with_name("logs")
 NAMES = {
     "erlang": "badkey,#},",
-    "java-chained": "java.lang.IllegalStateException: cannot poll in App.lambda$main$0",
+    "java-chained": "java.lang.IllegalStateException: cannot poll in App.lambda$main$0, with "
+    "java.util.NoSuchElementException in App.poll",
     "java-thread": "java.util.NoSuchElementException in App.poll",
     "node": "TypeError: Cannot read properties of undefined (reading #) in poll",
     "perl": "no port # at poll.pl line #",
+    "python-chained": "RuntimeError in run: cannot poll, with KeyError in poll: #",
     "python-many-threads": "KeyError in poll",
     "ruby": "# #: key not found: # (KeyError)",
     "rust": "poll.rs: index out of bounds: the len is # but the index is #",

@@ -200,6 +200,8 @@ class Evidence:
         self._kinds: dict[int, str] = {}
         self._logged: set[int] = set()
         self._in_batches: set[int] = set()
+        # Hits that came after another violation count until they have led to a batch that has one.
+        self._counts_second_violations = True
 
     def trial(self, candidate: Subsequence) -> Trial:
         """Returns the record of a shortened trace's replays, which is empty if it has had none."""
@@ -233,6 +235,10 @@ class Evidence:
                 yield each
 
     def record(self, entry: Entry) -> None:
+        if isinstance(entry, Started) and entry.in_batch:
+            self._in_batches.add(entry.number)
+        elif isinstance(entry, Ended) and entry.number in self._in_batches:
+            self._learn_from_batch(entry.attempt)
         match entry:
             case Started() if entry.subsequence.repeat > 1 or not self.counts_later_rounds:
                 self._start(entry)
@@ -254,6 +260,15 @@ class Evidence:
                 if verdict == "flaky":
                     self.flaky.append(trial)
 
+    def _learn_from_batch(self, attempt: Attempt) -> None:
+        if attempt.has_passed_another and self._counts_second_violations:
+            self._counts_second_violations = False
+            for trial in list(self.leads):
+                if all(
+                    it.has_passed_another for it in trial.attempts if it.outcome == "reproduced"
+                ):
+                    self._take_hits_back(trial)
+
     def _start(self, started: Started) -> None:
         played = self.played[started.number] = started.subsequence
         candidate = replace(played, repeat=1) if played.repeat > 1 else played
@@ -265,8 +280,6 @@ class Evidence:
         trial.started += 1
         self.started_by[started.kind] += 1
         self._kinds[started.number] = started.kind
-        if started.in_batch:
-            self._in_batches.add(started.number)
         if played == trial.as_result:
             if started.in_batch and not trial.has_batch:
                 trial.has_batch = True
@@ -309,6 +322,8 @@ class Evidence:
                 held_up.add(number in self._in_batches)
                 continue
             del trial.pending[number]
+            if attempt.has_passed_another and not self._counts_second_violations:
+                attempt = replace(attempt, outcome="missed", violation=None)
             if attempt.rounds > 1 and attempt.outcome != "inconclusive" and not trial.repeats:
                 attempt = _first_round_of(trial, attempt)
             if number in self._logged:
@@ -330,10 +345,13 @@ class Evidence:
         A trace whose certifying replays have begun is left as it is.
         """
         if trial.hits and not trial.has_batch and self.guard.is_another_bug(trial.first_hit):
-            trial.attempts = [replace(each, outcome="missed") for each in trial.attempts]
-            trial.logged = {n: replace(each, outcome="missed") for n, each in trial.logged.items()}
-            trial.hits, trial.hit_numbers = 0, []
-            self.leads.remove(trial)
+            self._take_hits_back(trial)
+
+    def _take_hits_back(self, trial: Trial) -> None:
+        trial.attempts = [replace(each, outcome="missed") for each in trial.attempts]
+        trial.logged = {n: replace(each, outcome="missed") for n, each in trial.logged.items()}
+        trial.hits, trial.hit_numbers = 0, []
+        self.leads.remove(trial)
 
     def _count(self, trial: Trial, attempt: Attempt) -> None:
         self.spent_s += attempt.seconds

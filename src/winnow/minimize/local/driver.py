@@ -122,6 +122,9 @@ class Driver:
         try:
             for entry in self._folder.entries:
                 self._search.record(entry)
+                # A log that is not wanted is deleted before its replay's end is recorded.
+                if isinstance(entry, Ended) and self._folder.log_path(entry.number).exists():
+                    self._search.spare_logs.add(entry.number)
         except LedgerError as error:
             raise self._folder.damaged(str(error)) from error
         self._record([Lost(number, "interrupted") for number in self._ledger.running])

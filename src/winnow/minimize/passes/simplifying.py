@@ -120,7 +120,8 @@ def _rewritten(bench: Workbench, lead: Subsequence) -> Iterator[Subsequence]:
         first = next((number for number in numbers if lines[number].do not in FAILURE_OF), None)
         if first is None:
             continue
-        for failure in _simpler_than(bench, lead, first, lines[first]):
+        simpler = _simpler_than(bench, lead, first, lines[first])
+        for failure in filter(bench.outline.fair_faults.allows, simpler):
             rewrites = dict(lead.rewrites)
             for number in numbers:
                 old = lines[number]

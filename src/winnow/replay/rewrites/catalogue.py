@@ -11,6 +11,7 @@ from winnow.replay.rewrites import calls, outages, overtaken, unfinished, views
 from winnow.replay.rewrites.recording import FailedRun
 from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.events import Trace
+from winnow.trace.scenarios.fairness import fair_faults
 
 
 def _beside_a_store(recording: FailedRun) -> list[Rewrite]:
@@ -46,5 +47,6 @@ def rewrites_of(trace: Trace, diagnosis: Diagnosis | None) -> tuple[Rewrite, ...
     if not (recording and recording.steps):
         return ()
     offered = dict.fromkeys(rewrite for rule in _RULES for rewrite in rule(recording))
-    allowed = (each for each in offered if all(map(recording.allows, each.new_lines)))
+    fair = fair_faults(trace.header.target)
+    allowed = (each for each in offered if all(map(fair.allows, each.new_lines)))
     return tuple(sorted(allowed, key=lambda each: each.inputs[-1] < recording.recent[-1].number))

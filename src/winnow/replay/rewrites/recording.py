@@ -261,13 +261,3 @@ class FailedRun:
     def messages(self, since: int = 0) -> Iterator[Message]:
         sent = (each for each in self.trace.records[since:] if type(each) is Message)
         return (each for each in sent if not is_of_the_transport(each.label))
-
-    def allows(self, line: Line) -> bool:
-        """Whether the target claims to survive this fault, so that the fuzzer could have chosen it.
-
-        With any other fault, a correct controller might fail too.
-        """
-        weight = self.target.fuzz_weights.get(line.do, KINDS[line.do].weight)
-        hit = (each for each in self.target.processes if line.process in (None, each.name))
-        is_spared = line.switch is None and any(line.do in each.spared for each in hit)
-        return weight != 0 and not is_spared

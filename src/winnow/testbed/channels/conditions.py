@@ -20,7 +20,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.testbed.policy import Channel
-from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.scenarios.kinds import lifts, undo_of
 from winnow.trace.scenarios.lines import Line
 
 # A stalled connection is reset once this much is waiting on it. Real TCP gives up too, after a
@@ -80,7 +80,7 @@ class Conditions:
         one. A plain `heal` ends all the partitions of its replica.
         """
         in_force = self._delays if recovery.do == "channel-restore" else self._cuts
-        ended = [key for key, failure in in_force.items() if _ends(recovery, failure)]
+        ended = [key for key, failure in in_force.items() if lifts(recovery, failure)]
         for key in ended:
             del in_force[key]
         return bool(ended)
@@ -219,14 +219,3 @@ def _is_far_end(line: Line, node: int) -> bool:
         return ~node == line.peer
     # A replica that is cut off as a whole is still one machine, whose processes reach each other.
     return ~node != line.replica or (line.process, line.channel) != (None, None)
-
-
-def _ends(recovery: Line, failure: Line) -> bool:
-    names = [(recovery.replica, recovery.peer)]
-    if recovery.peer is not None and (recovery.way, recovery.process) == (None, None):
-        names.append((recovery.peer, recovery.replica))
-    others = (name for name in KINDS[recovery.do].optional if name != "peer")
-    fits = all(getattr(recovery, name) in (None, getattr(failure, name)) for name in others)
-    return fits and any(
-        one == failure.replica and peer in (None, failure.peer) for one, peer in names
-    )

@@ -15,8 +15,11 @@ What a process said is forgotten when it starts again.
 from collections.abc import Callable, Iterator, Sequence
 
 from winnow.testbed.channels.addresses import ProcessId
+from winnow.trace.crashes import masked
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
+
+_MOST_WITNESSES = 32
 
 Groups = tuple[tuple[str, str], ...]
 
@@ -47,8 +50,11 @@ class StateInvariant:
         Only the machines for which `counts` is true are compared, since one that is down or cut off
         cannot be expected to know the present value.
         """
-        witness = next(self._witnesses(counts), None)
-        return Violation(self.declared.name, (witness,)) if witness else None
+        by_place: dict[str, Witness] = {}
+        for witness in self._witnesses(counts):
+            by_place.setdefault(witness.place, witness)
+        witnesses = tuple(by_place.values())[:_MOST_WITNESSES]
+        return Violation(self.declared.name, witnesses) if witnesses else None
 
     def _witnesses(self, counts: Callable[[int], bool]) -> Iterator[Witness]:
         state, must_agree = self.declared.state, self.declared.must == "agree"
@@ -64,7 +70,12 @@ class StateInvariant:
                 views = "; ".join(
                     f"replica {who.machine} has {_in_words(what)}" for who, what in said
                 )
-                yield Witness(verb, f"state {state}", f"The replicas {verb} on {subject}: {views}.")
+                text, coarse = f"The replicas {verb} on {subject}: {views}.", f"state {state}"
+                # A number, such as a term, can differ between two runs of one bug.
+                things = ((name, masked(value.strip("\"'"))) for name, value in about)
+                named = [each for each in things if each[1] != "#"]
+                place = f"{coarse} for {_in_words(named)}" if named else coarse
+                yield Witness(verb, place, text, coarse_place=coarse)
 
 
 def _in_words(groups: Sequence[tuple[str, str]]) -> str:

@@ -7,7 +7,7 @@ from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.judging.uncaught import MOST_LINES, DeathReader, read_uncaught
 from winnow.testbed.processes.log_files import CutLine, LinePattern
 from winnow.testbed.processes.output import without_colours
-from winnow.trace.crashes import SHORTENED_LINE, masked
+from winnow.trace.crashes import SHORTENED_LINE, masked, name_of_line
 from winnow.trace.targets.target import NEVER, Target
 from winnow.trace.violation import Violation, Witness
 
@@ -19,12 +19,13 @@ class _LogSighting:
     invariant: str
     process: ProcessId
     lines: list[str]  # the offending one, and those that the process has logged since
+    patterns: tuple[str, ...] = ()  # those under `never` that match it
 
 
 class LogWatch:
     def __init__(self, target: Target) -> None:
         self._seeks_exceptions = "exception" in target.check.invariants
-        self._forbidden = [LinePattern(pattern) for pattern in target.check.never or ()]
+        self._forbidden = {pattern: LinePattern(pattern) for pattern in target.check.never or ()}
         self._names_processes = bool(target.processes)
         self._readers: defaultdict[ProcessId, DeathReader] = defaultdict(DeathReader)
         self.warnings: list[str] = []
@@ -43,8 +44,8 @@ class LogWatch:
         death = self._readers[process].feed(plain)
         if death and self._seeks_exceptions:
             self._sighting = _LogSighting("exception", process, death)
-        elif not sighting and self._is_forbidden(line):
-            self._sighting = _LogSighting(NEVER, process, [plain])
+        elif not sighting and (patterns := self._forbidding(line)):
+            self._sighting = _LogSighting(NEVER, process, [plain], patterns)
         elif death and not self.warnings:
             self.warnings.append(
                 f"a thread or task of replica {process.machine} died of an exception (to make that "
@@ -58,13 +59,14 @@ class LogWatch:
             self._sighting = None
         self._readers.pop(process, None)
 
-    def _is_forbidden(self, line: str) -> bool:
+    def _forbidding(self, line: str) -> tuple[str, ...]:
         whole = line.whole if isinstance(line, CutLine) else line
-        return any(each.is_in(without_colours(whole or line[:])) for each in self._forbidden)
+        patterns = self._forbidden.items()
+        return tuple(text for text, it in patterns if it.is_in(without_colours(whole or line[:])))
 
     def may_have_missed(self, line: str) -> bool:
         """Whether this line was too long to be searched for a forbidden pattern."""
-        return any(each.is_in(line) is None for each in self._forbidden)
+        return any(each.is_in(line) is None for each in self._forbidden.values())
 
     def take_violation(self) -> Violation:
         """Describes what was seen, and watches on. Call it once the stack has been printed."""
@@ -76,9 +78,13 @@ class LogWatch:
             who, prefix = f"process {sighting.process.name} of {who}", f"{sighting.process.name}: "
         if sighting.invariant == NEVER:
             line = sighting.lines[0].strip()[:SHORTENED_LINE]
-            kind, place = "forbidden-line", masked(line)[:_LONGEST_QUOTE]
+            kind, place = "forbidden-line", name_of_line(line)
+            coarse = masked(line)[:_LONGEST_QUOTE]
             text = f"{who} logged a line that `never` forbids: {line[:_LONGEST_QUOTE]}"
         else:
-            error, place = read_uncaught(sighting.lines)
+            error, place, coarse = read_uncaught(sighting.lines)
             kind, text = "uncaught", f"a thread or task of {who} died of an exception: {error}"
-        return Violation(sighting.invariant, (Witness(kind, prefix + place, text),))
+        witness = Witness(
+            kind, prefix + place, text, patterns=sighting.patterns, coarse_place=prefix + coarse
+        )
+        return Violation(sighting.invariant, (witness,))

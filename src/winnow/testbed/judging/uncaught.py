@@ -7,6 +7,7 @@ log for each pattern here.
 
 import re
 from collections.abc import Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 from winnow.trace.crashes import frame_in, masked
@@ -45,13 +46,25 @@ _MOST_LINES_BEFORE_A_FRAME = 50
 _PYTHON_ERROR = re.compile(r"(?:[\w<>]+\.)*[A-Z]\w*?(?:Error|Exception)|[\w.<>]+(?=: |$)")
 # Rust's file would be masked together with its line, and Erlang's reason together with its tuple.
 _NOT_TO_BE_MASKED_WITH = re.compile(r"(?<=\.rs):\d+:\d+|^\{+")
+# These announce one more traceback of the same death: a chained one, or a member of a group.
+_CHAINED = re.compile(r"During handling of the above exception|The above exception was the direct")
+_MEMBER = re.compile(r" +(?:\+-)?\+-+ \d+ -+$")
+_BOX = re.compile(r"^ +[|+] ")
+_TOP, _CAUSED_BY = "Traceback (most recent call last):", "Caused by: "
+_MOST_CHAINED = 8
 _LONGEST_LINE = 1000
 _LONGEST_ERROR = 200
+
+
+class _Raised(NamedTuple):
+    error: str
+    name: str
 
 
 class Uncaught(NamedTuple):
     error: str  # as it was printed
     name: str  # the same in each run of one bug, such as "KeyError in poll: no port #"
+    first_name: str  # that of the first exception alone, if several are chained
 
 
 class DeathReader:
@@ -90,20 +103,57 @@ def read_uncaught(log: Sequence[str]) -> Uncaught:
         lines = quoted.replace('\\"', '"').replace("\\t", "\t").replace("\\n", "\n").split("\n")
     lines = [line[:_LONGEST_LINE] for line in lines if line.strip()]
     if any(line.lstrip(" |").startswith('File "') for line in lines[: None if not is_alone else 8]):
-        return _of_python(lines, is_alone)
+        first = _of_python(lines, is_alone)
+        own_lines = [*takewhile(lambda line: not _DEATH.search(line), lines)]
+        return _as_one(_python_chain(own_lines) or [first], first)
+    first = _of_another_runtime(lines, log[0])
+    stack = takewhile(lambda line: line[0].isspace() or line.startswith(_CAUSED_BY), lines[1:])
+    causes = (at for at, line in enumerate(stack, 1) if line.startswith(_CAUSED_BY))
+    return _as_one([first, *(_of_another_runtime(lines[at:], "") for at in causes)], first)
+
+
+def _as_one(chain: Sequence[_Raised], first: _Raised) -> Uncaught:
+    """Names a death by all of its exceptions, of which `chain` has the fatal one first."""
+    names = [*dict.fromkeys(each.name for each in chain)][:_MOST_CHAINED]
+    return Uncaught(chain[0].error, ", with ".join(names), first.name)
+
+
+def _python_chain(lines: Sequence[str]) -> list[_Raised]:
+    """The exceptions of a death that has several, the fatal one first. A group stands for its
+    members, which are sorted, since their order is chance.
+    """
+    tracebacks: list[list[str]] = [[]]
+    has_group = False
+    for line in lines:
+        plain = _BOX.sub("", line)
+        if _MEMBER.match(line) and "+-+" in line:  # the first member follows its group's error
+            tracebacks[-1], has_group = [], True
+        elif _MEMBER.match(line) or _CHAINED.match(plain):
+            tracebacks.append([])
+        elif _TOP in plain and any(map(frame_in, tracebacks[-1])):
+            break  # that of an exception which was caught and logged later
+        else:
+            tracebacks[-1].append(plain)
+    if len(tracebacks) == 1 and not has_group:
+        return []
+    chain = [it for each in reversed(tracebacks) if (it := _of_python(each, True)).name]
+    return sorted(chain, key=lambda each: each.name) if has_group else chain
+
+
+def _of_another_runtime(lines: Sequence[str], announcement: str) -> _Raised:
     # Rust ends its first line with the place, and has the message in the next.
-    error = " ".join(lines[: 2 if lines and lines[0].endswith(":") else 1]) or log[0]
+    error = " ".join(lines[: 2 if lines and lines[0].endswith(":") else 1]) or announcement
     frames = [frame for line in _indented(lines[1:]) if (frame := frame_in(line))]
     where = next((f" in {function}" for function, is_own in frames if is_own), "")
-    name = masked(_NOT_TO_BE_MASKED_WITH.sub("", error))
-    return Uncaught(error[:_LONGEST_ERROR], name[:_LONGEST_ERROR] + where)
+    name = masked(_NOT_TO_BE_MASKED_WITH.sub("", error.removeprefix(_CAUSED_BY)))
+    return _Raised(error[:_LONGEST_ERROR], name[:_LONGEST_ERROR] + where)
 
 
 def _indented(lines: Sequence[str]) -> Sequence[str]:
     return lines[: next((at for at, line in enumerate(lines) if not line[0].isspace()), None)]
 
 
-def _of_python(lines: Sequence[str], is_alone: bool) -> Uncaught:
+def _of_python(lines: Sequence[str], is_alone: bool) -> _Raised:
     """Reads the first traceback. Several that are printed at once are mixed up, even within a line.
     So each frame counts where it first appears, and the error's message is then left out.
     """
@@ -116,5 +166,5 @@ def _of_python(lines: Sequence[str], is_alone: bool) -> Uncaught:
             innermost_first = reversed(frames.values())
             function, _ = max(innermost_first, key=lambda frame: frame[1])
             message = masked(line[kind.end() :])[:_LONGEST_ERROR] if is_alone else ""
-            return Uncaught(line[:_LONGEST_ERROR], f"{kind[0]} in {function}{message}")
-    return Uncaught("its traceback is cut short", "")
+            return _Raised(line[:_LONGEST_ERROR], f"{kind[0]} in {function}{message}")
+    return _Raised("its traceback is cut short", "")

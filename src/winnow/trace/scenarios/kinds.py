@@ -349,6 +349,18 @@ def undo_of(failure: Line) -> Line | None:
     return Line(recovery, selector=failure.selector, **_fields_for(recovery, failure))
 
 
+def lifts(recovery: Line, failure: Line) -> bool:
+    """Whether the recovery of a replica covers this failure, which is of the kind that it ends."""
+    names = [(recovery.replica, recovery.peer)]
+    if recovery.peer is not None and (recovery.way, recovery.process) == (None, None):
+        names.append((recovery.peer, recovery.replica))
+    others = (name for name in KINDS[recovery.do].optional if name != "peer")
+    fits = all(getattr(recovery, name) in (None, getattr(failure, name)) for name in others)
+    return fits and any(
+        one == failure.replica and peer in (None, failure.peer) for one, peer in names
+    )
+
+
 def subject_of(line: Line) -> Hashable:
     """A key for the thing that a failure breaks, such as one link.
 

@@ -1,0 +1,13 @@
+# A search left out the end of a one-way partition
+
+**How it showed.** The result was the partition alone, which failed on the correct build in 5 of 5 replays.
+
+**Found by.** An independent check of the search at 8c64a323.
+
+**Cause.** Only the fuzzer knew that such a partition must end before the network is judged.
+
+**Fix.** A shortened trace that fails under such a partition, or with no majority, is neither a hit nor a finding, unless the recording ended so too. `winnow record` still judges a written scenario under a partial partition, as its author asked.
+
+**Test.** `test_a_cut_counts_no_violation_under_more_than_the_target_or_the_recording_allows` in `tests/trace/scenarios/test_fairness.py`.
+
+**Cost.** A result can keep a recovery that its bug does not need.

@@ -1,0 +1,117 @@
+"""Two bugs that break one invariant in different words are two violations."""
+
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.judging.test_logged_violations import died, judged
+from tests.testbed.processes.test_crash import crash, loaded
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.declared.states import StateInvariant
+from winnow.trace.crash_names import templates_between, with_noise
+from winnow.trace.sameness import same_violation
+from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.violation import Violation, Witness
+
+PROGRAM = """
+import asyncio, threading
+def share_of(): return 1 // 0
+def first_hop(): return [][0]
+def while_handling():
+    try: {}[5]
+    except KeyError: BUG()
+def wrapped():
+    try: BUG()
+    except Exception as error: raise RuntimeError("cannot route") from error
+async def one(): BUG()
+async def every():
+    async with asyncio.TaskGroup() as group:
+        for _ in range(TASKS): group.create_task(one())
+def in_a_group(): asyncio.run(every())
+threading.Thread(target=FORM).start()
+"""
+
+
+def are_one(recorded: Violation | None, seen: Violation | None) -> bool:
+    assert recorded and seen
+    return same_violation(recorded, seen)
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        '{"time": TIME, "level": "ERROR", "msg": "WHAT"}',
+        'time=TIME level=ERROR msg="WHAT"',
+        'TIME ERROR WHAT err="timed out"',
+        "TIME ERROR can't go on: WHAT, and won't retry",
+    ],
+)
+def test_a_forbidden_line_is_known_by_its_message_in_any_form_of_log(form: str) -> None:
+    def line(what: str, time: str) -> Violation | None:
+        return judged(form.replace("WHAT", what).replace("TIME", time) + "\n", "ERROR")
+
+    assert are_one(line("lease 3 went backwards", "1.5"), line("lease 4 went backwards", "2.5"))
+    assert not are_one(line("lease went backwards", "1.5"), line("route table overflow", "1.5"))
+
+
+def test_lines_that_different_patterns_forbid_are_two_violations() -> None:
+    never = "ERROR", "code 17", "code 42"
+    assert not are_one(judged("ERROR code 17\n", *never), judged("ERROR code 42\n", *never))
+
+
+def test_a_stored_trace_whose_forbidden_line_was_masked_whole_still_comes_back() -> None:
+    line = '{"msg": "ERROR lease went backwards"}'
+    text = f"replica 0 logged a line that `never` forbids: {line}"
+    stored = Violation("never", (Witness("forbidden-line", "#", text),))
+    assert are_one(stored, judged(f"{line}\n", "ERROR"))
+
+
+def test_a_word_of_a_forbidden_line_can_prove_random() -> None:
+    recorded, seen = (judged(f"BAD request {it} has no route\n", "BAD") for it in ("qhzk", "mbxr"))
+    assert recorded and seen and not are_one(recorded, seen)
+    noise = templates_between(seen.witnesses[0], recorded.witnesses[0])
+    assert are_one(recorded, replace(seen, witnesses=(with_noise(seen.witnesses[0], noise),)))
+
+
+@pytest.mark.parametrize("form", ["while_handling", "wrapped", "in_a_group"])
+def test_a_death_is_known_by_all_of_its_chained_exceptions(form: str) -> None:
+    def death(bug: str, tasks: int = 1) -> Violation | None:
+        code = PROGRAM.replace("BUG", bug).replace("FORM", form).replace("TASKS", str(tasks))
+        done = subprocess.run([sys.executable, "-c", code], capture_output=True, check=True)
+        return judged(done.stderr.decode())
+
+    recorded = death("share_of")
+    assert are_one(recorded, death("share_of", tasks=2))
+    assert not are_one(recorded, death("first_hop"))
+    fatal = "RuntimeError" if form == "wrapped" else "ZeroDivisionError"
+    assert recorded and fatal in recorded.witnesses[0].text
+
+
+def test_a_java_exception_is_known_by_its_cause_too() -> None:
+    log = died("java-chained")
+    assert not are_one(judged(log), judged(log.replace("Caused by: java.", "Caused by: other.")))
+
+
+def test_a_disagreement_is_known_by_the_words_of_what_it_is_about() -> None:
+    def disputed(*tables: str) -> Violation | None:
+        invariant = StateInvariant(DeclaredInvariant("same", state="tables", per=("table",)))
+        for table in tables:
+            for replica, value in enumerate(("fresh", "stale")):
+                invariant.note(ProcessId(replica, "controller"), (("table", table), ("is", value)))
+        return invariant.check(lambda _: True)
+
+    assert not are_one(disputed("acl"), disputed("routes"))
+    assert are_one(disputed("acl"), disputed("routes", "acl"))
+    assert are_one(disputed("of term 4"), disputed("of term 5"))
+
+
+@pytest.mark.xfail(reason="the complaint is not compared", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("recorded", "seen"),
+    [("no route\ngoodbye", "goodbye"), (f"no route\n{loaded(500)}", f"no lease\n{loaded(500)}")],
+    ids=["before a farewell", "buried"],
+)
+def test_a_crash_that_lacks_the_recorded_complaint_is_another(recorded: str, seen: str) -> None:
+    assert not are_one(crash(recorded), crash(seen))
