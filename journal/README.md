@@ -188,6 +188,13 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 
 - ["No input can go" was false for a bug with a window in time](bugs/no-input-can-go-from-a-window-in-time.md)
 - ["No input can go" was said of an early result](bugs/an-early-result-was-called-minimal.md)
+- [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
+- [A long result was certified by replays that ran past another violation](bugs/a-long-result-ran-past-another-violation.md)
+- [A resumed search threw its only hit away](bugs/a-resumed-search-threw-its-only-hit-away.md)
+- [A search left out the end of a one-way partition](bugs/a-search-left-out-a-needed-recovery.md)
+- [A search put in a fault that the target rules out](bugs/a-search-put-in-a-fault-that-was-ruled-out.md)
+- [All forbidden lines of a structured log were one violation](bugs/forbidden-lines-of-a-structured-log-were-all-one.md)
+- [Disagreements on different things were one violation](bugs/disagreements-on-different-things-were-one.md)
 - [One machine could blame a correct build](bugs/one-machine-blamed-a-build.md)
 - [A GitHub issue stayed closed although its bug was back](bugs/an-issue-stayed-closed-though-its-bug-was-back.md)
 - [A `print` in an invariant spoilt the output of `--json`](bugs/a-print-spoilt-the-json.md)
@@ -468,6 +475,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The check of a flood that decrements the TTL ran out of its budget](bugs/a-flood-that-loses-ttl-ran-out-of-budget.md)
 - [The clock that skips idle time made sound controllers fail](bugs/the-skipping-clock-crashed-sound-controllers.md)
 - [The coordinators' TLS key outlived a rotation](bugs/a-tls-key-outlived-a-rotation.md)
+- [The fuzzer hit a process that was spared](bugs/the-fuzzer-hit-a-spared-process.md)
 - [The issues of a renamed repository were no longer kept](bugs/a-renamed-repository-lost-its-issues.md)
 - [The ordering of the first election lapsed before the replicas were up](bugs/the-first-election-lapsed-before-the-replicas-were-up.md)
 - [The playbook restarted no store after one had moved](bugs/the-playbook-waited-for-ever-after-a-store-had-moved.md)

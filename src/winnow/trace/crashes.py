@@ -116,7 +116,8 @@ def name_of_line(line: str) -> str:
     line = _APOSTROPHE.sub("\N{RIGHT SINGLE QUOTATION MARK}", line)
     message, quoted = _unfolded(line)
     parts = masked(line), masked(message), *(each.name for each in quoted)
-    return ": ".join(each[:_LONGEST_LINE] for each in parts if _unmasked(each)) or "#"
+    name = ": ".join(each[:_LONGEST_LINE] for each in parts if _unmasked(each))
+    return " ".join(name.split()) or "#"  # a number may be padded to a fixed width
 
 
 def frame_in(line: str) -> tuple[str, bool] | None:

@@ -52,7 +52,7 @@ def test_a_forbidden_line_is_known_by_its_message_in_any_form_of_log(form: str) 
     def line(what: str, time: str) -> Violation | None:
         return judged(form.replace("WHAT", what).replace("TIME", time) + "\n", "ERROR")
 
-    assert are_one(line("lease 3 went backwards", "1.5"), line("lease 4 went backwards", "2.5"))
+    assert are_one(line("lease 3 went backwards", "1.5"), line("lease  4 went backwards", "2.5"))
     assert not are_one(line("lease went backwards", "1.5"), line("route table overflow", "1.5"))
 
 
