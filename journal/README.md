@@ -190,6 +190,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - ["No input can go" was said of an early result](bugs/an-early-result-was-called-minimal.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
 - [A long result was certified by replays that ran past another violation](bugs/a-long-result-ran-past-another-violation.md)
+- [A recorded word was taken for random because another bug's was](bugs/a-fixed-word-was-taken-for-random.md)
+- [A replay that never said the recorded complaint was a hit](bugs/a-replay-lacked-the-recorded-complaint.md)
 - [A resumed search threw its only hit away](bugs/a-resumed-search-threw-its-only-hit-away.md)
 - [A search left out the end of a one-way partition](bugs/a-search-left-out-a-needed-recovery.md)
 - [A search put in a fault that the target rules out](bugs/a-search-put-in-a-fault-that-was-ruled-out.md)
@@ -492,6 +494,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bugs/one-folder-storage-did-not-sync.md)
 - [The stores were whole on a bucket that refused writes](bugs/whole-on-a-bucket-that-refused-writes.md)
 - [A damaged object in a bucket hid the sound copy that was submitted to mend it](bugs/a-damaged-object-hid-a-sound-one.md)
+- [`--jobs 1` ran several replays at a time](bugs/jobs-was-exceeded-by-sleeping-replays.md)
+- [`--max-replays` was exceeded threefold if a crash had a random word](bugs/repeated-runs-passed-the-budget.md)
 - [`winnow stores --go-on` passed over `--wait` and `--give-up`](bugs/go-on-passed-over-the-wait.md)
 - [A rotation that broke off left the coordinators a certificate that nothing verified](bugs/a-broken-rotation-left-a-strange-certificate.md)
 - [The stores were whole though every copy of a trace had vanished](bugs/whole-though-every-copy-had-vanished.md)

@@ -179,3 +179,22 @@ def test_an_older_traces_stack_is_read_as_that_of_its_replays_is(tmp_path: Path)
     older = parse_trace(encode_trace(as_an_older_version_wrote_it(trace)))
     then, now = outline_of(older).diagnosis, outline_of(read_trace(trace)).diagnosis
     assert then and now and then.stack == now.stack
+
+
+def test_no_more_replays_run_at_once_than_jobs_allows(tmp_path: Path) -> None:
+    code = f"""
+        import fcntl, signal
+        lock = open({str(tmp_path / "lock")!r}, "w")
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError:
+            open({str(tmp_path / "met")!r}, "w")
+
+        def react(switch):
+            signal.alarm(2)
+    """
+    target = make_target(tmp_path / "toy", code) / "target.toml"
+    target.write_text(target.read_text().replace("grace = 0.5", "grace = 3"))
+    trace = failure(tmp_path, target, 1)
+    assert winnow("minimize", trace, "-o", tmp_path / "minimal.trace", "--jobs", 1)[0] == 0
+    assert not (tmp_path / "met").exists()

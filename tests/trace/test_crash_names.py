@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import pytest
 
-from tests.minimize.toy import failure, make_target, winnow
+from tests.minimize.toy import cuts, failure, make_target, winnow
 from tests.testbed.processes.test_crash import crash, loaded, python
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.crash_noise import SIGHTINGS, CrashNoise
@@ -239,13 +239,13 @@ def test_a_word_that_comes_again_after_the_proof_is_no_longer_taken_for_random()
 def test_a_verdict_says_that_the_recorded_word_never_came_back_if_it_was_taken_for_random(
     tmp_path: Path,
 ) -> None:
-    """One controller has two bugs: it cannot open "config" in its first run, and a random file in
-    all others. Another has one bug, and its first random name was "config". Their bytes are equal.
+    """One controller has two bugs: it cannot open "addresses" in its first run, and a random file
+    in all others. Another has one bug, and that was its first random name. Their bytes are equal.
     """
     target = toy(tmp_path, '"cannot open " + __import__("os").environ.get("TOY_FILE", name)')
-    with patch.dict(os.environ, TOY_FILE="config"):
+    with patch.dict(os.environ, TOY_FILE="addresses"):
         trace = failure(tmp_path, target, 2)
-    warning = 'The recorded words "cannot open config" did not come back.'
+    warning = 'The recorded words "cannot open addresses" did not come back.'
     assert warning in winnow("replay", trace)[2]
     claim = str(winnow("minimize", trace, "-o", tmp_path / "minimal.trace")[1]["claim"])
     assert warning in claim and "this is another bug" in claim
@@ -257,12 +257,32 @@ def test_a_random_word_is_found_in_a_crash_that_seldom_comes_back() -> None:
     assert "reproduced" in outcomes("cannot open qhzkwa", logs)
 
 
-def test_a_certificate_quotes_both_logs_where_it_cannot_tell_a_remark_from_another_crash(
+def test_a_result_keeps_the_input_that_brings_the_complaint_before_a_farewell(
     tmp_path: Path,
 ) -> None:
-    """Nothing outside shows whether the toy exits because of its lease, or only remarks on it."""
-    claim = str(
-        certified(tmp_path, r'"the lease went backwards\n" * (1 in down) + "goodbye"')["claim"]
-    )
-    assert '''"the lease went backwards" and "goodbye", and a replay's with "goodbye"''' in claim
-    assert "two bugs may look alike" in claim
+    target = toy(tmp_path, r'"the lease went backwards\n" * (1 in down) + "goodbye"')
+    trace, result, scenario = (tmp_path / name for name in ("failure", "result", "scenario"))
+    scenario.write_text(cuts(tmp_path, 2).read_text().replace('{"do": "settle"}\n', ""))
+    assert winnow("record", target, "-t", "ring:8", "-s", scenario, "-o", trace)[0] == 1
+    assert winnow("minimize", trace, "-o", result)[1]["inputs"] == 2
+
+
+def test_a_recorded_word_that_alone_has_another_length_is_not_random() -> None:
+    assert outcomes("cannot open database", worded("cannot open WORD", *NAMES)) == ["missed"]
+
+
+def test_a_recorded_word_that_alone_is_in_the_builds_files_is_not_random(tmp_path: Path) -> None:
+    target = toy(tmp_path, '"cannot open " + ("addresses" if "TOY_FIRST" in os.environ else name)')
+    trace = failure(tmp_path, target, 2, TOY_FIRST="1")
+    status, replayed, _ = winnow("replay", trace)
+    assert status and not replayed["reproduced"]
+
+
+def test_the_runs_that_prove_a_word_random_count_towards_the_budget(tmp_path: Path) -> None:
+    target, starts = toy(tmp_path, 'f"no route for request {name}"'), tmp_path / "starts"
+    program = target.with_name("controller.py")
+    program.write_text(f"print(file=open({str(starts)!r}, 'a'), flush=True)\n{program.read_text()}")
+    trace = failure(tmp_path, target, 2)
+    starts.write_text("")
+    _, found, _ = winnow("minimize", trace, "-o", tmp_path / "out", "--max-replays", 20)
+    assert len(starts.read_text()) <= found["replays"] <= 20

@@ -85,6 +85,8 @@ class Search:
         # The replays of which the executor has a sound log though it was not asked for one. They
         # change no plan, and are only handed over if there is nothing else.
         self.spare_logs: set[int] = set()
+        self.repetitions = 0  # runs that replays have made beyond their first, if those are counted
+        self.most_replays = limits.replays
         self._limits = limits
         kept_back = min(REPLAYS_TO_CERTIFY + 2, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
@@ -210,7 +212,7 @@ class Search:
     @property
     def _replays(self) -> int:
         wasted = 0 if self._limits.is_local else self.ledger.wasted - self._stopped
-        return self.ledger.replays - wasted
+        return self.ledger.replays + self.repetitions - wasted
 
     def _due_verdicts(self, lead: Trial) -> list[Sealed]:
         """Returns the verdicts of the batches that have ended.

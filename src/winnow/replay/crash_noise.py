@@ -5,9 +5,13 @@ recording and in `SIGHTINGS` runs of the same inputs. Fewer bugs than that canno
 hold for the replay's inputs, or another bug's fixed word could stand in for a random one. And it
 must hold for the recording's, or another bug's random word could stand in for a fixed one. A
 trace that has noted its own word as random, as a result has, is spared only the second test.
+
+The recorded word may still be another bug's fixed one. So it must also fit in with the others: it
+is not random if it alone has another length, or if it alone is written in the build's files.
 """
 
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,6 +23,7 @@ from winnow.trace.violation import Violation
 
 SIGHTINGS = 8
 _MOST_MISSES_IN_A_ROW = 6
+_MASKED = "#"  # a random word that happened to have a digit
 
 Templates = tuple[str, ...]
 StarredWords = set[tuple[str, int, str]]
@@ -28,8 +33,11 @@ RunOnce = Callable[[Subsequence | None, Path | None], Attempt]
 class CrashNoise:
     """Remembers what the replays of one trace have shown, so that few need to be repeated."""
 
-    def __init__(self, recorded: Violation | None) -> None:
+    def __init__(self, recorded: Violation | None, files: Sequence[bytes] = ()) -> None:
+        """`files` has the contents of the recorded build's files."""
         self._recorded = recorded
+        self._files = files
+        self.may_repeat: Callable[[], bool] = lambda: True  # it is asked before each repetition
         words = recorded and recorded.witnesses[0].last_words
         noted = words.noise if words else ()
         # By the run that is under way. Only a run that cannot be repeated goes by what is noted.
@@ -92,7 +100,7 @@ class CrashNoise:
         """
         assert self._recorded
         recorded, misses = starred_words(self._recorded.witnesses[0], self._assumed), 0
-        while misses < _MOST_MISSES_IN_A_ROW:
+        while misses < _MOST_MISSES_IN_A_ROW and self.may_repeat():
             attempt = run()
             if attempt.outcome != "reproduced" or not attempt.violation:
                 misses += 1
@@ -103,9 +111,23 @@ class CrashNoise:
             if not is_new:
                 return None
             if len(said) == SIGHTINGS:
-                return attempt
+                return None if self._stands_out(recorded, set().union(*said)) else attempt
             misses = 0
         return None
+
+    def _stands_out(self, recorded: StarredWords, said: StarredWords) -> bool:
+        """Whether a recorded word lacks a trait that all the words in its place have shared."""
+        for template, at, word in recorded:
+            others = [each[2] for each in said if each[:2] == (template, at)]
+            for trait in (len, self._is_in_the_build):
+                usual = {*map(trait, others)}
+                if len(usual) == 1 and trait(word) not in usual and word != _MASKED:
+                    return True
+        return False
+
+    def _is_in_the_build(self, word: str) -> bool:
+        whole = re.compile(re.escape(word.encode(errors="replace")) + rb"(?!\w)")
+        return any(map(whole.search, self._files))
 
 
 def _with_noise(violation: Violation, templates: Templates) -> Violation:

@@ -90,7 +90,7 @@ class Replayer:
         self._trace = trace
         self._target = target or recorded
         self._options = options
-        self._noise = CrashNoise(trace.summary.violation)
+        self.noise = CrashNoise(trace.summary.violation, [it.content for it in recorded.files])
         self._mistake = RecordedMistake(trace)
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
@@ -116,7 +116,7 @@ class Replayer:
 
         if not self._may_run_twice:
             return run(subsequence, log)
-        return self._noise.replay(run, subsequence, log)
+        return self.noise.replay(run, subsequence, log)
 
     def _attempt(
         self, subsequence: Subsequence | None, log: Path | None, real_time: bool, has_rival: bool
@@ -157,7 +157,7 @@ class Replayer:
                 on_one_core() if has_rival else nullcontext(),
                 open_run(header, gate, log, options, plan.habits.quiet_s) as run,
             ):
-                run.mark_noise = self._noise.marked
+                run.mark_noise = self.noise.marked
                 run.probes_from = self._trace.summary.probed_before
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = True

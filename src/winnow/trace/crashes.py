@@ -16,16 +16,16 @@ key=value pairs is *unfolded*: it is known by its message, and by any stack that
 
 A process that ends by its own choice may give its reason in a plain line, as Go's `log.Fatal` and
 Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. It
-cannot be told from a line that is there by chance, so not every such line has to come back. But two
-crashes are different if *each* ends with something new that the other never said:
+cannot be told from a line that is there by chance. So a replay must have said each new line that
+ends the recording, unless that line calls itself unimportant or a stack names the crash:
 
-    link fault at switch 7       link fault at switch 7       heard from a peer
-    no route to the gateway      the lease went backwards     no route to the gateway
-    shutting down                shutting down                shutting down
+    no route to the gateway      link fault at switch 7       shutting down
+    shutting down                no route to the gateway
+                                 shutting down
 
-The first and the third are one crash, and the second is another. Where no report names them, two
-crashes also differ if their very last lines are new and differ, since a process may survive what
-another has died of. And if such a line ends the recording, a replay must at least have said it.
+The second log reproduces the first, since a short replay says most of its lines for the first time.
+The third may be another crash, and does not. Where no report names them, two crashes also differ if
+their very last lines are new and differ, since a process may survive what another has died of.
 """
 
 import re
@@ -211,6 +211,10 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
             new_lines[name] = entry.line
     # It is never empty, so that silence can be told from an older trace, which did not note it.
     said = " ".join(map(digest_of, remembered or [""]))
+    fresh = {name for entry, name in zip(entries, names, strict=True) if entry.at >= stale_lines}
+    buried = sorted(name for name in fresh.difference(remembered) if times_said[name] == 1)
+    if buried and not _has_fresh_report(words):
+        words = replace(words, buried=digest_of(";".join(buried)))
     if not new_lines:
         return replace(words, said=said)
     has_company = len(new_lines.keys() & remembered[:_ENTRIES_SEARCHED]) > 1
@@ -374,14 +378,20 @@ def _folded(words: LastWords) -> Words:
 
 
 def _lacks_the_complaint(recorded: Words, seen: Words) -> bool:
-    """Whether a replay never said the plain line with which the recording ended.
-
-    The converse proves nothing, since a short replay says most of its lines for the first time.
-    """
-    complaint = _plain_complaint(recorded)
-    if not (complaint and seen.said) or _LOW_LEVEL.search(recorded.new_lines[0]):
+    """Whether a replay never said a line that may be the reason why the recording ended."""
+    # New lines end at a stack, which names a crash well enough, whatever is said while exiting.
+    last_report = recorded.names.rpartition("; ")[2]
+    has_stack = _has_fresh_report(recorded) and last_report not in recorded.new_lines
+    if has_stack or not seen.said:
         return False
-    return complaint not in seen.said
+    complaints = (
+        line
+        for at, line in enumerate(recorded.new_lines)
+        if not _LOW_LEVEL.search(line)
+        if not (_WARNING.search(line) if at else line in recorded.loose_lines)
+    )
+    is_unsaid = _has_news_for(replace(recorded, new_lines=tuple(complaints)), seen)
+    return is_unsaid or recorded.buried not in ("", seen.buried)
 
 
 def _has_news_for(one: Words, other: Words) -> bool:

@@ -26,6 +26,7 @@ class Words(Struct, frozen=True, omit_defaults=True):
     new_lines: tuple[str, ...] = ()
     said: str = ""  # if so, a short hash of each different line near its log's end, likewise
     loose_lines: tuple[str, ...] = ()  # the new lines that look harmless, and may differ in a word
+    buried: str = ""  # one hash of all the new lines that lie too deep to be among those
 
 
 class LastWords(Words, frozen=True, omit_defaults=True):

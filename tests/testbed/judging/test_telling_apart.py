@@ -107,7 +107,6 @@ def test_a_disagreement_is_known_by_the_words_of_what_it_is_about() -> None:
     assert are_one(disputed("of term 4"), disputed("of term 5"))
 
 
-@pytest.mark.xfail(reason="the complaint is not compared", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("recorded", "seen"),
     [("no route\ngoodbye", "goodbye"), (f"no route\n{loaded(500)}", f"no lease\n{loaded(500)}")],

@@ -29,7 +29,7 @@ from winnow.trace.words import counted, describe_speed, describe_violation
 
 if TYPE_CHECKING:
     from winnow.minimize.entries import Certificate
-    from winnow.minimize.ledger import SearchLedger
+    from winnow.minimize.search import Search
 
 app = typer.Typer()
 
@@ -106,21 +106,22 @@ def minimize(
     needed_kinds = tuple(kind for each in earlier if each for kind in each.kinds)
     check_outputs(out)
     search = Search(outline_of(trace), Limits(max_replays, topology, needed_kinds, is_local=True))
-    ledger = search.ledger
     heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
     folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
-    driver = Driver(search, folder, Replayer(trace).attempt, out)
+    replayer = Replayer(trace)
+    driver = Driver(search, folder, replayer.attempt, out)
+    replayer.noise.may_repeat = driver.counter.claim
     if folder.entries:
         note(f"Carrying on from {folder.path}.")
     left_s = None if max_seconds is None else max_seconds - (time.monotonic() - began_s)
     with closing(folder), closing(SearchDisplay(search, out, began_s)) as display:
         try:
-            driver.run(jobs or _default_jobs(), left_s, display.update)
+            driver.run(jobs or _default_jobs(), left_s, display.update, overlaps=jobs is None)
         except KeyboardInterrupt:
             raise CommandError(_when_interrupted(driver.result, out), Status.INTERRUPTED) from None
         if driver.ran_to_its_end and work is None:
             folder.remove()
-    _finish_search(ledger, driver.result, out, time.monotonic() - began_s, driver.ran_to_its_end)
+    _finish_search(search, driver.result, out, time.monotonic() - began_s, driver.ran_to_its_end)
 
 
 @app.command(epilog=example("winnow verify minimal.trace"))
@@ -174,22 +175,23 @@ def _following(trace: Trace, cause: int) -> Trace:
 
 
 def _finish_search(
-    ledger: "SearchLedger", best: "Certificate | None", out: Path, seconds: float, is_complete: bool
+    search: "Search", best: "Certificate | None", out: Path, seconds: float, is_complete: bool
 ) -> NoReturn:
     from winnow.diagnosis.road import road_of
     from winnow.minimize.local.driver import finding_path, uncertified_path
     from winnow.report.story import story_of
 
-    finished = ledger.finished
+    ledger = search.ledger
+    finished, replays = ledger.finished, ledger.replays + search.repetitions
     assert finished is not None
-    cost = f"after {counted(ledger.replays, 'replay')} in {seconds:.0f} s"
+    cost = f"after {counted(replays, 'replay')} in {seconds:.0f} s"
     spent = f"{cost}: {finished.reason}."
     fields: dict[str, object] = {
         "certified": best is not None,
         "reason": finished.reason,
         "result": best and str(out),
         **_fields_of(best),
-        "replays": ledger.replays,
+        "replays": replays,
         "seconds": round(seconds, 3),
         "uncertified": None,
     }

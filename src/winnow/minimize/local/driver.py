@@ -25,6 +25,7 @@ from winnow.minimize.entries import (
 from winnow.minimize.ledger import LedgerError
 from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool, Replay
+from winnow.minimize.local.run_counter import RunCounter
 from winnow.minimize.local.sleepers import Sleepers
 from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.scheduler import Ask
@@ -63,6 +64,7 @@ def check_outputs(out: Path) -> None:
 class Driver:
     def __init__(self, search: Search, folder: WorkFolder, replay: Replay, out: Path) -> None:
         self._search = search
+        self.counter = RunCounter(search.most_replays)  # a replay asks it before it repeats itself
         self._ledger = search.ledger
         self._folder = folder
         self._pool = Pool(replay)
@@ -74,20 +76,26 @@ class Driver:
         # The result that is in the output file, which an earlier search may have left there.
         self.result = _earlier_result(out, search.outline.original)
 
-    def run(self, jobs: int, budget_s: float | None, watch: Callable[[], None]) -> None:
+    def run(
+        self, jobs: int, budget_s: float | None, watch: Callable[[], None], overlaps: bool = False
+    ) -> None:
         """Runs the search to its end, resuming from the log in the work folder if there is one.
 
         It runs `jobs` replays at a time, for at most `budget_s`. `watch` is called after each step.
+        With `overlaps`, a replay that only sleeps does not count among those.
         """
         began_s = time.monotonic()
         self._resume()
-        with closing(self._pool):
+        self.counter.claim(self._ledger.replays)
+        with closing(self._pool), closing(self.counter):
             while self._ledger.finished is None:
                 slots = self._crowding.slots(jobs)
                 if budget_s is not None:
                     left_s = budget_s - (time.monotonic() - began_s) - _TIME_TO_STOP_S
                     self._search.mind_the_time(budget_s, left_s, slots)
-                slots += self._sleepers.spare_slots(self._ledger.running, time.monotonic())
+                if overlaps:
+                    slots += self._sleepers.spare_slots(self._ledger.running, time.monotonic())
+                self._search.repetitions = max(self.counter.runs - self._ledger.replays, 0)
                 plan = self._search.plan(slots)
                 self._record(plan.entries)
                 self._stop(plan.stop)
@@ -147,6 +155,7 @@ class Driver:
                 self._write_result(entry.certificate)
 
     def _start(self, asks: list[Ask]) -> None:
+        asks = [ask for ask in asks if self.counter.claim()]
         numbered = list(enumerate(asks, self._ledger.next_number))
         self._record([ask.started(number) for number, ask in numbered])
         for number, ask in numbered:
