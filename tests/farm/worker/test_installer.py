@@ -2,6 +2,7 @@ import asyncio
 import os
 import socket
 import subprocess
+from dataclasses import replace
 from pathlib import Path
 from typing import cast
 
@@ -50,8 +51,24 @@ def test_a_replay_can_read_what_was_installed_but_not_change_it(sandbox: Sandbox
     target = installing("echo genuine > {installed}/program")
     asyncio.run(Installer(sandbox, MemoryStorage().blobs, may_install=True).provide(target))
     program, scratch = installed_folder(target) / "program", sandbox.make_scratch()
+    sandbox = replace(sandbox, layers=(installed_folder(target),))
     command = sandbox.command(scratch, ["sh", "-c", f"echo forged > {program}; cat {program}"])
     assert subprocess.check_output(command, env=sandbox.environment(scratch)) == b"genuine\n"
+
+
+@pytest.mark.parametrize("is_in_a_shown_folder", [False, True])
+def test_neither_an_install_nor_a_controller_can_read_another_build(
+    sandbox: Sandbox, tmp_path: Path, is_in_a_shown_folder: bool
+) -> None:
+    sandbox = replace(sandbox, readable=(tmp_path,) if is_in_a_shown_folder else ())
+    worker = Installer(sandbox, MemoryStorage().blobs, may_install=True)
+    read_all = "find $WINNOW_INSTALLS -type f | xargs -r cat"
+    asyncio.run(worker.provide(installing("echo theirs > {installed}/program")))
+    own = installing(f'seen=$({read_all}); echo "ours$seen" > {{installed}}/program')
+    asyncio.run(worker.provide(own))
+    scratch = sandbox.make_scratch()
+    command = replace(sandbox, layers=worker.layers).command(scratch, ["sh", "-c", read_all])
+    assert subprocess.check_output(command, env=sandbox.environment(scratch)) == b"ours\n"
 
 
 def test_a_worker_that_may_not_install_says_what_to_do(sandbox: Sandbox) -> None:

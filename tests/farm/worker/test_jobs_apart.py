@@ -63,7 +63,7 @@ def _with_invariant(source: str) -> Target:
     return Target("other", COMMAND, env=NEVER_FAILS, check=Check(("mine.py:check",)), files=files)
 
 
-# Every sandbox sees the folder of installs, read-only. That is enough to lock what is in it.
+# To see a file of the folder of installs, even read-only, is enough to lock it.
 LOCKS_EVERY_BUILD = """
 import fcntl, glob, os, time
 for path in glob.glob(os.environ["WINNOW_INSTALLS"] + "/**", recursive=True):

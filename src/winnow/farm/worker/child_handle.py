@@ -60,8 +60,8 @@ class ChildKilledError(ChildFailedError):
 
 
 def _mark_of_installs() -> str:
-    """Makes the folder of installs if need be, since a sandbox shows it, and hides the locks in it,
-    only if those exist when it starts. Gives a mark that changes whenever either is made anew.
+    """Makes the folder of installs if need be, since a sandbox can hide it only if it exists when
+    that starts. Gives a mark that changes whenever the folder is emptied or made anew.
     """
     mark = locks_folder() / "mark"
     with suppress(OSError):
@@ -70,6 +70,14 @@ def _mark_of_installs() -> str:
     with suppress(OSError):
         return str(mark.readlink())
     return ""
+
+
+def _inodes_of(folders: Sequence[Path]) -> dict[Path, int]:
+    inodes = {}
+    for folder in folders:
+        with suppress(OSError):
+            inodes[folder] = folder.stat().st_ino
+    return inodes
 
 
 class ChildHandle:
@@ -81,6 +89,7 @@ class ChildHandle:
         self.is_alive = True
         self.opened_s = time.monotonic()
         self._installs = installs
+        self._layers = _inodes_of(sandbox.layers)
         self._process = process
         self._scratch = scratch
         self._tail = b""
@@ -113,12 +122,16 @@ class ChildHandle:
 
     @property
     def is_usable(self) -> bool:
-        """Whether it is alive, and sees the folder of installs.
+        """Whether it is alive, and the folder of installs is the one that it started with.
 
         An operator may remove or empty that folder to free its room. A sandbox then goes on showing
-        the old one, or no longer hides the locks.
+        the old layers, or no longer hides the new ones.
         """
         return self.is_alive and self._installs == _mark_of_installs()
+
+    def shows(self, layers: Sequence[Path]) -> bool:
+        """Whether its sandbox shows these layers, and none has been replaced since it started."""
+        return self._sandbox.kind not in TIGHT or self._layers == _inodes_of(layers)
 
     @property
     def pid(self) -> int | None:

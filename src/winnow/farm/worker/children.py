@@ -1,6 +1,8 @@
 """Keeps the sandboxed child process in which a worker's task runs."""
 
+from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
 
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
@@ -18,7 +20,11 @@ _HIDDEN_FILES_ADVICE = (
 class Children:
     """A child serves one job until it is killed, so no job's code can tamper with another's."""
 
-    def __init__(self, sandbox: Sandbox, parking: Parking) -> None:
+    def __init__(
+        self, sandbox: Sandbox, parking: Parking, layers: Callable[[], tuple[Path, ...]] = tuple
+    ) -> None:
+        """`layers` gives the folders of the build that the worker is about to run."""
+        self._layers = layers
         self.sandbox = sandbox
         self.spare = Spare(sandbox)
         self.spare.prepare()
@@ -49,13 +55,28 @@ class Children:
         self._child.subject = subject or self._child.subject
         return self._child
 
+    async def show_build(self) -> JobChild:
+        """Gives a child of the current job that sees the build which is about to run.
+
+        A sandbox's mounts are fixed when it starts, so that may take a new child.
+        """
+        child = self._child
+        assert child is not None
+        if not child.handle.shows(self._layers()):
+            await self.leave()
+            child = self._child = JobChild(await self._open(), child.job, child.subject)
+        return child
+
+    async def _open(self) -> ChildHandle:
+        return await ChildHandle.open(replace(self.sandbox, layers=self._layers()))
+
     async def enter_afresh(self, job: str) -> None:
         """Starts a new child, for fuzzing. It leaves the spare for the search that may stop it.
 
-        A spare would not do anyway, since it goes on showing a folder that has been replaced.
+        A spare would not do anyway, since it sees no layer of any build.
         """
         await self._put_away()
-        self._child = JobChild(await ChildHandle.open(self.sandbox), job)
+        self._child = JobChild(await self._open(), job)
 
     async def _put_away(self, in_favour_of: JobChild | None = None) -> None:
         is_worth_keeping = self.warm_job and self.sandbox.keeps_children_apart

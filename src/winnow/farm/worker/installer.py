@@ -35,10 +35,14 @@ class Installer:
         # Not the loop's own threads, which a download needs while one of these waits for it.
         self._threads = ThreadPoolExecutor()
         self._provided: ProvidedTree | None = None
-        # A sandbox protects the folder of installs, and hides the locks in it, only if those exist
-        # when it starts.
+        # A sandbox can hide the folder of installs only if that exists when it starts.
         with suppress(OSError):
             store.locks_folder().mkdir(parents=True, exist_ok=True)
+
+    @property
+    def layers(self) -> tuple[Path, ...]:
+        """The folders of the build that was last provided, which its sandbox must show."""
+        return tuple(each.folder for each in self._provided.tree.layers) if self._provided else ()
 
     async def provide(self, target: Target) -> None:
         """Fetches, installs or repairs the target's build, as far as that is needed.

@@ -52,7 +52,7 @@ from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.outbox import Outbox
-from winnow.farm.worker.parking import Parking
+from winnow.farm.worker.parking import JobChild, Parking
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt
@@ -62,6 +62,7 @@ from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import OutcomeTally, Reason
 from winnow.trace.targets.build import decode_build
+from winnow.trace.targets.target import Target
 
 logger = logging.getLogger(__name__)
 
@@ -103,7 +104,7 @@ class SandboxedPerformer:
         self._log = ReplayTimesLog(folder / "replays.jsonl", worker)
         self._cores = commons.cores
         self._worker = worker
-        self._children = Children(sandbox, commons.parking)
+        self._children = Children(sandbox, commons.parking, lambda: installer.layers)
         self._controls = Controls(self._children, installer)
         self._equipment = Equipment(
             self._children, self._controls, installer, self._cache, outbox, self._save
@@ -312,6 +313,8 @@ class SandboxedPerformer:
         is_to_run: bool = True,
     ) -> None:
         child = await self._children.enter(task.job, (trace, build))
+        if child.loaded and is_to_run:  # each time, since a sandbox cannot check its own build
+            child = await self._provide(child.loaded)
         if not child.loaded:
             with self._meter.during("fetch"):
                 files = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
@@ -319,10 +322,16 @@ class SandboxedPerformer:
                 recorded = (await asyncio.to_thread(parse_cover, files[0])).header.target
                 other = decode_build(await self._cache.get(build)) if build else None
                 target = comparable_build(recorded, other) if other else None
+            if is_to_run:
+                child = await self._provide(target or recorded)
+            with self._meter.during("load"):
                 await self._ask(task, child_requests.Load(*files, target))
                 child.loaded = target or recorded
-        if is_to_run:  # each time, since a sandbox cannot mark its bundle as lately used
-            await self._installer.provide(child.loaded)
+
+    async def _provide(self, target: Target) -> JobChild:
+        """Gets the build onto this machine, and gives a child of the current job that sees it."""
+        await self._installer.provide(target)
+        return await self._children.show_build()
 
     async def _fetch_study(self, study: str | None) -> bytes | None:
         """Fetches the saved analysis of the job's trace, or gives None if that cannot be had.

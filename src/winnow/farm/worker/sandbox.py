@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from winnow.builds.store import INSTALLS_VARIABLE, PROVIDED_VARIABLE, installs_folder, locks_folder
+from winnow.builds.store import INSTALLS_VARIABLE, PROVIDED_VARIABLE, installs_folder
 from winnow.farm.config import JobLimits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
@@ -69,6 +69,8 @@ class Sandbox:
     limits: JobLimits = field(default_factory=JobLimits)
     shared: tuple[Path, ...] = ()
     cores: tuple[int, ...] = ()  # that it is pinned to, if any
+    # Of the folder of installs, it shows only these layers. The others may be other teams'.
+    layers: tuple[Path, ...] = ()
 
     @property
     def warning(self) -> str:
@@ -174,13 +176,13 @@ class Sandbox:
     def _mounts(self, scratch: Path, filling: Path | None) -> list[str]:
         mounts = Mounts(scratch)
         system = system_paths(for_an_install=filling is not None)
-        for path in (*system, *python_paths(), installs_folder(), *self.readable):
+        for path in (*system, *python_paths(), *self.readable, *self.layers):
             mounts.show(path)
         for path in self.writable:
             mounts.show(path, "private")
         for path in (*self.shared, *filter(None, [filling])):
             mounts.show(path, "shared")
-        for secret in (self.folder, locks_folder(), *self.secrets):
+        for secret in (self.folder, installs_folder(), *self.secrets):
             mounts.hide(secret)
         return mounts.words()
 

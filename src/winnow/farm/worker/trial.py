@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from msgspec import Struct, msgpack
@@ -14,6 +15,7 @@ from msgspec import Struct, msgpack
 from winnow.farm.worker.sandbox import choose_sandbox
 from winnow.onboarding.advice import Remark, logs_in_words, remarks_on
 from winnow.onboarding.checkup import check_up
+from winnow.testbed.processes.installs import tree_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.target import Target
@@ -46,6 +48,7 @@ def try_in_sandbox(
     folder = Path(tempfile.mkdtemp(prefix="winnow-check-"))
     try:
         sandbox = choose_sandbox("auto", (), folder, readable)
+        sandbox = replace(sandbox, layers=tuple(each.folder for each in tree_of(target).layers))
         scratch = sandbox.make_scratch()
         done = subprocess.run(
             sandbox.command(scratch, [sys.executable, "-P", "-m", __name__]),
