@@ -4,11 +4,12 @@ Another team's work is reported as not being there, in the same words as what do
 The farm's operators can find every team's jobs and files, and its bugs by their whole ids.
 """
 
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job, NotFoundError
+from winnow.farm.records.job_archives import archived_jobs
 from winnow.farm.records.tokens import TokenBook, TokenHolder
 from winnow.farm.run_tally import RunTally, tally_since
 from winnow.farm.teams import DEFAULT_TEAM
@@ -70,17 +71,23 @@ class TeamView:
         await self.triage.refresh()
         if any(each.blob == blob for each in self.triage.sorter.states.stored):
             return True
-        if owners := await desk.teams_with(blob):
-            return team in owners
+        if team in await desk.teams_with(blob):
+            return True
         # Only a job's history names a replay's log. The log's build says which ones to read.
         if (build := await desk.build_in(blob)) is None:
             return False
-        catalog = self.coordinator.catalog
-        if catalog.teams_with(build.digest) == {team}:
-            return True
-        for job in catalog.jobs(team=team):
+        async for job in self._jobs_of_the_team():
+            if blob in (job.result, job.uncertified):
+                return True
             if job.kind == "replay" or (job.build and job.build.digest == build.digest):
                 told = await desk.history(job)
                 if blob in (*(it.log for it in told.attempts), *(it.result for it in told.reports)):
                     return True
         return False
+
+    async def _jobs_of_the_team(self) -> AsyncIterator[Job]:
+        for job in self.coordinator.catalog.jobs(team=self.holder.team):
+            yield job
+        async for job in archived_jobs(self.coordinator.storage):
+            if job.team == self.holder.team:
+                yield job

@@ -44,7 +44,7 @@ MEMORY_KIB = 32 * 1024
 ARCHIVED = b"archived in "
 
 # `first` and `last` are the ledger's versions at which the job was created and last changed.
-# `holdings` has each file and build that a record of a team's job has ever named.
+# `holdings` has each trace and stored build that a record of a team's job has ever named.
 _SCHEMA = """
 CREATE TABLE jobs (
     job TEXT PRIMARY KEY, first INTEGER, last INTEGER,
@@ -186,7 +186,7 @@ class Catalog:
         return job if job and team in (None, job.team) else None
 
     def teams_with(self, digest: str) -> set[str]:
-        """The teams of which a job has had this file or build."""
+        """The teams of which a job has had this trace or stored build."""
         rows = self._database.execute("SELECT team FROM holdings WHERE digest = ?", [digest])
         return {team for (team,) in rows}
 
@@ -388,8 +388,7 @@ class Catalog:
         """Caches a job's record, unless a newer one is cached already."""
         columns = job.state, job.kind, job.group, job.trace, job.part_of, job.submitted_by
         row = [job.job, first or version, version, *columns, job.team, record]
-        # The build of a job that only replays is as its client says, so it proves nothing.
-        build = job.build.digest if job.build and job.kind != "replay" else None
+        build = job.replaying.build if job.replaying else None
         named = filter(None, (job.trace, job.result, job.uncertified, build))
         holdings = [(digest, job.team) for digest in named]
         self._database.executemany("INSERT OR IGNORE INTO holdings VALUES (?, ?)", holdings)

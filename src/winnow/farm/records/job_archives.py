@@ -6,14 +6,14 @@ in no list and no coordinator's memory, but its whole id still gives its status,
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 import zstandard
 
 from winnow.farm.jobs import Job
-from winnow.farm.records.catalog import ARCHIVED, Catalog
-from winnow.farm.storage.access.interface import Storage
+from winnow.farm.records.catalog import ARCHIVED, PAGE, Catalog
+from winnow.farm.storage.access.interface import EMPTY, Storage
 
 MAGIC = b"winnow jobs 1\n"
 _JOBS_IN_AN_ARCHIVE = 250
@@ -37,6 +37,17 @@ async def find_archived_job(storage: Storage, job_id: str) -> Job | None:
         return None
     archive = await storage.blobs.get(entries[-1].removeprefix(ARCHIVED).decode())
     return next((job for job in jobs_in(archive) if job.job == job_id), None)
+
+
+async def archived_jobs(storage: Storage) -> AsyncIterator[Job]:
+    """Every archived job. This is slow, since it reads all the jobs' logs for their pointers."""
+    version, seen = EMPTY, set[bytes]()
+    while (page := await storage.ledger.read("job.*", version, PAGE)).appends:
+        version = page.version
+        for pointer in {entry for entry in page.entries if entry.startswith(ARCHIVED)} - seen:
+            seen.add(pointer)
+            for job in jobs_in(await storage.blobs.get(pointer.removeprefix(ARCHIVED).decode())):
+                yield job
 
 
 def jobs_in(archive: bytes) -> list[Job]:

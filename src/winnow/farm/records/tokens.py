@@ -185,11 +185,15 @@ class TokenBook:
         """If a `team` is given, the token must be of that team. `first` is awaited before the token
         goes, so that a request which breaks off can be repeated.
         """
+
+        def is_meant(holder: TokenHolder) -> bool:
+            return holder.name == name and team in (None, holder.team)
+
         await self.refresh()
-        if not any(each.name == name and team in (None, each.team) for each in self.holders()):
+        if not any(map(is_meant, self.holders())):
             raise NotFoundError(f"there is no token {name!r} (`winnow token list` shows them)")
-        while named := [each for each in self.holders() if each.name == name]:
-            if not any(each.is_operator and each.name != name for each in self.holders()):
+        while named := [*filter(is_meant, self.holders())]:
+            if not any(each.is_operator and not is_meant(each) for each in self.holders()):
                 raise BadInputError(f"{name!r} is the last admin's token (make another first)")
             if first is not None:
                 await first(named[0])

@@ -10,6 +10,7 @@ from itertools import product
 import httpx
 import msgspec
 import pytest
+import zstandard
 from fastapi.routing import APIRoute
 from msgspec.structs import replace
 
@@ -19,9 +20,14 @@ from tests.farm.frontend.api.test_app import ANOTHER, CAMPAIGN, NIGHT, TRACE
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.triage.failures import failure, save
 from winnow.farm.client import Client, TokenError
-from winnow.farm.config import TokenRight
+from winnow.farm.config import Token, TokenRight
+from winnow.farm.frontend.api import common
 from winnow.farm.frontend.web import pages
+from winnow.farm.jobs import Replaying
 from winnow.farm.records import history
+from winnow.farm.records.catalog import ARCHIVED
+from winnow.farm.records.job_archives import MAGIC
+from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import EMPTY
 from winnow.farm.triage.records import BugEdit, FixCheck, ReplayRequest
 from winnow.minimize.entries import Started
@@ -132,15 +138,31 @@ def test_a_team_cannot_have_another_teams_files_run_or_copied(farm: Served) -> N
         blue.submit(slim, minimize=False)
 
 
-def test_a_replays_log_goes_to_the_teams_that_have_its_build(farm: Served) -> None:
+def test_to_have_the_build_of_a_replays_log_gives_no_right_to_it(farm: Served) -> None:
     red, blue = (_member(farm, name).client for name in ("red", "blue"))
     red.submit(_of_the_secret_target(TRACE))
     blue.submit(TRACE)
     log = _of_the_secret_target(ANOTHER)
     asyncio.run(MemoryStorage(farm.storage.contents).blobs.put(log))
-    assert red.fetch(blob_id(log)) == log
-    with pytest.raises(BadInputError, match="there is no trace"):
-        blue.fetch(blob_id(log))
+    for team in (red, blue):
+        with pytest.raises(BadInputError, match="there is no trace"):
+            team.fetch(blob_id(log))
+
+
+def test_a_team_has_the_files_that_only_its_jobs_name_even_once_archived(farm: Served) -> None:
+    red, blue = (_member(farm, name).client for name in ("red", "blue"))
+    storage = MemoryStorage(farm.storage.contents)
+    result, build = (asyncio.run(storage.blobs.put(each)) for each in (ANOTHER, b"a build"))
+    archived = replace(failure("old", "flap"), team="red", result=result)
+    archive = MAGIC + zstandard.compress(msgspec.json.encode([archived]))
+    pointer = ARCHIVED + asyncio.run(storage.blobs.put(archive)).encode()
+    asyncio.run(storage.ledger.append("job.old", [pointer], EMPTY))
+    replays = replace(failure("new", None), kind="replay", replaying=Replaying(1, build))
+    asyncio.run(save(storage.ledger, replace(replays, team="red")))
+    for blob in (result, build):
+        assert blob_id(red.fetch(blob)) == blob
+        with pytest.raises(BadInputError, match="there is no trace"):
+            blue.fetch(blob)
 
 
 def test_of_two_teams_with_one_build_only_the_one_whose_job_made_a_log_gets_it(
@@ -158,6 +180,8 @@ def test_of_two_teams_with_one_build_only_the_one_whose_job_made_a_log_gets_it(
     assert red.fetch(log) == ANOTHER
     with pytest.raises(BadInputError, match="there is no trace"):
         blue.fetch(log)
+    blue.submit(ANOTHER)
+    assert red.fetch(log) == ANOTHER
 
 
 def test_an_operator_can_list_and_cancel_any_teams_job(farm: Served) -> None:
@@ -196,3 +220,22 @@ def test_a_weight_reaches_every_coordinator(farm: Served) -> None:
     with served(farm.storage.contents) as second:
         listed = Client([second.url], "r").teams().teams
     assert dict(map(msgspec.structs.astuple, listed)) == {"default": 1, "red": 3}
+
+
+def test_a_teams_admin_does_not_revoke_another_teams_token_of_the_same_name() -> None:
+    with served(tokens=(*WITH_AN_OPERATOR, Token("ci", "submit", "reds", "red"))) as farm:
+        _member(farm, "red", "admin").client.revoke_token("ci")
+        left = Client([farm.url], "a").tokens()
+    assert [each.team for each in left if each.name == "ci"] == ["default"]
+
+
+def test_a_coordinator_that_was_paused_reads_the_revocations_before_it_answers(
+    farm: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    viewer = Client([farm.url], "r")
+    assert not list(viewer.jobs())
+    elsewhere = TokenBook(MemoryStorage(farm.storage.contents).ledger, WITH_AN_OPERATOR)
+    asyncio.run(elsewhere.revoke("viewer", "operator"))
+    monkeypatch.setattr(common, "FRESH_S", 0.0)
+    with pytest.raises(TokenError):
+        list(viewer.jobs())

@@ -86,12 +86,13 @@ class Context:
         tokens, holder = self.tokens, look_up()
         is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
         oldest_s = FRESH_S if to_change else math.inf if is_of_state else RECENT_S
-        if holder is not None and tokens.was_read_within(oldest_s):
+        # An older list will do only if no newer one can be had. After a pause, one can.
+        if holder is not None and tokens.was_read_within(oldest_s if is_of_state else FRESH_S):
             return holder
         try:
             await self.prove(tokens.refresh())
         except ApiError:
-            if holder is not None or not tokens.was_read_within(math.inf):
+            if not tokens.was_read_within(oldest_s if holder else math.inf):
                 raise
         return look_up()
 
