@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+import httpx
 import msgspec
 import pytest
 from msgspec.structs import asdict, replace
@@ -396,3 +397,72 @@ def test_no_call_follows_once_the_rate_limit_is_used_up(team: Team, how: str) ->
         with pytest.raises(RateLimitError, match="run the command again in"):
             keeper.keep(team.bugs[name], True)
     assert stand_in.calls == {"warned": 0, "refused": 1}.get(how, 3)
+
+
+def test_a_note_that_is_written_while_another_duplicate_is_closed_stays(team: Team) -> None:
+    for name in "abc":
+        team.set(name)
+    team.run()
+    team.set("c", merged=("a", "b"))
+    second, notes = team.github.issues[1], ["My note."]
+
+    def write_during_the_pause(_: float) -> None:
+        second["body"] += notes.pop() if notes else ""
+
+    github = GitHub(team.github.url, REPOSITORY, TOKEN, write_during_the_pause)
+    TicketKeeper(github, "", lambda _: "", team.edit).keep(team.bugs["c"], True)
+    assert second["state"] == "closed" and "My note." in second["body"]
+
+
+def test_a_bug_keeps_an_owner_whom_github_drops_in_silence(
+    team: Team, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    change = team.github.change
+    monkeypatch.setattr(team.github, "change", lambda at, assignees=(), **rest: change(at, **rest))
+    team.set("a", owner="store-lead")
+    for _ in range(2):
+        with pytest.raises(GitHubError, match="push access"):
+            team.run()
+    assert team.bugs["a"].owner == "store-lead"
+
+
+def test_a_write_that_gets_no_answer_is_followed_by_a_pause(
+    team: Team, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def lose(*_: object, **__: object) -> None:
+        raise httpx.ReadError("the connection was closed")
+
+    monkeypatch.setattr(httpx.Client, "request", lose)
+    with pytest.raises(GitHubError):
+        GitHub(team.github.url, REPOSITORY, TOKEN, team.pauses_s.append).create("A bug", "")
+    assert team.pauses_s == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="the marker of a merge outlasts a person's reopening")
+def test_an_issue_that_a_person_reopened_and_closed_as_not_planned_stays_closed(team: Team) -> None:
+    team.set("a")
+    team.set("b")
+    team.run()
+    merged = team.bugs.pop("a")
+    team.set("b", merged=("a",))
+    team.run()
+    team.github.change(1, state="open", state_reason="reopened")
+    team.bugs["a"] = merged
+    team.set("b", merged=())
+    team.run()
+    team.github.change(1, state="closed", state_reason="not_planned")
+    assert team.run() == []
+
+
+@pytest.mark.xfail(strict=True, reason="an issue with no label is not found again")
+def test_a_bug_is_filed_once_though_its_label_is_dropped_and_the_answer_lost(
+    team: Team, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    file = team.github.file
+    monkeypatch.setattr(team.github, "file", lambda title, body, _: file(title, body, []))
+    team.set("a")
+    team.github.answers_to_lose = 1
+    with pytest.raises(GitHubError):
+        team.run()
+    team.run()
+    assert len(team.github.issues) == 1

@@ -91,6 +91,11 @@ class GitHub:
 
         self._call("PATCH", f"{self._issues_url}/{issue.number}", fields, require_unchanged)
 
+    def assign(self, issue: Issue, logins: list[str]) -> Issue:
+        """Returns the issue as it then is, since GitHub may drop assignees in silence."""
+        reply = self._call("PATCH", f"{self._issues_url}/{issue.number}", {"assignees": logins})
+        return msgspec.convert(reply.json(), Issue)
+
     def comment(self, issue: Issue, body: str) -> None:
         self._call("POST", f"{self._issues_url}/{issue.number}/comments", {"body": body})
 
@@ -116,6 +121,8 @@ class GitHub:
             try:
                 reply = self._http.request(method, url, json=fields)
             except (httpx.HTTPError, httpx.InvalidURL) as error:
+                if method != "GET":  # it may have landed
+                    self._sleep(_PAUSE_AFTER_A_WRITE_S)
                 raise GitHubError(f"{method} {url} got no answer: {error}") from error
             self._due_pause_s = _pause_asked_for(reply)
             if not _is_refused_by_the_rate_limit(reply):

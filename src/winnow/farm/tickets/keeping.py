@@ -16,7 +16,7 @@ from functools import lru_cache
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from winnow.farm.tickets.github import EditedError, GitHub, Issue, MissingError
+from winnow.farm.tickets.github import EditedError, GitHub, GitHubError, Issue, MissingError
 from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.words import counted
 
@@ -156,6 +156,8 @@ class TicketKeeper:
         """
         if issue.state == turn.state or turn.marker == _last_turn_of(issue):
             return False
+        if (fresh := self._github.issue(issue.number)) != issue:
+            return self._turn(fresh, turn)
         body = f"{_LAST_TURN.sub('', issue.body or '')}\n\n{turn.marker}"
         try:
             self._github.update(issue, state=turn.state, state_reason=turn.reason, body=body)
@@ -178,7 +180,8 @@ class TicketKeeper:
         assignees = [each.login for each in issue.assignees]
         if not _is_assigned_to(issue, bug.owner):
             if bug.owner != agreed:
-                fields["assignees"] = [bug.owner] if bug.owner else []
+                done.append(f"assigned to {bug.owner or 'nobody'}")
+                return self._update(bug, self._assign(issue, bug.owner), done)
             else:
                 bug = self._edit_bug(bug.bug, BugEdit(owner=assignees[0] if assignees else ""))
             done.append(f"assigned to {bug.owner or 'nobody'}")
@@ -197,6 +200,16 @@ class TicketKeeper:
                 return self._update(bug, issue, done)
             done += [] if done else ["updated"]
         return bug
+
+    def _assign(self, issue: Issue, owner: str) -> Issue:
+        """Takes a call of its own, since the owner counts as agreed only once GitHub shows it."""
+        assigned = self._github.assign(issue, [owner] if owner else [])
+        if not _is_assigned_to(assigned, owner):
+            raise GitHubError(
+                f"GitHub did not assign issue #{issue.number} to {owner or 'nobody'} "
+                "(the token needs push access, and the owner access to the repository)"
+            )
+        return assigned
 
     def _section_for(self, bug: Bug, story: str, filed_for: str, owner: str) -> str:
         """The Markdown for the part of an issue that Winnow maintains.
