@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.docs.guides import ROOT
 from tests.farm.storage.access.memory import MemoryStorage
@@ -90,7 +91,7 @@ def test_a_controller_cannot_hang_the_jobs_of_other_workers_on_its_machine(
         try:
             before = await _fuzz(one, blobs, "first", innocent, 20)
             await one.close()
-            hostile = _with_invariant(LOCKS_EVERY_BUILD)
+            hostile = replace(_with_invariant(LOCKS_EVERY_BUILD), bundle=bundle)
             locking = asyncio.create_task(_fuzz(other, blobs, "hostile", hostile, 60))
             while not list(tmp_path.glob("core-1/scratch/*/has-locked")):
                 assert not locking.done()

@@ -87,7 +87,8 @@ class Context:
         is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
         oldest_s = FRESH_S if to_change else math.inf if is_of_state else RECENT_S
         # An older list will do only if no newer one can be had. After a pause, one can.
-        if holder is not None and tokens.was_read_within(oldest_s if is_of_state else FRESH_S):
+        wanted_s = oldest_s if is_of_state else min(oldest_s, FRESH_S)
+        if holder is not None and tokens.was_read_within(wanted_s):
             return holder
         try:
             await self.prove(tokens.refresh())
