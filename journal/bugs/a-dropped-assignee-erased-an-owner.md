@@ -6,7 +6,7 @@
 
 **Cause.** The owner was noted as agreed by the call that asked for the assignee. The next run took the missing assignee for a person's change.
 
-**Fix.** The assignee is set by a call of its own, whose answer is checked. Such a token can still file a bug twice after a lost answer.
+**Fix.** The assignee is set by a call of its own, whose answer is checked.
 
 **Test.** `tests/farm/tickets/test_keeping.py::test_a_bug_keeps_an_owner_whom_github_drops_in_silence`.
 

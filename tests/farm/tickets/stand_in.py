@@ -5,7 +5,7 @@ import re
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 from urllib.parse import parse_qsl, urlencode, urlsplit
@@ -20,12 +20,17 @@ class StandIn:
         self.url = ""
         self.issues: list[dict[str, Any]] = []
         self.comments: dict[int, list[str]] = {}
+        self.commented_at: dict[tuple[int, str], str] = {}
+        self.clock_ahead = timedelta()
         self.writes = 0
         self.calls = 0
         self.rate_limited_calls = 0
         self.refusal: tuple[int, dict[str, str]] = 403, {"Retry-After": "0"}  # of each of those
         self.headers: dict[str, str] = {}  # of every answer
         self.answers_to_lose = 0  # of writes, which take effect all the same
+
+    def _now(self) -> str:
+        return f"{datetime.now(UTC) + self.clock_ahead:%Y-%m-%dT%H:%M:%SZ}"
 
     def file(self, title: str, body: str | None, labels: list[str]) -> dict[str, Any]:
         number = len(self.issues) + 1
@@ -44,8 +49,7 @@ class StandIn:
         if "assignees" in fields:
             fields["assignees"] = [{"login": team[each.lower()]} for each in fields["assignees"]]
         if "state" in fields:
-            now = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
-            fields["closed_at"] = now if fields["state"] == "closed" else None
+            fields["closed_at"] = self._now() if fields["state"] == "closed" else None
         issue.update(fields)
         return 200, issue
 
@@ -61,7 +65,7 @@ class StandIn:
                 found = [
                     each
                     for each in self.issues
-                    if {"name": query["labels"]} in each["labels"]
+                    if ("labels" not in query or {"name": query["labels"]} in each["labels"])
                     and query.get("state", "open") in ("all", each["state"])
                 ]
                 return 200, found if query.get("direction") == "asc" else found[::-1]
@@ -72,9 +76,13 @@ class StandIn:
             case "PATCH", _, False:
                 return self.change(number, **sent)
             case "GET", _, True:
-                return 200, [{"body": each} for each in self.comments[number]]
+                return 200, [
+                    {"body": each, "created_at": self.commented_at.get((number, each))}
+                    for each in self.comments[number]
+                ]
             case _:
                 self.comments[number].append(sent["body"])
+                self.commented_at[number, sent["body"]] = self._now()
                 return 201, sent
 
 

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from datetime import timedelta
 from typing import Any
 
 import httpx
@@ -438,8 +439,10 @@ def test_a_write_that_gets_no_answer_is_followed_by_a_pause(
     assert team.pauses_s == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="the marker of a merge outlasts a person's reopening")
-def test_an_issue_that_a_person_reopened_and_closed_as_not_planned_stays_closed(team: Team) -> None:
+@pytest.mark.parametrize("runs_between", [True, False])
+def test_an_issue_that_a_person_reopened_and_closed_as_not_planned_stays_closed(
+    team: Team, runs_between: bool
+) -> None:
     team.set("a")
     team.set("b")
     team.run()
@@ -449,12 +452,14 @@ def test_an_issue_that_a_person_reopened_and_closed_as_not_planned_stays_closed(
     team.github.change(1, state="open", state_reason="reopened")
     team.bugs["a"] = merged
     team.set("b", merged=())
-    team.run()
+    if runs_between:
+        team.run()
+    else:
+        team.github.clock_ahead = timedelta(minutes=1)
     team.github.change(1, state="closed", state_reason="not_planned")
     assert team.run() == []
 
 
-@pytest.mark.xfail(strict=True, reason="an issue with no label is not found again")
 def test_a_bug_is_filed_once_though_its_label_is_dropped_and_the_answer_lost(
     team: Team, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -464,5 +469,7 @@ def test_a_bug_is_filed_once_though_its_label_is_dropped_and_the_answer_lost(
     team.github.answers_to_lose = 1
     with pytest.raises(GitHubError):
         team.run()
-    team.run()
-    assert len(team.github.issues) == 1
+    with pytest.raises(GitHubError, match="#1 seems to be this bug's"):
+        team.run()
+    team.github.change(1, labels=[{"name": "winnow"}])
+    assert (team.run(), len(team.github.issues)) == (["linked"], 1)

@@ -66,7 +66,10 @@ def _with_invariant(source: str) -> Target:
 
 # To see a file of the folder of installs, even read-only, is enough to lock it.
 LOCKS_EVERY_BUILD = """
-import fcntl, glob, os, time
+import contextlib, fcntl, glob, os, time
+for descriptor in os.listdir("/proc/self/fd"):  # or it would wait for its own run's shared lock
+    with contextlib.suppress(OSError):
+        fcntl.flock(int(descriptor), fcntl.LOCK_UN)
 for path in glob.glob(os.environ["WINNOW_INSTALLS"] + "/**", recursive=True):
     fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)
 open("/tmp/has-locked", "w")

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator
-from datetime import datetime
+from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
 from typing import Any
 
@@ -53,6 +53,11 @@ class Issue(Struct, frozen=True):
     assignees: tuple[GitHubUser, ...] = ()
 
 
+class Comment(Struct, frozen=True):
+    body: str = ""
+    created_at: datetime | None = None
+
+
 class GitHub:
     """The issues of one repository, which is named as "owner/name"."""
 
@@ -72,8 +77,14 @@ class GitHub:
 
     def labelled_issues(self) -> list[Issue]:
         """Lists the open and the closed issues that have Winnow's label, oldest first."""
-        found = self._list(f"?labels={LABEL}&state=all&direction=asc&per_page=100")
-        return [msgspec.convert(each, Issue) for each in found if "pull_request" not in each]
+        return self._issues(f"labels={LABEL}")
+
+    def issues_changed_since(self, unix_s: float) -> list[Issue]:
+        return self._issues(f"since={datetime.fromtimestamp(unix_s, UTC):%Y-%m-%dT%H:%M:%SZ}")
+
+    def comments(self, issue: Issue) -> list[Comment]:
+        found = self._list(f"/{issue.number}/comments?per_page=100")
+        return [msgspec.convert(each, Comment) for each in found]
 
     def issue(self, number: int) -> Issue:
         return msgspec.convert(self._call("GET", f"{self._issues_url}/{number}").json(), Issue)
@@ -98,6 +109,10 @@ class GitHub:
 
     def comment(self, issue: Issue, body: str) -> None:
         self._call("POST", f"{self._issues_url}/{issue.number}/comments", {"body": body})
+
+    def _issues(self, wanted: str) -> list[Issue]:
+        found = self._list(f"?{wanted}&state=all&direction=asc&per_page=100")
+        return [msgspec.convert(each, Issue) for each in found if "pull_request" not in each]
 
     def _list(self, path: str) -> Iterator[Any]:
         """Yields the items of every page of a listing."""

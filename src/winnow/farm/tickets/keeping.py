@@ -16,7 +16,7 @@ from functools import lru_cache
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from winnow.farm.tickets.github import EditedError, GitHub, GitHubError, Issue, MissingError
+from winnow.farm.tickets.github import LABEL, EditedError, GitHub, GitHubError, Issue, MissingError
 from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.words import counted
 
@@ -30,6 +30,7 @@ _LAST_TURN = re.compile(r"\s*(<!-- winnow turn=\S* fixed=\S* -->)")
 # GitHub takes a title of 256 characters, and a text of 65,536.
 _LONGEST_TITLE = 200
 _LONGEST_STORY = 30_000
+_CLOCKS_DIFFER_BY_S = 3600  # the farm's and GitHub's, at most
 
 
 class _Turn(NamedTuple):
@@ -39,6 +40,7 @@ class _Turn(NamedTuple):
     reason: str
     comment: str
     fixed_unix_s: float | None = None  # which fix it follows, since the same words may come again
+    undoes_a_closing: bool = False  # of Winnow's own, and brings no news of the bug
 
     @property
     def marker(self) -> str:
@@ -47,7 +49,6 @@ class _Turn(NamedTuple):
 
 _SAME_BUG = "This is the same bug as"
 _FIXED_IN = "Winnow finds this fixed in"
-_UNMERGED = _Turn("open", "reopened", "The merge was undone, so this is a bug of its own again.")
 
 
 class TicketKeeper:
@@ -107,6 +108,8 @@ class TicketKeeper:
         section = _SECTION.search(issue.body or "")
         if not section or bug.ticket != issue.html_url or bug.merged_tickets:
             return False
+        if _notes_an_outdated_closing(bug, issue):
+            return False
         turn = _turn_for(bug, issue)
         if (turn and turn.state != issue.state) or not _is_assigned_to(issue, bug.owner):
             return False
@@ -144,8 +147,16 @@ class TicketKeeper:
         """Creates a GitHub issue for the bug.
 
         It has no assignee at first, so that an owner whom GitHub does not know cannot make this
-        fail.
+        fail. GitHub drops the label of a token that may not push. Such an issue cannot be told
+        from a stranger's copy, so a person must say whether it is the bug's own.
         """
+        for each in self._github.issues_changed_since(bug.first_unix_s - _CLOCKS_DIFFER_BY_S):
+            filed = _SECTION.match(each.body or "")
+            if filed and f"/bugs/{bug.bug})" in filed[0]:
+                raise GitHubError(
+                    f"issue #{each.number} seems to be this bug's, but lacks the label {LABEL!r} "
+                    "(label it, or else delete its text; the token needs push access)"
+                )
         section = self._section_for(bug, self._story_of(bug), bug.bug, owner="")
         return self._github.create(_title_of(bug), section)
 
@@ -158,6 +169,8 @@ class TicketKeeper:
             return False
         if (fresh := self._github.issue(issue.number)) != issue:
             return self._turn(fresh, turn)
+        if turn.undoes_a_closing and self._was_closed_again(issue):
+            return False
         body = f"{_LAST_TURN.sub('', issue.body or '')}\n\n{turn.marker}"
         try:
             self._github.update(issue, state=turn.state, state_reason=turn.reason, body=body)
@@ -165,6 +178,15 @@ class TicketKeeper:
             return self._turn(self._github.issue(issue.number), turn)
         self._github.comment(issue, turn.comment)
         return True
+
+    def _was_closed_again(self, issue: Issue) -> bool:
+        """Whether a person has closed the issue since the comment of Winnow's latest turn."""
+        told = [
+            each.created_at
+            for each in self._github.comments(issue)
+            if each.created_at and f"turn={quote(each.body)} " in _last_turn_of(issue)
+        ]
+        return bool(told and issue.closed_at and max(told) < issue.closed_at)
 
     def _update(self, bug: Bug, issue: Issue, done: list[str]) -> Bug:
         """Rewrites Winnow's part of the issue's text, and keeps the assignee and the bug's owner
@@ -182,10 +204,11 @@ class TicketKeeper:
             if bug.owner != agreed:
                 done.append(f"assigned to {bug.owner or 'nobody'}")
                 return self._update(bug, self._assign(issue, bug.owner), done)
-            else:
-                bug = self._edit_bug(bug.bug, BugEdit(owner=assignees[0] if assignees else ""))
+            bug = self._edit_bug(bug.bug, BugEdit(owner=assignees[0] if assignees else ""))
             done.append(f"assigned to {bug.owner or 'nobody'}")
         ours = self._section_for(bug, story, section[1] if section else bug.bug, bug.owner)
+        if _notes_an_outdated_closing(bug, issue):
+            body = fields["body"] = _LAST_TURN.sub("", body)
         if not section:
             fields["body"] = f"{body}\n\n{ours}"
         elif section[0].splitlines() != ours.splitlines():  # GitHub's editor changes line endings
@@ -259,6 +282,12 @@ def _last_turn_of(issue: Issue) -> str:
     return found[1] if found else ""
 
 
+def _notes_an_outdated_closing(bug: Bug, issue: Issue) -> bool:
+    """Whether a person has reopened the issue, and Winnow's reason for closing it has gone too."""
+    was_closed = any(f"turn={quote(it)}" in _last_turn_of(issue) for it in (_SAME_BUG, _FIXED_IN))
+    return was_closed and issue.state == "open" and bug.state != "fixed"
+
+
 def _host_of(url: str) -> str:
     return url.split("/")[2].casefold().removeprefix("www.")
 
@@ -282,7 +311,8 @@ def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
         return _Turn("closed", "completed", words, bug.fixed_unix_s)
     was_merged = f"turn={quote(_SAME_BUG)}" in _last_turn_of(issue)
     if was_merged and issue.state_reason == "not_planned" and not bug.muted:
-        return _UNMERGED
+        words = "The merge was undone, so this is a bug of its own again."
+        return _Turn("open", "reopened", words, undoes_a_closing=True)
     if bug.muted or issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
         return None
     was_found = bug.check is not None and bug.check.verdict == "still-there"
@@ -294,5 +324,5 @@ def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
         return _Turn("open", "reopened", words, bug.fixed_unix_s)
     if f"turn={quote(_FIXED_IN)}" in _last_turn_of(issue):
         words = "Since a merge or a split, the check of its fix no longer covers all of this bug."
-        return _Turn("open", "reopened", words, bug.fixed_unix_s)
+        return _Turn("open", "reopened", words, bug.fixed_unix_s, undoes_a_closing=True)
     return None
