@@ -210,3 +210,33 @@ services:
     assert sdn["image"] != store["image"] and len(compose.to_save) == 2
     assert sdn["needs"] == ["store"] and "ready" not in sdn
     assert any(each.startswith("migrate") for each in compose.left_out)
+
+
+def _said_in_an_image(made: Path, folder: Path, script: str, keys: str = "") -> list[str]:
+    command = json.dumps(_toy_after(script))
+    (folder / "target.toml").write_text(f'image = "{made}/oci.tar"\ncommand = {command}\n{keys}')
+    return _said(run(folder, _loaded(folder), *RESTART))
+
+
+def test_a_command_with_no_path_is_sought_in_its_image_and_can_fail(tmp_path: Path) -> None:
+    image = saved_image({"bin/true": b""}, Entrypoint=["true"])
+    target = _target_with(tmp_path, image, 'prepare = ["true"]\n[openflow]\nport = 6653')
+    with pytest.raises(BadInputError, match=r"(?s)status 127.*cannot run true: Permission denied"):
+        run(tmp_path, target)
+
+
+def test_each_life_of_a_process_has_its_own_shared_memory(made: Path, tmp_path: Path) -> None:
+    script = "print('said', os.listdir('/dev/shm')); open('/dev/shm/winnow-test-lock', 'w')"
+    assert _said_in_an_image(made, tmp_path, script) == ["[]", "[]"]
+
+
+def test_a_seed_that_an_image_pins_keeps_its_value(made: Path, tmp_path: Path) -> None:
+    script = "print('said', os.getenv('PYTHONHASHSEED'))"
+    assert _said_in_an_image(made, tmp_path, script) == ["7", "7"]
+
+
+@pytest.mark.parametrize("log", ["/app/current/toy.log", "current/toy.log"])
+def test_a_log_in_an_image_is_read_through_a_link(made: Path, tmp_path: Path, log: str) -> None:
+    script = """if not os.path.exists('/v1'): os.mkdir('/v1'); os.symlink('/v1', 'current')
+print('said it', file=open('current/toy.log', 'a'), flush=True)"""
+    assert _said_in_an_image(made, tmp_path, script, f'logs = ["{log}"]') == ["it", "it"]

@@ -239,3 +239,12 @@ def test_a_python_controller_finds_only_its_own_files_in_its_folders(tmp_path: P
     said = (StatePattern("said", r"said (?P<words>.*)"),)
     target = replace(toy(), command=command, files=files, states=said)
     assert _said(run(tmp_path, target, LINK_DOWN)) == ["routes.py"]
+
+
+def test_a_log_behind_a_link_in_a_bundle_is_read_without_its_old_lines(project: Path) -> None:
+    (project / "dist/data").mkdir()
+    (project / "dist/data/log").write_text("said long ago\n")
+    (project / "dist/logs").symlink_to("data")
+    target = _target(project, 'echo said now >> "$OWN/logs/log"')
+    for log in ("{bundle}/logs/log", "{bundle}/data/log"):
+        assert _said(run(project, replace(target, logs=(log,)), SETTLE)) == ["now"]

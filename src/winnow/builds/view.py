@@ -4,7 +4,9 @@ What they write in a layer goes to RUN/written/N/upper. They see all other files
 since a missing file can change a verdict with no sign. See journal/a-build-is-a-frozen-tree.md.
 """
 
+import os
 import re
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -12,8 +14,12 @@ from typing import Protocol
 
 from winnow.builds.layers import Layer
 
+_MOST_LINKS = 40  # on one path, as in Linux
+
 
 class MountNamespace(Protocol):
+    pid: int  # of a process that lives in it
+
     def mount(
         self, source: Path | str, target: Path | str, kind: str, flags: int, options: str
     ) -> None: ...
@@ -26,25 +32,21 @@ class BuildView:
         self.is_private = True  # whether no command can change a layer
         self._namespace = namespace
         self._runs_folder = runs_folder
-        self._uppers: dict[Path, Path] = {}
+        self.covered: list[Path] = []
         self._numbers = count()
-
-    @property
-    def covered(self) -> list[Path]:
-        return [*self._uppers]
 
     def cover(self, layer: Layer) -> None:
         """Lays an overlay on a layer, where the kernel and the run's file system allow one."""
         own = self._new_folder()
         if self._mount_overlay(layer, own, layer.folder):
-            self._uppers[layer.folder] = own / "upper"
-        self.is_private &= layer.folder in self._uppers
+            self.covered.append(layer.folder)
+        self.is_private &= layer.folder in self.covered
 
-    def copy_of(self, layer: Layer) -> tuple[Path, Path] | None:
-        """Makes an overlay elsewhere. Gives its place and that of its writes, or None."""
+    def copy_of(self, layer: Layer) -> Path | None:
+        """Makes an overlay elsewhere. Gives its place, or None."""
         own = self._new_folder()
         (root := own / "root").mkdir(parents=True)
-        return (root, own / "upper") if self._mount_overlay(layer, own, root) else None
+        return root if self._mount_overlay(layer, own, root) else None
 
     def _new_folder(self) -> Path:
         return self._runs_folder / "written" / str(next(self._numbers))
@@ -69,12 +71,32 @@ class BuildView:
                 (work / name).chmod(0o700)
         return True
 
-    def where_written(self, path: Path) -> Path:
-        """Where Winnow finds the file that a command writes at `path`."""
-        for folder, upper in self._uppers.items():
-            if path.is_relative_to(folder):
-                return upper / path.relative_to(folder)
-        return path
+    def place_of(self, path: str) -> str:
+        """Where Winnow finds what a command has at this absolute path, if no link is on the way."""
+        return f"/proc/{self._namespace.pid}/root{path}" if self._namespace else path
+
+
+def resolve(path: str, place_of: Callable[[str], str]) -> Path:
+    """Where Winnow finds the file that a process opens as `path`.
+
+    The kernel would follow a link with an absolute path from Winnow's own root, so links are
+    followed here, one at a time. One into /proc, as /dev/stdout is, leads to no file of its own.
+    """
+    reached, ahead, links = "", path.split("/")[::-1], 0
+    while ahead and reached != "/proc" and links <= _MOST_LINKS:
+        name = ahead.pop()
+        if name == "..":
+            reached = reached.rpartition("/")[0]
+        elif name not in ("", "."):
+            try:
+                link = os.readlink(place_of(f"{reached}/{name}"))  # noqa: PTH115
+            except OSError:
+                reached += f"/{name}"
+            else:
+                reached = "" if link.startswith("/") else reached
+                ahead += link.split("/")[::-1]
+                links += 1
+    return Path(os.devnull if reached == "/proc" else place_of(reached))
 
 
 def _escaped(path: Path) -> str:

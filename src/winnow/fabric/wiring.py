@@ -109,6 +109,13 @@ class Wiring:
         """
         return [each for each in self._cables.get((one, other), ()) if port in (None, each[0][1])]
 
+    def plugs(self, one: int, other: int, port: int | None) -> list[tuple[Place, Place]]:
+        """The ports into which those `cables` are plugged now."""
+        now_at = self._moved_to.get
+        return [
+            (now_at(near, near), now_at(far, far)) for near, far in self.cables(one, other, port)
+        ]
+
     # The next three methods return the ports at which anything has changed.
 
     def set_link(self, one: int, other: int, port: int | None, up: bool) -> list[Place]:

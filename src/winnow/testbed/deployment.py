@@ -33,6 +33,7 @@ from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.memory import MemoryWatch
+from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.supervisor import Supervisor
 from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.recording import Recording
@@ -247,7 +248,7 @@ class Deployment:
     def _note_exit(self, member: Member) -> None:
         process = member.process
         assert process and process.exit_status is not None
-        self.memory.require_another_cause(str(member), process.exit_status)
+        self.require_its_own_exit(str(member), process)
         if self.full_disks.excuses_exit(member, self.now_s):
             self._cut_connections(member)
             self.log_watch.excuse(member.id)
@@ -272,6 +273,13 @@ class Deployment:
             self.excused_exit = f"{member} {process.ending}"
             self.recording.warn(violation.witnesses[0].text)
         self._cut_connections(member)
+
+    def require_its_own_exit(self, who: str, process: Process) -> None:
+        """Loses the run if something outside it may have ended this process."""
+        self.memory.require_another_cause(who, process.exit_status)
+        if process.has_lost_its_reaper:
+            why = f"{who} was killed because the process by which Winnow runs it was ended"
+            raise ControllerError(why, Reason.TESTBED_FAILED)
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's own network may have caused this failure."""

@@ -31,8 +31,7 @@ def act(testbed: Testbed, line: Line) -> bool:
         raise ControllerError(
             f"{line.do} needs Winnow's timekeeper, but {why}", Reason.INPUT_FAILED
         )
-    testbed.referee.outages.note_input(line)
-    changed = _act(testbed, line)
+    changed = testbed.referee.outages.across_input(line, lambda: _act(testbed, line))
     if changed:
         testbed.referee.note_input(line)
     return changed

@@ -350,7 +350,7 @@ class Run:
             settled.unjudged
             or obstacle(Reason.BUSY_SPELL, testbed.spin_watch.doubt)
             or obstacle(Reason.NOT_READY, testbed.health.why_absent)
-            or obstacle(Reason.INVARIANT_FAILED, testbed.why_blind or testbed.judge.why_blind)
+            or obstacle(Reason.INVARIANT_FAILED, testbed.referee.why_blind)
         )
         if testbed.options.watches_out_grace and not (unjudged or self.obstacle):
             unjudged = obstacle(Reason.HANG, testbed.health.why_deadlock_is_hidden())
@@ -500,13 +500,14 @@ class Run:
                 self.obstacle = RunOutcome(Reason.LATER_CODE, why)
 
     def require_true_clocks(self, advice: str = "") -> None:
-        """Takes the verdict from a run whose violation may be due to the skipping of time."""
-        if self.violation and self.testbed.clock.has_misled:
-            raise ControllerError(
-                f'"{self.violation.invariant}" did not hold, but time had been skipped, and '
-                f"{self.testbed.clock.obstacle}{advice}",
-                Reason.UNCONFIRMED,
-            )
+        """Takes the verdict from a run in which skipped time may have caused or hidden a bug."""
+        if not self.testbed.clock.has_misled:
+            return
+        why = f"time had been skipped, and {self.testbed.clock.obstacle}{advice}"
+        if self.violation:
+            failure = f'"{self.violation.invariant}" did not hold, but {why}'
+            raise ControllerError(failure, Reason.UNCONFIRMED)
+        self.obstacle = self.obstacle or RunOutcome(Reason.NOTHING_JUDGED, why)
 
     def require_undamaged_build(self) -> None:
         """Loses the run if this machine had damaged its copy of the build."""

@@ -314,7 +314,7 @@ class Testbed(Deployment):
         self.command = process
         try:
             self.run_until(is_over, inf if is_overdue else self.target.check.startup_s)
-            self.memory.require_another_cause("a command of the target's", process.exit_status)
+            self.require_its_own_exit("a command of the target's", process)
         finally:
             self.command = None
             process.end()

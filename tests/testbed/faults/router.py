@@ -156,6 +156,8 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
                 welcome(switch, writer)
             elif kind == PORT_STATUS and "ignores-ports" not in HABITS:
                 note_port(switch, body[8:])
+                if "reacts-late" in HABITS:
+                    await asyncio.sleep(1)
                 reroute()
             elif kind == PACKET_IN:
                 take_frame(switch, body)

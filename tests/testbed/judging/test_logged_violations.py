@@ -241,3 +241,30 @@ def test_a_useless_pattern_is_refused(tmp_path: Path, pattern: str, why: str) ->
 def test_a_stored_build_is_the_same_as_its_file_though_the_defaults_have_grown() -> None:
     stored = Check(("crash", "one-master", "loop", "isolation", "blackhole"))
     assert build_of(Target(name="toy", check=stored)) == build_of(Target(name="toy"))
+
+
+def test_an_excused_exception_hides_no_forbidden_line_and_no_other_death() -> None:
+    for other, line in ((0, "FATAL\n"), (1, died("java-thread"))):
+        watch = LogWatch(Target(check=Check(never=("FATAL",))))
+        for machine, log in ((0, died("python-thread")), (other, line)):
+            for each in log.splitlines():
+                watch.saw(ProcessId(machine, "controller"), each)
+        watch.excuse(ProcessId(0, "controller"))
+        assert watch.take_violation().invariant == ("exception" if other else "never")
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        "Exception: java.lang.OutOfMemoryError thrown from the UncaughtExceptionHandler\n",
+        "Exception in thread Thread-1:\nTraceback (most recent call last):\n"
+        + '  File "app.py", line 2, in search\n' * 3
+        + "  [Previous line repeated 997 more times]\nRecursionError: too deep\n",
+        "Process routes.worker 1:\nTraceback (most recent call last):\n"
+        '  File "multiprocessing/process.py", line 314, in _bootstrap\nKeyError: 7\n',
+    ],
+    ids=["a full heap", "a cut traceback", "a name with a dot"],
+)
+def test_a_death_is_seen_though_its_runtime_words_it_unusually(log: str) -> None:
+    violation = judged(log)
+    assert violation and "Error" in violation.witnesses[0].place

@@ -1,5 +1,8 @@
+import logging
 import os
+import time
 from contextlib import closing
+from logging.handlers import RotatingFileHandler
 from pathlib import Path
 
 import pytest
@@ -13,7 +16,7 @@ from winnow.trace.targets.target import Target, TargetFile
 
 def test_a_log_is_followed_through_half_lines_rotation_and_truncation(tmp_path: Path) -> None:
     path, lines = tmp_path / "log", list[str]()
-    log = LogFile(path, lines.append)
+    log = LogFile(lambda: path, lines.append)
     log.read()
     path.write_text("first\nsec")
     log.read()
@@ -34,7 +37,7 @@ def test_a_log_that_is_emptied_and_filled_between_two_looks_is_read_anew(
 ) -> None:
     path, lines = tmp_path / "log", list[str]()
     path.touch()
-    with closing(LogFile(path, lines.append)) as log:
+    with closing(LogFile(lambda: path, lines.append)) as log:
         log.read()
         for life in (["banner"], anew, [], anew, anew):
             path.write_text("".join(f"{line}\n" for line in life))
@@ -51,7 +54,7 @@ def test_a_log_that_is_emptied_and_filled_between_two_looks_is_read_anew(
 def lines_after_overwriting(path: Path, old: str, *pieces: str) -> list[str]:
     path.write_text(old)
     lines = list[str]()
-    with closing(LogFile(path, lines.append)) as log, path.open("r+") as stream:
+    with closing(LogFile(lambda: path, lines.append)) as log, path.open("r+") as stream:
         log.read()
         lines.clear()
         for piece in pieces:
@@ -90,7 +93,7 @@ def test_a_change_far_into_a_log_is_seen_though_its_writer_closes_the_file_at_on
     filler, lines = "loading\n" * 20_000, list[str]()
     (path := tmp_path / "log").write_text(f"{filler}fine!\n{filler}")
     os.utime(path, (1, 1))
-    with closing(LogFile(path, lines.append)) as log:
+    with closing(LogFile(lambda: path, lines.append)) as log:
         log.pass_over()
         with path.open("r+") as stream:
             stream.write(f"{filler}ERROR\n{filler}{appended}")
@@ -104,7 +107,7 @@ def test_a_change_far_into_a_log_is_seen_though_its_writer_closes_the_file_at_on
 def test_old_lines_do_not_count_again_if_a_log_is_touched_read_or_skipped(tmp_path: Path) -> None:
     (path := tmp_path / "log").write_text("ready\n")
     lines = list[str]()
-    with closing(LogFile(path, lines.append)) as log:
+    with closing(LogFile(lambda: path, lines.append)) as log:
         log.read()
         os.utime(path, (1, 1))
         log.read()
@@ -146,3 +149,23 @@ def test_a_log_that_came_with_the_targets_files_is_no_part_of_the_run(tmp_path: 
     target = replace(target, command=command, logs=("{here}/log",), files=(*target.files, stale))
     changes = all_of(run(tmp_path, target, LINK_DOWN), StateChange)
     assert [change.groups for change in changes] == [(("count", "1"),)] * 2
+
+
+def _log_with_rotations(path: Path, kept_files: int, *lines: str) -> None:
+    with closing(RotatingFileHandler(path, maxBytes=1, backupCount=kept_files)) as handler:
+        for line in lines:
+            handler.emit(logging.makeLogRecord({"msg": line}))
+            time.sleep(0.02)  # or the files could have the same time
+
+
+@pytest.mark.parametrize(("kept_files", "read", "has_lost"), [(9, "abcd", False), (1, "acd", True)])
+def test_a_log_that_rotates_often_between_two_looks_is_read_whole_or_known_not_to_be(
+    tmp_path: Path, kept_files: int, read: str, has_lost: bool
+) -> None:
+    path = tmp_path / "app.log"
+    lines: list[str] = []
+    with closing(LogFile(lambda: path, lines.append)) as log:
+        for batch in ("a", "bcd"):
+            _log_with_rotations(path, kept_files, *batch)
+            log.read()
+    assert ("".join(lines), log.has_lost_lines) == (read, has_lost)

@@ -3,8 +3,7 @@ switches' tables. The frame is only imagined: nothing is sent, and no counter ch
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
-from itertools import pairwise
+from collections.abc import Callable, Collection
 
 from msgspec import Struct
 
@@ -60,12 +59,6 @@ class Trail(Struct, frozen=True, gc=False):
             backwards.append(Hop(*trail.arrival[:2]))
             trail = trail.before
         return tuple(reversed(backwards))
-
-    def places(self) -> Iterator[str]:
-        """Names the switches and links on the path, as in "switch 7" and "link 7-9"."""
-        switches = [hop.switch for hop in self.hops()]
-        yield from (f"switch {switch}" for switch in switches)
-        yield from ("link {}-{}".format(*link_between(*ends)) for ends in pairwise(switches))
 
 
 class Ending(Struct, frozen=True, gc=False):

@@ -43,7 +43,8 @@ class HalfOpenConnections:
             self.end(next(iter(self._connections)))
 
     def note_write(self, wire: Wire) -> None:
-        if (connection := self._connections.get(wire)) and connection.retry_at_s == inf:
+        connection = self._connections.get(wire)
+        if connection and (connection.retry_at_s == inf or self._network.is_up(connection.switch)):
             connection.retry_at_s = self._poller.now_s
 
     def tend(self, now_s: float) -> None:

@@ -40,7 +40,7 @@ def ask_for_voters(testbed: Testbed) -> list[frozenset[int]]:
     if process.exit_status != 0:
         testbed.recording.warn(f"`members` {process.ending}, so no majority was counted on")
         return [frozenset()]
-    lines = (line.split() for line in process.tail)
+    lines = (line.replace(",", " ").split() for line in process.log)
     return [frozenset(map(int, words)) for words in lines if "".join(words).isdecimal()]
 
 

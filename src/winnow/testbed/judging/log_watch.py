@@ -29,23 +29,27 @@ class LogWatch:
         self._names_processes = bool(target.processes)
         self._readers: defaultdict[ProcessId, DeathReader] = defaultdict(DeathReader)
         self.warnings: list[str] = []
-        self._sighting: _LogSighting | None = None
+        self._sightings: list[_LogSighting] = []  # the first of each invariant and process
 
     @property
     def has_seen_any(self) -> bool:
-        return self._sighting is not None
+        return bool(self._sightings)
+
+    def _sighting_of(self, invariant: str, process: ProcessId) -> _LogSighting | None:
+        wanted = invariant, process
+        return next((it for it in self._sightings if (it.invariant, it.process) == wanted), None)
 
     def saw(self, process: ProcessId, line: str) -> None:
-        sighting, plain = self._sighting, without_colours(line[:])
-        if sighting and sighting.invariant == "exception":
-            if sighting.process == process and len(sighting.lines) < MOST_LINES:
-                sighting.lines.append(plain)
+        plain = without_colours(line[:])
+        if (patterns := self._forbidding(line)) and not self._sighting_of(NEVER, process):
+            self._sightings.append(_LogSighting(NEVER, process, [plain], patterns))
+        if dying := self._sighting_of("exception", process):
+            if len(dying.lines) < MOST_LINES:
+                dying.lines.append(plain)
             return
         death = self._readers[process].feed(plain)
         if death and self._seeks_exceptions:
-            self._sighting = _LogSighting("exception", process, death)
-        elif not sighting and (patterns := self._forbidding(line)):
-            self._sighting = _LogSighting(NEVER, process, [plain], patterns)
+            self._sightings.append(_LogSighting("exception", process, death))
         elif death and not self.warnings:
             self.warnings.append(
                 f"a thread or task of replica {process.machine} died of an exception (to make that "
@@ -54,9 +58,8 @@ class LogWatch:
 
     def excuse(self, process: ProcessId) -> None:
         """Forgets the exception with which a process has exited, as it had every right to."""
-        sighting = self._sighting
-        if sighting and (sighting.invariant, sighting.process) == ("exception", process):
-            self._sighting = None
+        if sighting := self._sighting_of("exception", process):
+            self._sightings.remove(sighting)
         self._readers.pop(process, None)
 
     def _forbidding(self, line: str) -> tuple[str, ...]:
@@ -70,8 +73,9 @@ class LogWatch:
 
     def take_violation(self) -> Violation:
         """Describes what was seen, and watches on. Call it once the stack has been printed."""
-        sighting, self._sighting = self._sighting, None
-        assert sighting
+        # An exception says more than a forbidden line, which is often a part of its stack.
+        sighting = min(self._sightings, key=lambda each: each.invariant == NEVER)
+        self._sightings.clear()
         self._readers.clear()
         who, prefix = f"replica {sighting.process.machine}", ""
         if self._names_processes:

@@ -13,7 +13,7 @@ An outage is never taken for longer than it surely was. It runs from the last wr
 seen, and only while the controller is idle or on a core, and no message is delayed.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import inf
 
@@ -24,6 +24,7 @@ from winnow.fabric.checking.paths import Misdelivery
 from winnow.fabric.checking.reachability import Reachability
 from winnow.fabric.checking.real_frames import HostFlow
 from winnow.fabric.checking.walk import Trail, Walk
+from winnow.fabric.wiring import link_between
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.policy import Channel
 from winnow.testbed.processes.idleness import used_cpu_s
@@ -90,19 +91,34 @@ class OutageWatch:
         self._touched.clear()
         self._changed_rules.clear()
 
-    def note_input(self, line: Line) -> None:
-        """Call it just before an input takes effect."""
+    def across_input(self, line: Line, act: Callable[[], bool]) -> bool:
+        """Calls `act`, which applies the input and says whether that has changed anything."""
         declared = (each for each in self._deployment.target.inputs if each.name == line.name)
         rules = [rule for each in declared for rule in each.rules_for(line)]
         if self.longest_s is None or not (rules or KINDS[line.do].rewires):
-            return
+            return act()
         if self.limit_s < inf:  # the path may have changed since it was last followed
             self._look()
-        self._touched.update(() if rules else touched_by(line))
+        before = self._places_of(line)
+        if not act():
+            return False
+        self._touched |= before | self._places_of(line)
         self._changed_rules += rules
         for flow in [each for each in self._outages if self._is_touched(each)]:
             self._end(flow, self._clock_s)
             del self._paths[flow]
+        return True
+
+    def _places_of(self, line: Line) -> set[str]:
+        """What an input acts on, by where the cables and hosts are plugged in now."""
+        wiring = self._network.wiring
+        if line.name is None and line.a is not None and line.b is not None:
+            cables = wiring.plugs(line.a, line.b, line.a_port)
+            links = (link_between(near[0], far[0]) for near, far in cables)
+            ports = {f"port {switch}:{port}" for cable in cables for switch, port in cable}
+            return ports | {f"link {one}-{other}" for one, other in links}
+        host = wiring.host_at.get((line.switch or 0, line.port or 0))
+        return {*touched_by(line), *([f"host {host.name}"] if host else [])}
 
     def note_drops(self, dropped: Iterable[tuple[Channel, bytes]]) -> None:
         ends = (max(channel.source, channel.dest) for channel, _ in dropped)
@@ -219,10 +235,11 @@ class OutageWatch:
                 return True
         if not touched or (trail := self._paths[flow]) is None:
             return bool(touched)
-        for host in (wiring.hosts[flow.sender], wiring.hosts[flow.addressee]):
-            if f"host {host.name}" in touched or f"port {host.switch}:{host.port}" in touched:
-                return True
-        return not touched.isdisjoint(trail.places())
+        hops = trail.hops()
+        places = [f"host {flow.sender}", f"host {flow.addressee}"]
+        places += (f"switch {hop.switch}" for hop in hops)
+        places += (f"port {hop.switch}:{hop.in_port}" for hop in hops)
+        return not touched.isdisjoint(places)
 
     def _ends_where_touched(self, walk: Walk) -> bool:
         """The controller may have moved the frame to a link whose failure it has yet to hear of."""

@@ -35,7 +35,10 @@ def after_any_timeout(testbed: Testbed, settle_once: Callable[[], Settled]) -> S
         return max((port.half_open.noticed_by_s(check.startup_s) for port in ports), default=0.0)
 
     def is_over() -> bool:
-        is_mended = settled.violation is not None and not is_violated(testbed)
+        # `is_violated` runs no command, so it cannot tell that a command's violation is over.
+        commands = {each.name for each in check.declared if each.command}
+        is_watched = settled.violation is not None and settled.violation.invariant not in commands
+        is_mended = is_watched and not is_violated(testbed)
         return is_mended or testbed.now_s >= noticed_by_s()
 
     is_unsound = (settled.violation or settled.unjudged) and not testbed.crash

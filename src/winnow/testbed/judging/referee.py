@@ -76,7 +76,8 @@ class Referee:
             self._end_with(Violation(HITLESS, witnesses))
 
     def judge_log(self) -> None:
-        self._end_with(self._deployment.log_watch.take_violation())
+        if self._deployment.log_watch.has_seen_any:
+            self._end_with(self._deployment.log_watch.take_violation())
 
     def judge_last_words(self) -> None:
         """Call it as a run ends, for the lines that are still waiting for their newline."""
@@ -84,8 +85,7 @@ class Referee:
         for member in self._deployment.supervisor.members:
             for line in member.last_words() if member.is_running else ():
                 watch.saw(member.id, line.rstrip("\r"))
-        if watch.has_seen_any:
-            self.judge_log()
+        self.judge_log()
 
     def _end_with(self, violation: Violation) -> None:
         deployment = self._deployment
@@ -142,12 +142,28 @@ class Referee:
             () if deployment.target.openflow.own_switches else deployment.checker.idle_invariants()
         )
         own = (name for name in names if name not in seen | deployment.commands_tried)
-        return *built_in, *own, *([NEVER] if self._missing_logs() else [])
+        return *built_in, *own, *(self._readers_of_logs if self._missing_logs() else ())
+
+    @property
+    def _readers_of_logs(self) -> list[str]:
+        return [name for name in (NEVER, "exception") if name in self._check.names]
+
+    @property
+    def why_blind(self) -> str:
+        """Says what an invariant may have missed, or is empty."""
+        deployment = self._deployment
+        are_logs_judged = self._readers_of_logs or deployment.state_invariants
+        losses = (
+            f"a log of {member} was rotated away before it could be read (keep more of its files)"
+            for member in deployment.supervisor.members
+            if are_logs_judged and any(log.has_lost_lines for log in member.logs)
+        )
+        return deployment.why_blind or deployment.judge.why_blind or next(losses, "")
 
     def _missing_logs(self) -> list[str]:
-        """The `logs` that `never` should have searched, and that no replica has ever had."""
+        """The `logs` that an invariant should have searched, and that no replica has ever had."""
         found: dict[tuple[str, str], bool] = {}
-        for member in self._deployment.supervisor.members if self._check.never else ():
+        for member in self._deployment.supervisor.members if self._readers_of_logs else ():
             for path, log in zip(member.spec.logs, member.logs, strict=False):
                 key = member.id.name, path
                 found[key] = found.get(key, False) or log.has_existed
@@ -170,8 +186,8 @@ class Referee:
             if not each.has_had_a_value
         ]
         idle += (
-            f"`never` could not search the log {path}, which was never made (mend `logs`, or make "
-            "the file in `prepare`)"
+            f"`{self._readers_of_logs[0]}` could not search the log {path}, which was never made "
+            "(mend `logs`, or make the file in `prepare`)"
             for path in self._missing_logs()
         )
         return idle + deployment.log_watch.warnings

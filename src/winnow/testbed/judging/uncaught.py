@@ -14,6 +14,7 @@ from winnow.trace.crashes import frame_in, masked
 
 _DEATHS = (
     r'Exception in thread \\?"[^"]{0,200}" ',  # the JVM
+    r"Exception: (?=\S{1,200} thrown from the UncaughtExceptionHandler)",  # with a full heap
     r"Exception occurred from thread .*",  # ZooKeeper's own handler
     r"Exception ignored in thread started by",  # `_thread`
     r"Task exception was never retrieved",  # asyncio
@@ -33,15 +34,19 @@ _DEATHS = (
 )
 # Python's `threading` and `multiprocessing` use words that anybody's `except` clause might log too.
 # But a traceback begins at the frame that caught the exception, and theirs begin in the runtime.
-_COMMON_WORDS = r"Exception in thread .{1,200}:(?:$|\\n|Traceback)|Process [\w:-]{1,200}:$"
+_COMMON_WORDS = r"Exception in thread .{1,200}:(?:$|\\n|Traceback)|Process .{1,200}:$"
 _DEATH = re.compile("|".join([*_DEATHS, f"(?P<common>{_COMMON_WORDS})"]))
 _STEP_OF_A_TRACEBACK = re.compile(
     r"(?P<top>Traceback \(most recent call last\):)"
     r'|(?P<runtime>(?:threading|multiprocessing/process)\.py\\?", line \d+, in _+bootstrap)'
     r'|(?P<frame>", line \d+, in )'
+    r"|\[Previous line repeated (?P<repeats>\d{1,9}) more times?\]"
+    r"|(?P<error>^[\w.]{1,200}(?:Error|Exception)\b)"
 )
 MOST_LINES = 5000  # of one stack
 _MOST_LINES_BEFORE_A_FRAME = 50
+# Only the runtime's own printer cuts a traceback to this many frames, and it drops the first ones.
+_FRAMES_OF_A_CUT_TRACEBACK = 1000
 # Threads that die at once write over each other, as in "KeyErrorKeyError: : 57".
 _PYTHON_ERROR = re.compile(r"(?:[\w<>]+\.)*[A-Z]\w*?(?:Error|Exception)|[\w.<>]+(?=: |$)")
 # Rust's file would be masked together with its line, and Erlang's reason together with its tuple.
@@ -73,6 +78,7 @@ class DeathReader:
     def __init__(self) -> None:
         self._lines: list[str] = []  # since words that only a traceback can bear out
         self._last_step: str | None = None
+        self._frames = 0  # of the latest traceback
 
     def feed(self, line: str) -> list[str]:
         """If this line proves a death, it returns all the lines since that was announced."""
@@ -85,10 +91,14 @@ class DeathReader:
         if found or 0 < len(self._lines) < MOST_LINES:
             self._lines.append(line if found else line[:_LONGEST_LINE])
             for step in _STEP_OF_A_TRACEBACK.finditer(line):
-                if step["runtime"] and self._last_step == "top":
+                is_cut = step["error"] and self._frames == _FRAMES_OF_A_CUT_TRACEBACK
+                is_over = step["top"] or step["error"]
+                self._frames = 0 if is_over else self._frames + int(step["repeats"] or 1)
+                if is_cut or (step["runtime"] and self._last_step == "top"):
                     lines, self._lines, self._last_step = self._lines, [], None
                     return lines
-                self._last_step = "top" if step["top"] else "frame"
+                if not step["error"]:
+                    self._last_step = "top" if step["top"] else "frame"
         return []
 
 

@@ -10,14 +10,16 @@ from pathlib import Path
 
 from winnow.builds import bundles
 from winnow.builds.records import Image
+from winnow.builds.view import resolve
 from winnow.testbed.isolation.namespaces import HOW_TO_ALLOW, testbed_failure
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.output import LINE_BUFFERS
-from winnow.testbed.processes.workspace import Workspace
+from winnow.testbed.processes.workspace import Workspace, empty_folder
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
 
 _OF_THE_KERNEL = Path("/proc"), Path("/dev"), Path("/sys")
+_SHARED_MEMORY = Path("/dev/shm")
 _USUAL_ENV = {
     "PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
     "HOME": "/root",
@@ -33,17 +35,18 @@ class ImageRoot:
         image: Image,
         placeholders: Mapping[str, str],
     ) -> None:
-        overlay = workspace.view.copy_of(bundles.layer_of(image.bundle))
-        if overlay is None:
+        root = workspace.view.copy_of(bundles.layer_of(image.bundle))
+        if root is None:
             why = "an image needs user namespaces, and a TMPDIR on which an overlay can be made"
             raise testbed_failure(f"{why}. {HOW_TO_ALLOW}")
-        root, self._upper = overlay
-        self._view = workspace.view
+        self._root, self._view = root, workspace.view
         hosts = root.with_name("hosts")
         hosts.write_text(_hosts_for(layout, machine))
         shared = (*_OF_THE_KERNEL, LINE_BUFFERS, *workspace.view.covered, workspace.folder)
         self._mounts = {each: each for each in shared if each.exists()}
         self._mounts[Path("/etc/hosts")] = hosts
+        if _SHARED_MEMORY.is_dir():
+            self._mounts[_SHARED_MEMORY] = root.with_name("shm")
         for place, source in image.mounts.items():
             self._mounts[Path(place)] = workspace.here / expand(source, placeholders)
         paths = (
@@ -54,12 +57,19 @@ class ImageRoot:
         self.env = _USUAL_ENV | {"HOSTNAME": layout.name_of(machine)} | image.variables
         self.env[reaper.ROOT_VARIABLE] = b"\0".join(map(os.fsencode, paths)).hex()
 
-    def where_written(self, path: Path) -> Path:
-        """Where Winnow finds the file that the process writes at `path`."""
+    def clear_shared_memory(self) -> None:
+        """A container begins each of its lives with an empty /dev/shm."""
+        empty_folder(own := self._root.with_name("shm"))
+        own.chmod(0o1777)
+
+    def place_of(self, path: str) -> str:
+        """Where Winnow finds what the process has at this path, if no link is on the way."""
         for place, source in sorted(self._mounts.items(), reverse=True):
-            if path.is_relative_to(place):
-                return self._view.where_written(source / path.relative_to(place))
-        return self._upper / path.relative_to("/")
+            if Path(path).is_relative_to(place):
+                return str(
+                    resolve(str(source), self._view.place_of) / Path(path).relative_to(place)
+                )
+        return self._view.place_of(f"{self._root}{path}")
 
 
 def _hosts_for(layout: Layout, machine: int) -> str:

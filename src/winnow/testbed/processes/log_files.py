@@ -3,6 +3,7 @@
 import mmap
 import os
 import re
+import stat
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import cached_property
@@ -13,6 +14,7 @@ import re2  # type: ignore[import-untyped]
 import regex  # type: ignore[import-untyped]
 
 from winnow.testbed.processes.log_copy import LogCopy
+from winnow.testbed.processes.log_rotation import RotatedFiles
 from winnow.testbed.processes.log_writers import RewriteWatch
 
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
@@ -143,8 +145,11 @@ class LogFile:
     overwritten or rotated.
     """
 
-    def __init__(self, path: Path, on_line: Callable[[str], None]) -> None:
-        self._path = path
+    def __init__(self, find: Callable[[], Path], on_line: Callable[[str], None]) -> None:
+        """`find` gives the file's path, which changes if a link on the way to it does."""
+        self._find, self._path = find, find()
+        self._rotated = RotatedFiles()
+        self.has_lost_lines = False
         self._on_line = on_line
         self._lines = LineReader(on_line)
         self._stream: BinaryIO | None = None
@@ -158,13 +163,26 @@ class LogFile:
         """Hands on the new lines. With `is_last`, none is left for a later look to find."""
         # What was written just before a rotation is still in the old file.
         self._drain(is_last)
+        self._path = self._find()
         with suppress(OSError):
-            if self._is_another_file(self._path.stat()) and self._path.is_file():
-                self._drain(is_last=True)
-                self.close()
-                self._stream = self._path.open("rb", buffering=0)
-                self.has_existed = True
-                self._drain()
+            named = self._path.stat()
+            self.has_existed |= not stat.S_ISDIR(named.st_mode)
+            if self._is_another_file(named) and stat.S_ISREG(named.st_mode):
+                self._turn_to(self._path.open("rb", buffering=0))
+                self._drain(is_last)
+
+    def _turn_to(self, newest: BinaryIO) -> None:
+        """Finishes the open file, and reads those that have had its name between the two."""
+        self._drain(is_last=True)
+        finished = self._stream and os.fstat(self._stream.fileno())
+        self.close()
+        self._stream = newest
+        for stream in self._rotated.between(finished, os.fstat(newest.fileno()), self._path):
+            # If the open file has been dropped, so may the next have been.
+            self.has_lost_lines |= bool(finished and not finished.st_nlink)
+            with stream:
+                while data := stream.read(_READ_BYTES):
+                    self._lines.feed(data)
 
     @property
     def doubt(self) -> str:
@@ -184,6 +202,9 @@ class LogFile:
         """Goes past what the file holds already, and hands none of it on."""
         on_line, self._on_line = self._on_line, lambda _line: None
         self._lines = LineReader(self._on_line)
+        with suppress(OSError):  # an overlay now makes its copy, on which the tripwire must lie
+            if self._path.is_file():
+                self._path.open("ab").close()
         self.read()
         self._drain(is_last=True)
         self._on_line, self._lines = on_line, LineReader(on_line)

@@ -37,7 +37,7 @@ class Machine:
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
             process = ProcessId(number, spec.name)
             self.members[spec.name] = Member(
-                process, spec, shared | own, around, workspace.view.where_written, new_root
+                process, spec, shared | own, around, workspace.view.place_of, new_root
             )
         self._controller = layout.controller
         if old := around.target.old_build:

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from winnow.builds.records import Image
+from winnow.builds.view import resolve
 from winnow.testbed.channels.addresses import COMMANDS, ProcessId
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.channels.wiring import ProcessWiring
@@ -58,7 +59,7 @@ class Member:
     spec: ProcessSpec
     placeholders: Mapping[str, str]
     around: Surroundings
-    where_written: Callable[[Path], Path]  # see `BuildView`
+    place_of: Callable[[str], str]  # see `BuildView`
     new_root: Callable[[Image, Mapping[str, str]], ImageRoot]
     process: Process | None = None  # from the latest start, which may have ended
     is_alive: bool = False
@@ -72,7 +73,7 @@ class Member:
         seeds = self.around.options.seeds
         self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
         self.logs: list[LogFile] = []  # those of the target itself come first
-        self._log_paths: set[Path] = set()
+        self._log_paths: set[str] = set()
         self._roots: dict[Path, ImageRoot] = {}  # by the {here} of each build that has an image
         self.run_as(self.around.target, self.spec, self.placeholders)
         self._context = self.own_context  # the commands of inputs and invariants always have this
@@ -85,7 +86,7 @@ class Member:
         if spec.image and here not in self._roots:
             self._roots[here] = self.new_root(spec.image, placeholders)
         self._root = self._roots.get(here)
-        where_written = self._root.where_written if self._root else self.where_written
+        place_of = self._root.place_of if self._root else self.place_of
         self.own_context = CommandContext(env, placeholders, here)
         its_own = {state.name for state in build.states}
         self._patterns = [
@@ -96,11 +97,13 @@ class Member:
             )
             if state.process in ("", spec.name)
         ]
-        paths = [where_written(here / expand(path, placeholders)) for path in spec.logs]
-        for path in (each for each in paths if each not in self._log_paths):
-            self.logs.append(LogFile(path, self._read_logged_line))
-            self.logs[-1].pass_over()  # it may have come with the target's files
-        self._log_paths.update(paths)
+        # A relative path starts from the process's working folder.
+        folder = Path(spec.image.folder) if spec.image else here
+        for path in (str(folder / expand(each, placeholders)) for each in spec.logs):
+            if place_of(path) not in self._log_paths:
+                self._log_paths.add(place_of(path))
+                self.logs.append(LogFile(partial(resolve, path, place_of), self._read_logged_line))
+                self.logs[-1].pass_over()  # it may have come with the build
         port = spec.ready.port
         dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
         self.readiness = ReadinessProbe(
@@ -165,7 +168,8 @@ class Member:
         root = self._root if is_its_own and command[0] != "{python}" else None
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **(root.env if root else os.environ)}
-        env |= {**self._seeds, **context.env}
+        pinned = self.spec.image.variables if root and self.spec.image else {}
+        env |= {**self._seeds, **pinned, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         if is_own and self.around.options.flushes_lines:
             env = with_line_buffers(env)
@@ -183,6 +187,8 @@ class Member:
     def start(self) -> None:
         self.started_s = self.around.poller.tick()
         self.readiness.restart()
+        if self._root:
+            self._root.clear_shared_memory()
         self.process = self.run(self.spec.command, is_own=True, context=self.own_context)
         self.is_alive, self.is_due, self.is_overdue = True, False, False
 

@@ -82,6 +82,7 @@ class Process:
         self.log: deque[str] = deque(maxlen=_LOG_LINES)
         self.fresh_lines = 0  # how many have come since the latest group of inputs began
         self.exit_status: int | None = None  # negative for a signal
+        self.has_lost_its_reaper = False  # as when a service manager stops all of Winnow
         poller.watch(self._output.descriptor, lambda: self._output.serve(poller))
         poller.watch(self._lifeline.fileno(), self._serve_lifeline)
 
@@ -177,6 +178,7 @@ class Process:
         self._report += said
         if not said:
             self._let_go()
+            self.has_lost_its_reaper = not self._report.strip()
             self.exit_status = int(self._report.strip() or -signal.SIGKILL)
 
     def _let_go(self) -> None:

@@ -13,6 +13,7 @@ import ctypes
 import os
 import select
 import sys
+import warnings  # noqa: F401 (`execvp` imports it, by which time the root may be an image's)
 
 TYPE_CHECKING = False  # importing `typing` would slow every start down
 if TYPE_CHECKING:
@@ -156,17 +157,21 @@ def _keep_only(rights: int, libc: ctypes.CDLL) -> None:
 def _become(command: list[str], libc: ctypes.CDLL) -> None:
     os.setsid()
     os.dup2(os.open(os.devnull, os.O_RDONLY), _LIFELINE)
-    # Python ignores these two signals, and the command must not inherit that.
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    # Python, `nohup` and a shell's `&` ignore some signals, which the command must not inherit.
+    for number in signal.valid_signals():
+        if signal.getsignal(number) == signal.SIG_IGN:
+            signal.signal(number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
     try:
         if entrance := os.environ.pop(ENTRANCE_VARIABLE, ""):
             _enter(entrance, libc)
         libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         os.execvp(command[0], command)
-    except OSError as error:
-        os.write(2, f"cannot run {command[0]}: {error.strerror}\n".encode())
-    os._exit(_CANNOT_RUN)
+    except Exception as error:
+        why = error.strerror if isinstance(error, OSError) else error
+        os.write(2, os.fsencode(f"cannot run {command[0]}: {why}\n"))
+    finally:
+        os._exit(_CANNOT_RUN)
 
 
 def _wait_for(child: int, wakeups: int) -> int | None:

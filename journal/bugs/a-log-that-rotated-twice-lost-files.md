@@ -1,0 +1,11 @@
+# A log that rotated twice between two looks lost whole files
+
+**How it showed.** A forbidden line among 5 MB of output was missed in 9 of 12 runs.
+
+**Found by.** An independent check of single runs at 8c64a323.
+
+**Cause.** Winnow went from the file that it had open to the one that now had the name.
+
+**Fix.** It first reads the unread files that are named like rotations of the log. If the open file has been deleted meanwhile, more may have been, and the run has no verdict. Files that are compressed or moved to another folder so soon are still missed. inotify would name them all, but a user has only 128 instances.
+
+**Test.** `test_a_log_that_rotates_often_between_two_looks_is_read_whole_or_known_not_to_be`.

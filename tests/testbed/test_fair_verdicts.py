@@ -1,0 +1,90 @@
+"""A run does not pass if Winnow was blind, and blames no controller for what Winnow did."""
+
+import signal
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.faults.routers import AS_A_VERDICT, SETTLE, router, run, verdict_of
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.recorder import record
+from winnow.trace.outcome import Reason
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology_file import load_topology
+
+LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}
+POWER_LOSS = {"do": "switch-power-loss", "switch": 1}
+AT_NEWS_OF_A_PORT = "note_port(switch, body[8:])"
+
+
+def patched(target: Target, old: str, new: str) -> Target:
+    source, *others = target.files
+    assert old.encode() in source.content
+    source = replace(source, content=source.content.replace(old.encode(), new.encode()))
+    return replace(target, files=(source, *others))
+
+
+def test_a_signal_that_winnow_ignores_still_reaches_the_controller(tmp_path: Path) -> None:
+    before = signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    try:
+        hang_up = {"do": "run", "replica": 0, "command": ["kill", "-HUP", "{pid}"]}
+        assert verdict_of(run(tmp_path, router(), hang_up)) == "crash"
+    finally:
+        signal.signal(signal.SIGHUP, before)
+
+
+def test_a_run_is_lost_if_the_controllers_reaper_is_stopped(tmp_path: Path) -> None:
+    target = patched(router(), AT_NEWS_OF_A_PORT, "os.kill(os.getppid(), signal.SIGTERM)")
+    with pytest.raises(ControllerError) as raised:
+        run(tmp_path, target, LINK_DOWN)
+    assert raised.value.reason is Reason.TESTBED_FAILED
+
+
+def test_a_run_has_no_verdict_if_a_log_that_may_hold_exceptions_is_never_made(
+    tmp_path: Path,
+) -> None:
+    target = replace(router(), logs=("{state_dir}/mistyped.log",))
+    assert '"exception" judged nothing' in verdict_of(run(tmp_path, target, LINK_DOWN))
+
+
+def test_a_fuzz_run_that_skipped_time_has_misled_does_not_pass() -> None:
+    asks_tcp = 'writer.get_extra_info("socket").getsockopt(6, socket.TCP_INFO, 104)'
+    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {asks_tcp}")
+    lines = [Line("link-down", a=1, b=2, wait_s=30)]
+    summary = record(target, load_topology("ring:4"), lambda _: iter(lines), None, AS_A_VERDICT)
+    assert "time had been skipped" in summary.unjudged
+
+
+def test_a_process_may_exit_after_a_thread_has_died_of_a_full_disk(tmp_path: Path) -> None:
+    dies = "print('Task exception was never retrieved'); time.sleep(0.1); os._exit(1)"
+    target = patched(router("exits-on-a-full-disk"), "os._exit(1)", dies)
+    full, free = ({"do": kind, "replica": 0} for kind in ("disk-full", "disk-free"))
+    assert verdict_of(run(tmp_path, target, full, LINK_DOWN, SETTLE, free)) == "clean"
+
+
+def test_a_write_after_a_long_power_loss_resets_the_old_connection(tmp_path: Path) -> None:
+    target = patched(router("sends-echoes refuses-twins"), "sleep(10)", "sleep(1)")
+    power_returns = {"do": "switch-up", "switch": 1, "wait": 60}
+    assert verdict_of(run(tmp_path, target, POWER_LOSS, power_returns)) == "clean"
+
+
+def test_a_commands_invariant_waits_for_a_half_open_connection_to_be_found(tmp_path: Path) -> None:
+    mark = 'JOURNAL.with_name(f"open-{id(writer)}")'
+    target = patched(router("sends-echoes"), "switch = -1", f"switch = -1; {mark}.touch()")
+    target = patched(target, "writer.close()", f"writer.close(); {mark}.unlink()")
+    counts = "sleep 0.2; test $(ls {state_dir} | grep -c open) = 4"
+    declared = (DeclaredInvariant("one-connection-each", command=("sh", "-c", counts)),)
+    target = replace(target, check=replace(target.check, declared=declared))
+    power_returns = {"do": "switch-up", "switch": 1, "wait": 0.1}
+    assert verdict_of(run(tmp_path, target, POWER_LOSS, power_returns)) == "clean"
+
+
+@pytest.mark.parametrize("script", ["echo 0 1; yes 0 1 2 | head -40", "echo 0,1"])
+def test_every_line_of_members_counts(tmp_path: Path, script: str) -> None:
+    check = replace(router().check, members=("sh", "-c", script))
+    lines = {"do": "controller-crash", "replica": 0}, {"do": "link-silent", "a": 1, "b": 2}
+    trace = run(tmp_path, replace(router(), replicas=3, check=check), *lines)
+    assert "judged nothing" in verdict_of(trace)
