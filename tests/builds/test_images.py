@@ -21,6 +21,7 @@ from winnow.farm.messages import Fuzzed
 from winnow.onboarding.compose import ComposeFile
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.image_keys import ENTRY_POINT
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.targets.upgrades import upgraded_from
@@ -240,3 +241,20 @@ def test_a_log_in_an_image_is_read_through_a_link(made: Path, tmp_path: Path, lo
     script = """if not os.path.exists('/v1'): os.mkdir('/v1'); os.symlink('/v1', 'current')
 print('said it', file=open('current/toy.log', 'a'), flush=True)"""
     assert _said_in_an_image(made, tmp_path, script, f'logs = ["{log}"]') == ["it", "it"]
+
+
+def test_the_less_common_forms_of_a_compose_file_are_carried_over_or_named(tmp_path: Path) -> None:
+    (tmp_path / "etc").mkdir()
+    (tmp_path / "compose.yaml").write_text("""
+services:
+  sdn:
+    command: []
+    environment: {MODE: "${OUTER:-${INNER:-fast}}"}
+    volumes: [{type: bind, source: etc, target: /etc, read_only: true}, {type: tmpfs, target: /run}]
+""")
+    compose = ComposeFile(tmp_path / "compose.yaml", tmp_path)
+    (process,) = tomllib.loads(compose.target_text(1))["process"]
+    assert (process["env"], process["mounts"]) == ({"MODE": "fast"}, {"/etc": "{here}/etc"})
+    assert process["command"] == [ENTRY_POINT]
+    for word in ("OUTER", "INNER", "tmpfs", "read-only"):
+        assert any(word in each for each in compose.left_out), word

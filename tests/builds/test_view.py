@@ -248,3 +248,12 @@ def test_a_log_behind_a_link_in_a_bundle_is_read_without_its_old_lines(project: 
     target = _target(project, 'echo said now >> "$OWN/logs/log"')
     for log in ("{bundle}/logs/log", "{bundle}/data/log"):
         assert _said(run(project, replace(target, logs=(log,)), SETTLE)) == ["now"]
+
+
+def test_an_empty_folder_that_a_bundle_has_lost_is_put_back(project: Path) -> None:
+    (project / "dist/spool").mkdir()
+    target = _target(project, 'touch "$OWN/spool/job"; echo said done')
+    install(target)
+    assert target.bundle
+    (bundles.unpacked_folder(target.bundle) / "spool").rmdir()
+    assert _said(run(project, target, SETTLE)) == ["done"]

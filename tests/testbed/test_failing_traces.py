@@ -64,10 +64,11 @@ def write_target(folder: Path, last_port: str = "{peer_port}") -> None:
     (folder / "target.toml").write_text(TARGET.replace("LAST_PORT", last_port))
 
 
-def crash_by_command(folder: Path, status: int) -> str:
+def crash_by_command(folder: Path, status: int, wait_s: int = 0) -> str:
     """Returns the outcome that `winnow record` gives."""
     line = '{"do": "run", "replica": 0, "command": ["kill", "-USR1", "{pid}"]}'
-    (folder / "inputs").write_text(line)
+    settle = f'{{"do": "settle", "wait": {wait_s}}}' if wait_s else ""
+    (folder / "inputs").write_text(f"{line}\n{settle}")
     words = "record", folder, "-t", "none", "-s", folder / "inputs", "-o", folder / "run.trace"
     return str(as_json(*words, status=status)["outcome"])
 
@@ -127,3 +128,18 @@ def test_a_run_that_has_read_very_many_files_keeps_its_trace(
     crash(tmp_path)
     unfrozen = saved_crash(tmp_path).unfrozen
     assert unfrozen and b"/project/routes.py" in unfrozen.hashes
+
+
+def test_a_controller_may_keep_thousands_of_connections_to_its_peers(tmp_path: Path) -> None:
+    write_target(tmp_path)
+    source = CONTROLLER.replace("listener.accept()[0].close()", "kept.append(listener.accept())")
+    source = "kept = []" + source.replace("(answer, greet)", "[answer]")
+    calls = """for _ in range(2100):
+    kept.append(last := socket.create_connection(peers.split(",")[1].split(":")))
+    time.sleep(0.001)
+last.settimeout(1)
+with contextlib.suppress(TimeoutError):
+    sys.exit(f"it was closed: {last.recv(1)}")"""
+    (tmp_path / "main.py").write_text(source.replace('call("127.0.0.1", last_port)', calls))
+    crash_by_command(tmp_path, status=1, wait_s=20)
+    assert saved_crash(tmp_path)

@@ -1,18 +1,21 @@
 """A run does not pass if Winnow was blind, and blames no controller for what Winnow did."""
 
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.faults.routers import AS_A_VERDICT, SETTLE, router, run, verdict_of
+from tests.testbed.faults.routers import AS_A_VERDICT, SETTLE, router, run, target_file, verdict_of
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.recorder import record
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.target import Target
+from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
 
 LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}
@@ -88,3 +91,44 @@ def test_every_line_of_members_counts(tmp_path: Path, script: str) -> None:
     lines = {"do": "controller-crash", "replica": 0}, {"do": "link-silent", "a": 1, "b": 2}
     trace = run(tmp_path, replace(router(), replicas=3, check=check), *lines)
     assert "judged nothing" in verdict_of(trace)
+
+
+def test_no_call_takes_a_fixed_port_of_the_target_as_its_source(tmp_path: Path) -> None:
+    draws = """Path("/proc/sys/net/ipv4/ip_local_reserved_ports").read_text().index("57400")"""
+    target = patched(router(), "int(sys.argv[1])", f"57400 + {draws}")
+    target = replace(target, openflow=replace(target.openflow, port=57400))
+    assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "clean"
+
+
+def test_a_controller_can_call_a_command_back(tmp_path: Path) -> None:
+    calls = "while socket.socket().connect_ex(('127.0.0.1', 7777)): await asyncio.sleep(0.2)"
+    target = patched(router(), 'while "sends-echoes"', f'{calls}\n    while "sends-echoes"')
+    waits = "import socket; s = socket.create_server(('', 7777)); s.settimeout(3); s.accept()"
+    subscribe = {"do": "run", "replica": 0, "command": ["{python}", "-c", waits]}
+    assert verdict_of(run(tmp_path, target, subscribe)) == "clean"
+
+
+def test_an_upgrade_keeps_what_was_made_in_the_working_folder(tmp_path: Path) -> None:
+    build = patched(router(), "HABITS = ", "open('settings'); HABITS = ")
+    build = replace(build, prepare=("touch", "settings"))
+    upgrade = {"do": "controller-upgrade", "replica": 0}
+    assert verdict_of(run(tmp_path, upgraded_from(build, build), upgrade)) == "clean"
+
+
+def test_too_few_descriptors_lose_the_run_and_say_so(tmp_path: Path) -> None:
+    fuzz = Path(sys.executable).with_name("winnow"), "fuzz", target_file(tmp_path / "toy")
+    command = ["prlimit", "--nofile=100", *map(str, fuzz), "--topology", "ring:200"]
+    done = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
+    assert (done.returncode, "ulimit -Hn" in done.stderr) == (2, True), done.stderr
+
+
+def test_a_cpp_program_cannot_give_its_output_a_buffer_of_its_own(tmp_path: Path) -> None:
+    prints = """import ctypes; ctypes.CDLL("libstdc++.so.6", ctypes.RTLD_GLOBAL)
+cpp = ctypes.CDLL(None)
+cpp._ZNSt8ios_base4InitC1Ev(ctypes.create_string_buffer(8))
+cpp._ZNSt8ios_base15sync_with_stdioEb(0)
+cpp._ZNSo5writeEPKcl(cpp._ZSt4cout, b"FATAL\\n", 6)
+"""
+    target = patched(router(), "HABITS = ", f"{prints}HABITS = ")
+    target = replace(target, check=replace(target.check, never=("FATAL",)))
+    assert verdict_of(run(tmp_path, target, SETTLE)) == "never"

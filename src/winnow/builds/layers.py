@@ -2,7 +2,7 @@
 or what an `install` command has made. Beside the folder NAME lie:
 
     NAME.tar.zst    its archive, from which it is repaired. A worker leaves a bundle's on the farm
-    NAME.hashes     the hash of each file and link
+    NAME.hashes     the hash of each file, link and folder
     NAME.checked    how the folder looked when it last matched those, and when to read it again
     NAME.mended     touched whenever it is repaired, so that the runs under way learn of that
     NAME.damaged/   the files that were replaced, in case somebody had changed them on purpose
@@ -42,6 +42,7 @@ _READING_IN_RESERVE_S = 60.0
 Reading = Literal["never", "if-due", "urgent"]
 _MOST_OVERDRAWN_S = {"never": -1.0, "if-due": 0.0, "urgent": _READING_IN_RESERVE_S}
 _CHUNK_BYTES = 2**16
+_FOLDER = "folder"  # in place of a hash
 
 
 class _Checked(msgspec.Struct, frozen=True):
@@ -112,7 +113,11 @@ class Layer:
         aside = self.folder.with_suffix(".damaged")
         for path in self._differing():
             name = path.relative_to(self.folder)
-            with self.changing(), _real_folder(self.folder, name.parent) as parent:
+            is_folder = _hash_of(str(correct_copy / name)) == _FOLDER
+            needed = name if is_folder else name.parent
+            with self.changing(), _real_folder(self.folder, needed) as parent:
+                if is_folder:
+                    continue
                 with suppress(OSError):
                     (aside / name).parent.mkdir(parents=True, exist_ok=True)
                     (aside / name).unlink(missing_ok=True)
@@ -172,14 +177,14 @@ class Layer:
 
 
 def files_in(folder: Path) -> Iterator[os.DirEntry[str]]:
-    """Yields plain files and links. It does not recurse, since folders may nest very deeply."""
+    """Yields files, links and folders. It does not recurse, since folders may nest very deeply."""
     waiting = [str(folder)]
     while waiting:
         with suppress(FileNotFoundError, PermissionError), os.scandir(waiting.pop()) as entries:
             for entry in entries:
                 if entry.is_dir(follow_symlinks=False):
                     waiting.append(entry.path)
-                elif entry.is_symlink() or entry.is_file():
+                if entry.is_symlink() or entry.is_file() or entry.is_dir():
                     yield entry
 
 
@@ -206,6 +211,8 @@ def _hash_of(path: str) -> str:
     """It uses no `Path`, which would take longer than reading most files does."""
     with suppress(OSError):
         mode = os.lstat(path).st_mode
+        if stat.S_ISDIR(mode):
+            return _FOLDER
         if stat.S_ISLNK(mode):
             return f"link to {Path(path).readlink()}"
         if stat.S_ISREG(mode):

@@ -11,6 +11,7 @@ from typing import Any
 from urllib.parse import quote
 
 import msgspec
+import regex  # type: ignore[import-untyped]
 import tomli_w
 import yaml  # type: ignore[import-untyped]
 from msgspec import Struct
@@ -20,10 +21,14 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import read_text
 from winnow.trace.targets.image_keys import ENTRY_POINT
 from winnow.trace.targets.placeholders import literal
+from winnow.trace.topologies.yaml_text import load_as_text
 
 OPENFLOW_PORTS = (6653, 6633)
 
-_VARIABLE = re.compile(r"\$\$|\$\w+|\$\{\w+(?::?-(?P<default>[^{}]*)|[^{}]*)\}")
+_VARIABLE = regex.compile(
+    r"\$\$|\$\w+|\$\{\w+(?::?-(?P<default>(?&balanced))|(?&balanced))\}"
+    r"(?(DEFINE)(?P<balanced>(?:[^{}]|\{(?&balanced)\})*+))"
+)
 _SIGNS_IN_A_FILES_NAME = str.maketrans("/:", "+=")  # no image's name has these, so no two collide
 _PORT = re.compile(r"(?:.*:)?(\d+)(?:/tcp|/udp)?")
 
@@ -43,21 +48,13 @@ class _Service(Struct):
     healthcheck: dict[str, Any] = {}
 
 
-class _TextLoader(yaml.SafeLoader):  # type: ignore[misc]
-    """Leaves numbers and booleans as they were typed, or the ports 22:22 would be a time of day."""
-
-
-for _kind in ("int", "float", "bool", "timestamp"):
-    _TextLoader.add_constructor(f"tag:yaml.org,2002:{_kind}", _TextLoader.construct_yaml_str)
-
-
 class ComposeFile:
     def __init__(self, path: Path, targets_folder: Path) -> None:
         self.left_out: list[str] = []
         self.to_save: dict[str, str] = {}  # the command that makes each image's file, by its name
         self._path, self._folder = path, targets_folder.resolve()
         try:
-            whole = yaml.load(read_text(path, "Compose"), _TextLoader)
+            whole = load_as_text(read_text(path, "Compose"))
             listed = whole.get("services") if isinstance(whole, dict) else None
             tables = msgspec.convert(listed or {}, dict[str, dict[str, Any]])
             self._services = msgspec.convert(tables, dict[str, _Service])
@@ -112,7 +109,7 @@ class ComposeFile:
         command = self._words(name, service.command)
         if service.entrypoint is not None:
             command = self._words(name, service.entrypoint) + command
-        elif command:
+        elif service.command is not None:
             command.insert(0, ENTRY_POINT)
         if _plain(name) != name:
             self.left_out.append(f"{name}: its host name is now {_plain(name)}")
@@ -165,11 +162,18 @@ class ComposeFile:
         return {key: literal(self._filled(name, it)) for key, it in env.items() if it is not None}
 
     def _mount(self, name: str, volume: str | dict[str, Any]) -> tuple[str, str] | None:
+        kind = ""
         if not isinstance(volume, str):
-            volume = f"{volume.get('source', '')}:{volume.get('target', '')}"
+            kind, mode = volume.get("type", ""), "ro" if _is_true(volume.get("read_only")) else ""
+            volume = f"{volume.get('source', '')}:{volume.get('target', '')}:{mode}"
         parts = self._filled(name, volume).split(":")
         source, place = parts[:2] if parts[1:] else ("", parts[0])
-        if not source.startswith(("/", ".", "~")):
+        if "ro" in ",".join(parts[2:]).split(","):
+            self.left_out.append(f"{name}: that {place} is read-only")
+        if kind not in ("", "volume", "bind"):
+            self.left_out.append(f"{name}: the {kind} at {place}")
+            return None
+        if kind != "bind" and not source.startswith(("/", ".", "~")):
             if source and sum(source in str(it.volumes) for it in self._services.values()) > 1:
                 self.left_out.append(f"{name}: it shares the volume {source} with no other service")
             return place, f"{{data_dir}}/{_plain(source or place)}"
@@ -183,7 +187,7 @@ class ComposeFile:
 
     def _readiness(self, name: str) -> dict[str, list[str]]:
         check = self._services[name].healthcheck
-        match None if str(check.get("disable")).lower() in ("true", "yes") else check.get("test"):
+        match None if _is_true(check.get("disable")) else check.get("test"):
             case ["CMD", *words]:
                 return {"command": self._words(name, [*map(str, words)])}
             case ["CMD-SHELL", str(script)] | str(script):
@@ -206,9 +210,13 @@ class ComposeFile:
                 return "$"
             if (note := f"{name}: the value of {found[0]}") not in self.left_out:
                 self.left_out.append(note)
-            return found["default"] or ""
+            return self._filled(name, found["default"] or "")
 
-        return _VARIABLE.sub(value_of, text)
+        return str(_VARIABLE.sub(value_of, text))
+
+
+def _is_true(written: object) -> bool:
+    return str(written).lower() in ("true", "yes")
 
 
 def _plain(name: str) -> str:

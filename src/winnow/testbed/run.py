@@ -2,6 +2,7 @@
 in and when: that is a scenario, the fuzzer or a replay.
 """
 
+import errno
 import gc
 import os
 import secrets
@@ -573,7 +574,7 @@ def open_run(
     If it is None, that time is measured during the run.
     """
     build = install(header.target)
-    with ExitStack() as resources:
+    with _with_enough_descriptors(), ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
         options = replace(options, follows_real_frames=header.follows_real_frames)
@@ -658,6 +659,17 @@ def _explained_error(run: Run, error: InvariantError | ControllerError) -> Contr
     if trouble is None or (was_asleep and trouble.reason is Reason.OVERLOADED):
         return StartError(text, error.reason, trouble)
     return StartError(text, trouble.reason, trouble)
+
+
+@contextmanager
+def _with_enough_descriptors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EMFILE, errno.ENFILE):
+            raise
+        why = "this run needs more open files than Winnow may have (raise `ulimit -Hn`)"
+        raise ControllerError(why, Reason.TESTBED_FAILED) from error
 
 
 @contextmanager

@@ -7,7 +7,7 @@ from tests.fabric.messages import apply, bucket, flow_mod, group_mod, match, out
 from tests.fabric.rig import EDGE, LIMITS, Rig
 from winnow.fabric.frame import parse_frame
 from winnow.fabric.openflow.describe import describe_message
-from winnow.fabric.switches.groups import MAX_CHAIN
+from winnow.fabric.switches.groups import FAST_FAILOVER, MAX_CHAIN
 from winnow.fabric.switches.switch import Switch
 
 TO_CONTROLLER = flow_mod(instructions=apply(output(of.CONTROLLER)), priority=0)
@@ -249,3 +249,27 @@ def test_what_is_unsupported_gets_an_error_and_a_warning(
 def test_an_error_from_the_controller_is_a_warning_and_is_never_answered(rig: Rig) -> None:
     assert rig.ask(of.message(1, bytes(4))) + rig.ask(of.message(1)) == []
     assert len(rig.network.warnings) == 2
+
+
+@pytest.mark.parametrize(
+    ("message", "error"),
+    [
+        (flow_mod(instructions=apply(of.set_field("vlan_vid", 5))), "ACTION_BAD_SET_ARGUMENT"),
+        (flow_mod(match(ip_proto=6, eth_type=0x800)), "MATCH_BAD_PREREQ"),
+        (group_mod(1, of.GROUP_ALL, bucket(output(1), weight=1)), "GROUP_INVALID"),
+    ],
+    ids=["a VLAN id with no bit", "a late prerequisite", "a weight with no use"],
+)
+def test_what_open_vswitch_refuses_is_refused(rig: Rig, message: bytes, error: str) -> None:
+    assert [each.split()[1] for each in answers(rig, message)] == [error]
+
+
+@pytest.mark.parametrize(("kind", "port"), [(of.GROUP_SELECT, of.ANY), (FAST_FAILOVER, 0)])
+def test_no_frame_takes_a_bucket_of_no_weight_or_one_that_watches_port_0(
+    kind: int, port: int
+) -> None:
+    switch = Switch(1, {1: True, EDGE: True}, LIMITS)
+    switch.connect(0)
+    switch.receive(0, group_mod(1, kind, bucket(output(1), port=port)), 0.0)
+    switch.receive(0, flow_mod(instructions=apply(of.group(1))), 0.0)
+    assert not switch.probe(EDGE, parse_frame(of.ethernet(0x88B5, b""))).exits

@@ -68,6 +68,8 @@ def live_hops() -> list[tuple[Place, Place]]:
 
 def changes_for(switch: int) -> bytes:
     changes = b""
+    if "fails-over-late" in HABITS and switch == 3 and not dead_ports:
+        return changes  # the switch of a standby port gets its entries only when they are needed
     for host in TOPOLOGY["hosts"]:
         places = [
             (each["switch"], each["port"])
@@ -156,7 +158,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
                 welcome(switch, writer)
             elif kind == PORT_STATUS and "ignores-ports" not in HABITS:
                 note_port(switch, body[8:])
-                if "reacts-late" in HABITS:
+                if "fails-over-late" in HABITS:
                     await asyncio.sleep(1)
                 reroute()
             elif kind == PACKET_IN:

@@ -92,13 +92,13 @@ def test_an_input_that_changes_nothing_excuses_no_outage(tmp_path: Path) -> None
 
 
 def _chain(folder: Path, *switches_of_h1: int) -> str:
-    """Switches 1, 2 and 3 in a row, with h2 and a spare port at the last."""
+    """Switches 1, 2 and 3 in a row, with h2 in the middle and a spare port at the end."""
     h1, h2 = ({"name": f"h{n}", "mac": f"02:00:00:00:00:0{n}", "ip": f"10.0.0.{n}"} for n in (1, 2))
     network = {
         "switches": [1, 2, 3],
         "links": [{"a": near, "a_port": 2, "b": near + 1, "b_port": 1} for near in (1, 2)],
         "hosts": [{**h1, "switch": each, "port": 3} for each in switches_of_h1]
-        + [{**h2, "switch": 3, "port": 3}],
+        + [{**h2, "switch": 2, "port": 3}],
         "spare_ports": [{"switch": 3, "port": 4}],
     }
     (path := folder / "network.json").write_text(json.dumps(network))
@@ -106,8 +106,11 @@ def _chain(folder: Path, *switches_of_h1: int) -> str:
 
 
 def test_a_bonded_host_whose_own_port_fails_is_excused(tmp_path: Path) -> None:
-    fault, network = {"do": "port-down", "switch": 1, "port": 3}, _chain(tmp_path, 1, 2)
-    assert verdict_of(run(tmp_path, router("reacts-late", 0.3), fault, topology=network)) == "clean"
+    fault, network = {"do": "port-down", "switch": 1, "port": 3}, _chain(tmp_path, 1, 3)
+    assert (
+        verdict_of(run(tmp_path, router("fails-over-late", 0.3), fault, topology=network))
+        == "clean"
+    )
 
 
 def test_hosts_whose_moved_link_is_plugged_back_are_excused(tmp_path: Path) -> None:

@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from winnow.testbed.framing.http2 import PREFACE
-from winnow.testbed.framing.pieces import FramingError, Piece, Splitter, path_label
+from winnow.testbed.framing.pieces import LINE_END, FramingError, Piece, Splitter, path_label
 from winnow.testbed.framing.splitters import FRAMINGS
 from winnow.trace.targets.processes import ChannelSpec
 
@@ -69,7 +69,10 @@ def split_in_reads(split: Splitter, stream: bytes, cuts: list[int]) -> list[Piec
     pieces, rest = [], b""
     for start, end in pairwise(sorted({0, len(stream), *(cut % len(stream) for cut in cuts)})):
         whole, rest = split(rest + stream[start:end])
-        pieces += whole
+        for piece in whole:
+            if piece.label == LINE_END:  # the relay adds it to the message before
+                piece = Piece(pieces[-1].data + piece.data, pieces.pop().label)
+            pieces.append(piece)
     assert not rest
     return pieces
 
@@ -96,3 +99,27 @@ def test_a_label_is_the_same_in_every_run() -> None:
     assert path_label(b"/raft/stream/msgapp/dc3ed102ae3f3fb2") == "/raft/stream/msgapp/*"
     assert path_label(b"/v3/lease/7/keys?at=19") == "/v3/lease/*/keys"
     assert path_label(b"/p4.v1.P4Runtime/Write") == "/p4.v1.P4Runtime/Write"
+
+
+def test_a_chunk_does_not_wait_for_the_newline_that_comes_with_the_next() -> None:
+    _, split = FRAMINGS["http1"](ChannelSpec("http1"))
+    split(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+    assert split(b"3\r\none") == ([Piece(b"3\r\none", "chunk ")], b"")
+    assert split(b"\r\n3\r\ntwo") == ([Piece(b"\r\n", LINE_END), Piece(b"3\r\ntwo", "chunk ")], b"")
+
+
+@pytest.mark.parametrize(
+    ("spec", "data"), [(ChannelSpec("u32"), b"ruok"), (ChannelSpec("json"), b'{"a": nope}{}')]
+)
+def test_bytes_that_can_never_make_a_message_are_not_waited_for(
+    spec: ChannelSpec, data: bytes
+) -> None:
+    with pytest.raises(FramingError):
+        FRAMINGS[spec.framing](spec)[0](data)
+
+
+def test_every_start_of_a_json_message_is_waited_for() -> None:
+    message = rb'{"a": [-1.5e-30, true, null, -Infinity, "\ud83d\ude00 \" \\"], "b" : {} }'
+    split, _ = FRAMINGS["json"](ChannelSpec("json"))
+    for size in range(len(message)):
+        assert split(message[:size]) == ([], message[:size])

@@ -127,7 +127,7 @@ def test_never_has_judged_nothing_if_a_log_was_never_made(tmp_path: Path, is_mad
     prepare = ("touch", "{state_dir}/log") if is_made else ()
     target = replace(bridge(never=("^ERROR",)), logs=("{state_dir}/log",), prepare=prepare)
     summary = run(tmp_path, target, CHANGE)
-    assert summary.idle_invariants == (() if is_made else ("never",))
+    assert summary.idle_invariants == (() if is_made else ("exception", "never"))
     assert any("{state_dir}/log" in each for each in summary.warnings) != is_made
 
 

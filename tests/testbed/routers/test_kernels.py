@@ -15,7 +15,7 @@ from winnow.trace.events import Summary
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target_file import load_target
-from winnow.trace.topologies.topology_file import load_topology
+from winnow.trace.topologies.topology_file import format_topology, load_topology
 
 pytestmark = pytest.mark.skipif(not shutil.which("ip"), reason="iproute2 is not installed")
 
@@ -150,3 +150,43 @@ def test_what_does_not_go_with_routers_is_refused_by_its_name(
 ) -> None:
     with pytest.raises(BadInputError, match=complaint):
         run(tmp_path, text, line or {"do": "settle"}, spec=spec)
+
+
+BY_BOTH_LINKS = "ip route add default nexthop dev eth1 nexthop dev eth9"
+SKIP_DEAD_LINKS = "echo 1 > /proc/sys/net/ipv4/conf/all/ignore_routes_with_linkdown"
+
+
+@pytest.mark.parametrize(
+    ("script", "ending"),
+    [(BY_BOTH_LINKS, "violated"), (f"{BY_BOTH_LINKS}; {SKIP_DEAD_LINKS}", "clean")],
+)
+def test_a_next_hop_over_a_failed_link_is_used_as_a_stock_kernel_would(
+    tmp_path: Path, script: str, ending: str
+) -> None:
+    network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
+    network["links"].append({"a": 1, "a_port": 9, "b": 2, "b_port": 9})
+    (path := tmp_path / "network.json").write_text(json.dumps(network))
+    fault = {"do": "link-down", "a": 1, "b": 2, "a_port": 9}
+    assert run(tmp_path, TARGET % (script, REACH), fault, spec=str(path)).outcome.ending == ending
+
+
+def test_a_next_hop_into_the_loopback_is_a_blackhole_beside_a_good_one(tmp_path: Path) -> None:
+    script = "ip route add default nexthop dev eth1 nexthop dev lo"
+    assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).violation
+
+
+def test_a_route_that_names_only_a_next_hop_object_is_followed(tmp_path: Path) -> None:
+    script = """echo 0 > /proc/sys/net/ipv4/nexthop_compat_mode
+ip nexthop add id 1 dev eth1; ip nexthop add id 2 group 1; ip route add default nhid 2"""
+    assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending == "clean"
+
+
+def test_a_datagram_from_a_declared_port_arrives_from_that_port(tmp_path: Path) -> None:
+    code = (
+        "from socket import *; import time; s = socket(type=SOCK_DGRAM); s.bind(('', 520)); "
+        "time.sleep(1); s.sendto(b'x', ('{{ links[0].neighbour_address }}', 520)); "
+        "assert s.recvfrom(1)[1][1] == 520"
+    )
+    text = TARGET % (f'{sys.executable} -c "{code}" && {ROUTE}', f"{REACH}\nwarmup = 2")
+    text = text.replace("[check]", "ports = { rip = { port = 520 } }\n[check]")
+    assert run(tmp_path, text, {"do": "settle"}).outcome.ending == "clean"

@@ -217,3 +217,26 @@ def test_an_accent_is_escaped_under_an_ascii_locale(tmp_path: Path) -> None:
     command = [sys.executable, "-m", "winnow", "show", str(tmp_path / "run.trace")]
     assert rb"Z\xfcrich" in subprocess.check_output(command, env=env)
     assert "Zürich" in json.loads(subprocess.check_output([*command, "--json"], env=env)).values()
+
+
+HOST_AT_PORT_5_OF_SWITCH_16 = {
+    "inherited.yml": """topology:
+  groups: {servers: {kind: Linux, labels: {role: server}}}
+  kinds: {bridge: {labels: {dpid: 0000000000000010}}}
+  nodes: {leaf: {kind: bridge}, pc: {group: servers}}
+  links: [{endpoints: ["leaf:eth5", "pc:eth1"]}]""",
+    "attributes.dot": "strict graph { s16 -- h1 [tailport=5]; h1 -- s16 }",
+    "ports.graphml": """<graphml xmlns="http://graphml.graphdrawing.org/xmlns"><graph>
+<node id="h1"/><node id="s16"/><edge source="s16" sourceport="5" target="h1"/></graph></graphml>""",
+    "labels.gml": """graph [ node [ id 0 label "s16" ] node [ id 1 label "s2" ]
+node [ id 2 label "h1" ] %s edge [ source 0 target 2 ] ]"""
+    % (4 * "edge [ source 0 target 1 ] "),
+}
+
+
+@pytest.mark.parametrize("name", HOST_AT_PORT_5_OF_SWITCH_16)
+def test_a_drawing_keeps_its_hosts_numbers_and_ports_however_it_gives_them(
+    tmp_path: Path, name: str
+) -> None:
+    (host,) = load_topology(written(tmp_path, name, HOST_AT_PORT_5_OF_SWITCH_16[name])).hosts
+    assert (host.switch, host.port) == (16, 5)

@@ -164,8 +164,9 @@ def _parse_set_field(body: bytes) -> Action:
     value = int.from_bytes(body[4 : 4 + field.size_bytes])
     if value > field.ones:
         raise RefusalError(Error.ACTION_BAD_SET_ARGUMENT, f"{field.name} is set out of range")
-    present = fields.VLAN_PRESENT if field is fields.VLAN_VID else 0
-    return Action(SET_FIELD, value | present, body[2] >> 1)
+    if field is fields.VLAN_VID and not value & fields.VLAN_PRESENT:
+        raise RefusalError(Error.ACTION_BAD_SET_ARGUMENT, "vlan_vid is set without OFPVID_PRESENT")
+    return Action(SET_FIELD, value, body[2] >> 1)
 
 
 @cached_if_short

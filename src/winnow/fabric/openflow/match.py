@@ -57,12 +57,11 @@ def _parse(data: bytes) -> Match:
         field, field_value, field_mask, offset = _read_oxm(data, offset)
         if field in fields:
             raise RefusalError(Error.MATCH_DUP_FIELD, f"its match names {field.name} twice")
+        if not field.exists_in(value):  # it must come earlier in the match
+            raise RefusalError(Error.MATCH_BAD_PREREQ, f"{field.name} lacks its prerequisite")
         value |= field_value << field.shift
         mask |= field_mask << field.shift
         fields.append(field)
-    for field in fields:
-        if not field.exists_in(value):
-            raise RefusalError(Error.MATCH_BAD_PREREQ, f"{field.name} lacks its prerequisite")
     return Match(value, mask, element(OXM_MATCH, data[4:]))
 
 

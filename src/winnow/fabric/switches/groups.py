@@ -104,19 +104,17 @@ class Groups:
             return group.buckets
         known: dict[int, bool] = {}
         live = [bucket for bucket in group.buckets if self._bucket_is_live(bucket, known, 0)]
+        live = [bucket for bucket in live if bucket.weight or group.type == FAST_FAILOVER]
         if group.type == FAST_FAILOVER or len(live) < 2:
             return tuple(live[:1])
         # A select group chooses by a hash of the headers, so one flow takes one path in every run.
         weights = [bucket.weight for bucket in live]
-        weights = weights if any(weights) else [1] * len(live)
         ticket = crc32(b"%x:%x" % (self._switch, headers)) % sum(weights)
         return (live[bisect_right(list(accumulate(weights)), ticket)],)
 
     def _bucket_is_live(self, bucket: Bucket, known: dict[int, bool], depth: int) -> bool:
-        # OpenFlow has no port 0, but some controller libraries put port 0 and group 0 in a bucket
-        # to mean that it watches nothing.
-        if bucket.watch_port in (PORT_ANY, 0):
-            if bucket.watch_group == GROUP_ANY or (bucket.watch_port, bucket.watch_group) == (0, 0):
+        if bucket.watch_port == PORT_ANY:
+            if bucket.watch_group == GROUP_ANY:
                 return True
         elif (port := self._ports.get(bucket.watch_port)) is not None and port.is_live:
             return True
@@ -138,6 +136,8 @@ class Groups:
             raise RefusalError(Error.GROUP_BAD_TYPE, f"there is no group type {group.type}")
         if group.type == INDIRECT and len(group.buckets) != 1:
             raise RefusalError(Error.GROUP_INVALID, "an indirect group needs exactly one bucket")
+        if group.type != SELECT and any(bucket.weight for bucket in group.buckets):
+            raise RefusalError(Error.GROUP_INVALID, "only a select group's buckets have weights")
         if group.type == FAST_FAILOVER and any(
             (bucket.watch_port, bucket.watch_group) == (PORT_ANY, GROUP_ANY)
             for bucket in group.buckets

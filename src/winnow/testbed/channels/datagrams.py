@@ -176,7 +176,8 @@ class Datagrams:
 
     def _deliver(self, entry: Slot, envelope: _Envelope, data: bytes) -> None:
         way, (source_host, source_port) = entry.way, envelope.source
-        back = PathToPort(way.receiver, way.far_stack, way.sender, way.stack, source_port)
+        link = way.link and source_host
+        back = PathToPort(way.receiver, way.far_stack, way.sender, way.stack, source_port, link)
         if not (slot := self._slots.get(back)):
             if not (slot := self._reply_slots.pop(back, None)):
                 fresh = back.stack.make_socket(socket.SOCK_DGRAM)

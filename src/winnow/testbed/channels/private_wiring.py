@@ -135,6 +135,7 @@ class PrivateWiring(ProcessWiring):
     def entrance(self, process: ProcessId) -> Entrance:
         if process not in self._networks:  # most machines never run a command
             self._add_network(process)
+            self._alive.add(process)  # a command may listen too, to be called back
             for port in self._ports.values():
                 self._add_doors(port, process)
         for other in self._alive:
@@ -149,7 +150,7 @@ class PrivateWiring(ProcessWiring):
         endpoint, caller = door.endpoint, door.caller
         assert caller
         self._ports[endpoint].host = call.called_host
-        if not endpoint.channel and caller.name != COMMANDS:
+        if not endpoint.channel and COMMANDS not in (caller.name, endpoint.owner.name):
             self._unrecorded.add((caller, endpoint.owner))
         dial = Dial(door.far_stack, [call.called_host], endpoint.real_port, call.source)
         self.on_call(Incoming(call, caller, endpoint, dial, self._may_wait(door)))

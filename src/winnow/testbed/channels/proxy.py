@@ -9,6 +9,7 @@ restart either. A call that waits already can only be reset, which no closed por
 put off for long.
 """
 
+import resource
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache, partial
@@ -28,7 +29,7 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, keys_of
 
-_MAX_RELAYS = 2000
+_DESCRIPTORS_PER_RELAY = 3  # it takes two, and the rest are for the switches
 # For so long the next input waits until a killed process has let go of its sockets, and only the
 # heartbeats pass. A slower one is waited for while the run goes on.
 _SLOW_DEATH_S = 0.2
@@ -78,6 +79,8 @@ class Proxy:
         self._in_need: dict[Relay, None] = {}
         self._hang_ups: list[HangUp] = []
         self.guesses: set[str] = set()  # about how a dead process's connections would have ended
+        self._most_relays = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _DESCRIPTORS_PER_RELAY
+        self._turned_away = ""  # says so, once a call has been closed for lack of room
         self.is_starting_up = True
         self._starting: set[ProcessId] = set()
         self._may_stay_closed: set[str] = set()  # the names of such ports
@@ -133,7 +136,7 @@ class Proxy:
         return relays
 
     def complaints(self) -> list[str]:
-        complaints = {relay.complaint for relay in self._relays} - {""}
+        complaints = {self._turned_away, *(relay.complaint for relay in self._relays)} - {""}
         return [*sorted(complaints), *self.wiring.missed_calls()]
 
     def why_to_blame(self) -> str:
@@ -143,7 +146,7 @@ class Proxy:
                 "a process has not been told that its peer has hung up, since it has left more "
                 "unread than its socket holds"
             )
-        return "; ".join(filter(None, [self.wiring.why_unfaithful(), *self.wiring.missed_calls()]))
+        return "; ".join(filter(None, [self.wiring.why_unfaithful(), *self.complaints()]))
 
     @property
     def awaits_a_death(self) -> bool:
@@ -203,8 +206,11 @@ class Proxy:
 
     def put_through(self, incoming: Incoming) -> None:
         call, caller, endpoint, dial, may_wait = incoming
-        if len(self._relays) >= _MAX_RELAYS:
-            self._warn(f"the replicas keep over {_MAX_RELAYS} connections to each other")
+        if len(self._relays) >= self._most_relays:
+            self._turned_away = (
+                f"the replicas keep over {self._most_relays} connections to each other, and Winnow "
+                "has closed the further ones (raise `ulimit -Hn`)"
+            )
             call.connection.close()
             return
         # To each end, Winnow stands in for the other.

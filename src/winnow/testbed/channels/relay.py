@@ -19,12 +19,11 @@ from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.hang_ups import HangUp
 from winnow.testbed.channels.poller import OpenWire, Wire, reset_on_close
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.framing.pieces import FramingError, Piece, Splitter
+from winnow.testbed.framing.pieces import LINE_END, MAX_MESSAGE_BYTES, FramingError, Piece, Splitter
 from winnow.testbed.framing.splitters import FRAMINGS, split_opaque
 from winnow.testbed.policy import Channel
 from winnow.trace.events import MessageRoute
 
-MAX_MESSAGE_BYTES = 16 << 20
 _STUCK_AFTER_S = 1.0  # over loopback, no message takes that long to write
 _LINE_END = re.compile(rb"\r?\n|\r")
 
@@ -42,7 +41,8 @@ class _Flow:
     waiting_since_us: int = 0  # for the rest of that message
     sender_is_done: bool = False
     receiver_was_told: bool = False
-    _unended: bytes | None = None  # the latest message, if its newline may be yet to come
+    _latest: bytes = b""  # message
+    _unended: bytes | None = None  # the same, if its newline may be yet to come
     _delivered: bytes | None = None  # the latest message to have been delivered
     # By a message's `id`: that message, and its newline if that came before it was delivered.
     _line_ends: dict[int, tuple[bytes, bytes]] = field(default_factory=dict)
@@ -86,7 +86,11 @@ class _Flow:
                 self._unended = pieces[-1].data
         for piece in pieces:
             self.waiting_since_us = self.exchange.now_us
-            self.exchange.send(self.channel, piece.data, label=piece.label)
+            if piece.label == LINE_END:
+                self._take_line_end(self._latest, piece.data)
+            else:
+                self._latest = piece.data
+                self.exchange.send(self.channel, piece.data, label=piece.label)
         if len(self.unframed) > MAX_MESSAGE_BYTES:
             self.on_misfit(f"over {MAX_MESSAGE_BYTES:,} bytes make no whole message")
         return None

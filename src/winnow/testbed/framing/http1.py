@@ -13,9 +13,9 @@ from collections import deque
 
 import h11
 
-from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter, path_label
+from winnow.testbed.framing.pieces import LINE_END, FramingError, Piece, Split, Splitter, path_label
 
-_CHUNK_END_BYTES = len(b"\r\n")
+_CHUNK_END = b"\r\n"
 
 
 def http1_splitters() -> tuple[Splitter, Splitter]:
@@ -38,34 +38,38 @@ class _MessageReader:
         # Each message gets a new parser. h11 reads no second request until the first is answered.
         self._parser: h11.Connection | None = None
         self._fed_bytes = 0  # how many of the leftover bytes the parser has already been given
-        # Where each message ends in the stream, and its label. Its last bytes may be yet to come.
-        self._ends: deque[tuple[int, str]] = deque()
+        # Where each message ends in the stream, and its label.
+        self._ends: list[tuple[int, str]] = []
+        # A chunk does not wait for its last CRLF, which some servers send only with the next one.
+        self._owed_bytes = 0
         self._label = self._path = ""
         self._is_chunked = self._has_length = False
 
     def split(self, stream: bytes) -> Split:
         try:
-            self._parse(stream[self._fed_bytes :], len(stream))
+            self._parse(stream)
         except h11.ProtocolError as error:
             raise FramingError(f"it is not plain HTTP/1.1: {error}") from error
-        pieces = []
-        start = 0
-        while self._ends and self._ends[0][0] <= len(stream):
-            end, label = self._ends.popleft()
+        start = min(self._owed_bytes, len(stream))
+        pieces = [Piece(stream[:start], LINE_END)] if start else []
+        self._owed_bytes -= start
+        for end, label in self._ends:
             if end > start:
                 pieces.append(Piece(stream[start:end], label))
-                start = end
-        self._ends = deque((end - start, label) for end, label in self._ends)
+                start = min(end, len(stream))
+                self._owed_bytes = end - start
+        self._ends.clear()
         self._fed_bytes = len(stream) - start
         return pieces, stream[start:]
 
-    def _parse(self, unread: bytes, stream_bytes: int) -> None:
+    def _parse(self, stream: bytes) -> None:
+        unread = stream[self._fed_bytes :]
         while unread:
             parser = self._parser = self._parser or self._new_parser()
             parser.receive_data(unread)
             unread = b""
             while self._parser and (event := parser.next_event()) is not h11.NEED_DATA:
-                self._take(event, stream_bytes - len(parser.trailing_data[0]))
+                self._take(event, len(stream) - len(parser.trailing_data[0]))
                 if isinstance(event, h11.EndOfMessage):
                     self._parser, unread = None, parser.trailing_data[0]
 
@@ -92,7 +96,7 @@ class _MessageReader:
             case h11.InformationalResponse():
                 self._ends.append((end, f"{event.status_code} {self._path}"))
             case h11.Data() if self._is_chunked and event.chunk_end:
-                self._ends.append((end + _CHUNK_END_BYTES, f"chunk {self._path}"))
+                self._ends.append((end + len(_CHUNK_END), f"chunk {self._path}"))
             case h11.Data() if not (self._is_chunked or self._has_length):
                 self._ends.append((end, f"chunk {self._path}"))  # this body lasts until the close
             case h11.EndOfMessage():

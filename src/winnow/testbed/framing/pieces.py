@@ -6,6 +6,9 @@ import re
 from collections.abc import Callable
 from typing import NamedTuple
 
+MAX_MESSAGE_BYTES = 16 << 20
+LINE_END = "\n"  # the label of a piece that is no message, but the late newline of the last one
+
 _MAX_PATH_BYTES = 120
 # A part of a path that is a number, a long hexadecimal word or a UUID, or that holds a long number.
 _ID = re.compile(r"(?<=/)(\d+|[0-9a-fA-F-]{12,}|[^/]*\d{4}[^/]*)(?=/|$)")

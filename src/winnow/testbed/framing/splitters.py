@@ -19,10 +19,11 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
+from winnow.testbed.framing.pieces import MAX_MESSAGE_BYTES, FramingError, Piece, Split, Splitter
 from winnow.trace.targets.processes import ChannelSpec, Framing
 
 _JSON_SPACE = re.compile(r"[ \t\r\n]*")
+_START_OF_A_JSON_WORD = re.compile(r"[\w.+\\-]{0,12}")  # such as `tru`, `1e-` or an escape
 _JSON = json.JSONDecoder(strict=False)
 
 
@@ -47,6 +48,8 @@ def _split_by_length(spec: ChannelSpec, stream: bytes) -> Split:
         size_bytes = int.from_bytes(field, spec.byte_order) + uncounted
         if size_bytes < head_bytes:
             raise FramingError(f"a message of {size_bytes} bytes has no room for its own length")
+        if size_bytes > MAX_MESSAGE_BYTES:
+            raise FramingError(f"a message would have {size_bytes:,} bytes")
         if start + size_bytes > len(stream):
             break
         pieces.append(Piece(stream[start : start + size_bytes]))
@@ -65,11 +68,20 @@ def _split_json(stream: bytes) -> Split:
             raise FramingError(f"a JSON message cannot begin with {stream[value_at:][:16]!r}")
         try:
             end = _skip_space(text, _JSON.raw_decode(text, value_at)[1])
-        except (ValueError, RecursionError):
-            break  # the rest is yet to come
+        except (ValueError, RecursionError) as error:
+            if _is_only_unfinished(error):
+                break
+            raise FramingError(f"it is not JSON: {error}") from error
         pieces.append(Piece(stream[start:end]))
         start = end
     return pieces, stream[start:]
+
+
+def _is_only_unfinished(error: Exception) -> bool:
+    return isinstance(error, json.JSONDecodeError) and (
+        error.msg.startswith("Unterminated string")
+        or _START_OF_A_JSON_WORD.fullmatch(error.doc, error.pos) is not None
+    )
 
 
 def _skip_space(text: str, start: int) -> int:

@@ -99,6 +99,11 @@ def _stop_in_a_new_network() -> None:
         os._exit(error_number)
 
 
+def _reserve_ports(network: int, ports: bytes) -> None:
+    _check(_libc.setns(network, _NEW_NETWORK))
+    _write("/proc/sys/net/ipv4/ip_local_reserved_ports", ports)
+
+
 def _make_sockets(network: int, family: int, kind: int, protocol: int, count: int) -> list[int]:
     _check(_libc.setns(network, _NEW_NETWORK))
     return [_socket.socket(family, kind, protocol).detach() for _ in range(count)]
@@ -135,6 +140,7 @@ def _serve(winnow: _socket.socket) -> None:
         _mount,
         _make_network,
         _make_network_to_hand_over,
+        _reserve_ports,
         _make_sockets,
         _fork_reaper,
     )

@@ -11,7 +11,7 @@ import select
 import socket
 import subprocess
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import cache
 from pathlib import Path
@@ -140,6 +140,11 @@ class Namespaces:
         commands may change it, as a routing daemon must. Make those before any command starts.
         """
         return self._ask("make_network_to_hand_over" if is_handed_over else "make_network")[0]
+
+    def reserve_ports(self, network: int, ports: Collection[int]) -> None:
+        """Keeps the kernel from giving these ports to a socket that has asked for none."""
+        if ports:
+            self._ask("reserve_ports", network, ",".join(map(str, ports)).encode())
 
     def make_sockets(
         self, network: int, family: int, kind: int, protocol: int, count: int

@@ -31,12 +31,14 @@ _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
 _PEER_ADDRESS, _METRIC, _NEXT_HOPS, _NEXT_HOP_ID = 1, 6, 9, 30
 _MAC, _OF_FAMILIES, _IPV4_SETTINGS, _IPV6_ADDRESS_MODE = 1, 26, 1, 8
 _IGNORE_ROUTES_WITH_LINKDOWN, _NO_OWN_ADDRESS = 29, 1
-_UP, _NO_ARP = 0x1, 0x80
+_UP, _NO_ARP, _CARRIER = 0x1, 0x80, 0x10000
+_GET_NEXT_HOP, _OBJECTS_ID, _OBJECTS_GROUP, _OBJECTS_INTERFACE = 106, 1, 2, 5
+_GET_SETTINGS, _SETTINGS_OF, _IGNORES_LINKDOWN, _ALL_INTERFACES = 82, 1, 6, 0xFFFFFFFF
 _SHARED_MAC = bytes.fromhex("02574e4e5700")
 _NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS = 0x1 | 0x40 | 1 << 31
 _ROUTE = struct.Struct("=xBxxBBxBI")  # the prefix's length, the table, the author, the kind, flags
 _NEXT_HOP = struct.Struct("=HBxi")  # its length, its flags and its interface
-_MAIN_TABLE, _BY_THE_KERNEL, _DEAD = 254, 2, 0x1
+_MAIN_TABLE, _BY_THE_KERNEL = 254, 2
 _RULES_PRIORITY, _SUPPRESSED_BITS, _RULES_TABLE, _BY_VRF, _RULES_AUTHOR = 6, 14, 15, 19, 21
 _LOOK_UP, _USUAL_TABLES = 1, (255, 254, 253)  # the local, the main and the default one
 _KEEPALIVE = 2  # among the timers of a socket
@@ -162,17 +164,59 @@ def live_routes(kernel: socket.socket) -> Iterator[tuple[int, int, int, list[int
     """Yields the prefix, its length, the metric and the interfaces of each route that the main
     table would use. A route that discards its traffic has no interface.
     """
+    carriers, objects = _carriers(kernel), _next_hop_objects(kernel)
+    # `free_of_timers` has the kernel skip a hop with no carrier, but a stock kernel would use it.
+    skips_linkdown = _skips_hops_without_a_carrier(kernel)
     for route in _all_routes(kernel):
-        prefix_bits, table, _, kind, flags = _ROUTE.unpack_from(route)
+        prefix_bits, table, author, kind, _ = _ROUTE.unpack_from(route)
         if table != _MAIN_TABLE:
             continue
         details = _details_of(route)
-        hops = [_NEXT_HOP.unpack_from(it)[1:] for it in _parts(details.get(_NEXT_HOPS, b""))]
-        hops = hops or [(flags, int.from_bytes(details.get(_INTERFACE, b""), sys.byteorder))]
-        if live := [index for hop_flags, index in hops if not hop_flags & _DEAD]:
+        hops = [_NEXT_HOP.unpack_from(it)[2] for it in _parts(details.get(_NEXT_HOPS, b""))]
+        hops = hops or objects.get(_number(details, _NEXT_HOP_ID), [_number(details, _INTERFACE)])
+        # The kernel's own routes are for the hosts, which Winnow attaches.
+        needs_carrier = skips_linkdown or author == _BY_THE_KERNEL
+        live = [it for it in hops if it in carriers and (carriers[it] or not needs_carrier)]
+        if live or kind != _UNICAST:
             prefix = int.from_bytes(details.get(_DESTINATION, b""))
-            metric = int.from_bytes(details.get(_METRIC, b""), sys.byteorder)
-            yield prefix, prefix_bits, metric, live if kind == _UNICAST else []
+            yield prefix, prefix_bits, _number(details, _METRIC), live if kind == _UNICAST else []
+
+
+def _number(details: dict[int, bytes], kind: int) -> int:
+    return int.from_bytes(details.get(kind, b""), sys.byteorder)
+
+
+def _carriers(kernel: socket.socket) -> dict[int, bool]:
+    """For each interface that is up, whether it has a carrier."""
+    links = (struct.unpack_from("=4xiI", it) for it in _ask(kernel, _GET_LINK, _DUMP, _link(0)))
+    return {index: bool(flags & _CARRIER) for index, flags in links if flags & _UP}
+
+
+def _skips_hops_without_a_carrier(kernel: socket.socket) -> bool:
+    """Whether net.ipv4.conf.all.ignore_routes_with_linkdown is set."""
+    query = struct.pack("=B3x", socket.AF_INET) + _attribute(_SETTINGS_OF, _ALL_INTERFACES)
+    (settings,) = _ask(kernel, _GET_SETTINGS, 0, query)
+    return bool(_number(_attributes_in(settings[4:]), _IGNORES_LINKDOWN))
+
+
+def _next_hop_objects(kernel: socket.socket) -> dict[int, list[int]]:
+    """The interfaces of each next-hop object or group, by its id."""
+    try:
+        answers = _ask(kernel, _GET_NEXT_HOP, _DUMP, bytes(8))
+    except OSError as error:
+        if error.errno == errno.EOPNOTSUPP:
+            return {}  # they came with Linux 5.3
+        raise
+    objects = {_number(it, _OBJECTS_ID): it for it in (_attributes_in(at[8:]) for at in answers)}
+
+    def members_of(number: int) -> list[int]:
+        group = objects[number].get(_OBJECTS_GROUP, b"")
+        return [member for (member,) in struct.iter_unpack("=I4x", group)] or [number]
+
+    return {
+        number: [_number(objects.get(it, {}), _OBJECTS_INTERFACE) for it in members_of(number)]
+        for number in objects
+    }
 
 
 def detour_from_the_main_table(kernel: socket.socket) -> str:

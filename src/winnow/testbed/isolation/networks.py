@@ -54,6 +54,8 @@ class Networks(ExitStack):
     def make(self, machine: int) -> ProcessNetwork:
         try:
             inside = self.enter_context(closing(PrivateStack(self._namespaces)))
+            # Winnow's own calls in there, such as the switches', must not take one as their source.
+            self._namespaces.reserve_ports(inside.number, self._layout.fixed_ports)
             if not self._layout.uses_addresses:
                 return ProcessNetwork(inside, None, self._namespaces.entrance(inside.number))
             outside = self.enter_context(closing(PrivateStack(self._namespaces)))

@@ -39,7 +39,7 @@ class Machine:
             self.members[spec.name] = Member(
                 process, spec, shared | own, around, workspace.view.place_of, new_root
             )
-        self._controller = layout.controller
+        self._controller, self._workspace = layout.controller, workspace
         if old := around.target.old_build:
             its_own = workspace.places_of_old_build(old) | addresses.filled_lists(old.lists)
             for name, spec in _specs_on(number, Layout(old)).items():
@@ -47,6 +47,7 @@ class Machine:
 
     def upgrade(self, process: str | None) -> None:
         """Makes these processes start as the target's own build from now on."""
+        self._workspace.carry_over_from_old_build()
         for member in self.named(process):
             member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
 

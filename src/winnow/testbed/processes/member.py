@@ -73,7 +73,7 @@ class Member:
         seeds = self.around.options.seeds
         self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
         self.logs: list[LogFile] = []  # those of the target itself come first
-        self._log_paths: set[str] = set()
+        self._log_paths: set[Path] = set()
         self._roots: dict[Path, ImageRoot] = {}  # by the {here} of each build that has an image
         self.run_as(self.around.target, self.spec, self.placeholders)
         self._context = self.own_context  # the commands of inputs and invariants always have this
@@ -100,8 +100,8 @@ class Member:
         # A relative path starts from the process's working folder.
         folder = Path(spec.image.folder) if spec.image else here
         for path in (str(folder / expand(each, placeholders)) for each in spec.logs):
-            if place_of(path) not in self._log_paths:
-                self._log_paths.add(place_of(path))
+            if (place := resolve(path, place_of)) not in self._log_paths:
+                self._log_paths.add(place)
                 self.logs.append(LogFile(partial(resolve, path, place_of), self._read_logged_line))
                 self.logs[-1].pass_over()  # it may have come with the build
         port = spec.ready.port

@@ -74,6 +74,23 @@ class Workspace:
         (here := self.here / OLD_BUILDS_FOLDER).mkdir(exist_ok=True)
         return self.places_of(old) | {"here": str(here)}
 
+    def carry_over_from_old_build(self) -> None:
+        """Links all that was made in the old build's {here} into the target's, where that has no
+        file of the same name. The replicas that are not yet upgraded go on using it.
+        """
+        old = self.here / OLD_BUILDS_FOLDER
+        shipped = {self.here / file.path for file in self._target.files}
+        shipped |= {folder for path in shipped for folder in path.parents}
+        folders = [old] if old.is_dir() else []
+        for path in (each for folder in folders for each in folder.iterdir()):
+            new = self.here / path.relative_to(old)
+            if path in shipped and path.is_dir():
+                folders.append(path)
+            elif path not in shipped and path.name != "__pycache__":  # which holds the old code
+                with suppress(FileExistsError, NotADirectoryError):
+                    new.parent.mkdir(parents=True, exist_ok=True)
+                    new.symlink_to(path)
+
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")
 

@@ -102,8 +102,9 @@ class RouterKernel:
         return netlink.detour_from_the_main_table(self._near) or next(devices, "")
 
     def _ports_of(self, interfaces: list[int]) -> tuple[int, ...]:
-        """A route into an interface that is no port, such as the loopback, discards its traffic."""
-        return tuple(sorted({index - _FIRST_INDEX for index in interfaces} & self._carriers.keys()))
+        """A route discards traffic if any of its interfaces, such as the loopback, is no port."""
+        ports = {index - _FIRST_INDEX for index in interfaces}
+        return tuple(sorted(ports)) if ports <= self._carriers.keys() else ()
 
     def discard_news(self) -> None:
         """The kernel removes some routes without a word, so its news only says when to look."""

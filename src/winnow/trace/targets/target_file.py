@@ -350,6 +350,8 @@ def _check_files(files: tuple[TargetFile, ...]) -> None:
     paths = {file.path for file in files}
     for file in files:
         _check_inside(file.path, ("files",))
+        if (shown := file.path.encode(errors="replace").decode()) != file.path:
+            raise FlawError(("files",), f'the name "{shown}" is not UTF-8 (rename the file)')
         parts = file.path.split("/")
         is_too_long = len(file.path) > 1024 or any(len(os.fsencode(each)) > 255 for each in parts)
         if is_too_long or "" in parts or "." in parts:

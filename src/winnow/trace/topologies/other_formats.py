@@ -4,9 +4,10 @@ Their libraries take a while to load, so each is imported only when its format i
 """
 
 import re
+import warnings
 from collections import Counter
 from collections.abc import Callable, Iterable
-from itertools import product
+from itertools import product, starmap
 from typing import Any
 
 from msgspec import Struct
@@ -40,17 +41,38 @@ def _by_networkx(format_name: str, parse: Callable[[], Any]) -> Drawing:
     except Exception as error:  # its parsers raise many kinds, such as KeyError for a missing field
         raise _unreadable(format_name, error) from error
     defaults = graph.graph.get("node_default", {}) if format_name == "GraphML" else {}
-    nodes = {str(name): defaults | attributes for name, attributes in graph.nodes(data=True)}
-    cables = ((CableEnd(str(one)), CableEnd(str(other))) for one, other in graph.edges())
+    labels = {node: str(label or "") for node, label in graph.nodes(data="label")}
+    is_labelled = format_name == "GML" and len({*labels.values()} - {""}) == len(labels)
+    names = labels if is_labelled else {node: str(node) for node in graph}
+    nodes = {names[node]: defaults | attributes for node, attributes in graph.nodes(data=True)}
+    cables = []
+    for one, other, edge in graph.edges(data=True):
+        ports = edge.get("ports_by_node", {})
+        near, far = (CableEnd(names[node], ports.get(node, "")) for node in (one, other))
+        cables.append((near, far))
     return _drawing_of(nodes, cables, graph.is_directed())
 
 
 def _read_graphml(text: str) -> Drawing:
+    from xml.etree.ElementTree import fromstring, tostring
+
     from networkx import parse_graphml
 
-    # Parallel edges that share an id would replace each other, so each gets a key of its own.
-    new_key: Any = lambda _id: object()  # noqa: E731
-    return _by_networkx("GraphML", lambda: parse_graphml(text.strip(), edge_key_type=new_key))
+    def parse() -> Any:
+        # Parallel edges that share an id would replace each other, so each gets a new one.
+        document = fromstring(text.strip())
+        edges = document.findall(".//{*}edge")
+        for number, edge in enumerate(edges):
+            edge.set("id", str(number))
+        graph = parse_graphml(tostring(document, "unicode"), force_multigraph=True)
+        for _, _, number, attributes in graph.edges(keys=True, data=True):  # NetworkX drops ports
+            edge = edges[number]
+            ends = ("source", "target")
+            attributes["ports_by_node"] = {edge.get(it): edge.get(f"{it}port", "") for it in ends}
+        return graph
+
+    with warnings.catch_warnings(action="ignore"):
+        return _by_networkx("GraphML", parse)
 
 
 def _read_gml(text: str) -> Drawing:
@@ -75,7 +97,12 @@ def _read_dot(text: str) -> Drawing:
     content.read(graph.obj_dict, {})
     cables = content.cables
     if graph.get_strict():  # it has at most one edge between two nodes
-        cables = [*{frozenset(end.node for end in cable): cable for cable in cables}.values()]
+        ports: dict[frozenset[str], dict[str, str]] = {}
+        for cable in cables:
+            known = ports.setdefault(frozenset(end.node for end in cable), {})
+            known |= {end.node: end.interface or known.get(end.node, "") for end in cable}
+        ends = ([*starmap(CableEnd, each.items())] for each in ports.values())
+        cables = [(each[0], each[-1]) for each in ends]
     return _drawing_of(content.nodes, cables, graph.get_type() == "digraph")
 
 
@@ -98,7 +125,11 @@ class _DotContent:
             attributes = {key: str(value).strip('"') for key, value in part["attributes"].items()}
             if part["type"] == "edge":  # a side may be a group, as in `a -- {b c}`
                 near, far = (self.read(point, defaults) for point in part["points"])
-                self.cables += product(near, far)
+                tails, heads = (
+                    [CableEnd(node, port or attributes.get(key, "")) for node, port in side]
+                    for side, key in ((near, "tailport"), (far, "headport"))
+                )
+                self.cables += product(tails, heads)
                 ends += near + far
             elif part["type"] != "node":
                 ends += self.read(part, defaults)
@@ -125,6 +156,7 @@ class _LabLink(Struct):
 
 class _LabNode(Struct):
     kind: str = ""
+    group: str = ""
     labels: dict[str, Any] = {}
 
 
@@ -132,6 +164,19 @@ class _LabTopology(Struct):
     nodes: dict[str, _LabNode | None]
     links: tuple[_LabLink, ...] | None = None
     defaults: _LabNode | None = None
+    kinds: dict[str, _LabNode | None] | None = None
+    groups: dict[str, _LabNode | None] | None = None
+
+    def settings_of(self, name: str) -> _LabNode:
+        """A node inherits from its group, then from its kind, and then from the defaults."""
+        own, defaults = self.nodes[name] or _LabNode(), self.defaults or _LabNode()
+        group = (self.groups or {}).get(own.group or defaults.group) or _LabNode()
+        kind = own.kind or group.kind or defaults.kind
+        of_kind = (self.kinds or {}).get(kind) or _LabNode()
+        labels = defaults.labels | of_kind.labels | group.labels | own.labels
+        if re.fullmatch("[1-9][0-9]{0,19}", str(labels.get("dpid"))):
+            labels["dpid"] = int(labels["dpid"])
+        return _LabNode(kind.lower(), labels=labels)
 
 
 class _Lab(Struct):
@@ -139,16 +184,18 @@ class _Lab(Struct):
 
 
 def _read_containerlab(text: str) -> Drawing:
-    """A node of the kind `linux` that has one cable is a host, unless its `role` label differs."""
+    """A node of the kind `linux` that has one cable is a host, unless its `role` is `switch`."""
     import yaml  # type: ignore[import-untyped]
 
+    from winnow.trace.topologies.yaml_text import load_as_text
+
     try:
-        lab = convert(yaml.safe_load(text), _Lab).topology
+        lab = convert(load_as_text(text), _Lab).topology
     except (yaml.YAMLError, ValueError, RecursionError) as error:
         raise _unreadable("YAML", error) from error
     except FlawError as flaw:
         raise FlawError((), f"this is no containerlab topology: {flaw}") from flaw
-    nodes = {name: node or _LabNode() for name, node in lab.nodes.items()}
+    nodes = {name: lab.settings_of(name) for name in lab.nodes}
     drawing = Drawing({name: dict(node.labels) for name, node in nodes.items()})
     for link in lab.links or ():
         ends = [_lab_end(end) for end in link.endpoints]
@@ -160,11 +207,11 @@ def _read_containerlab(text: str) -> Drawing:
         if ends and not outside:
             drawing.join(*ends)
     cables = Counter(end.node for cable in drawing.cables for end in cable)
-    usual_kind = lab.defaults.kind if lab.defaults else ""
-    leaves = {it for it in nodes if (nodes[it].kind or usual_kind) == "linux" and cables[it] == 1}
+    leaves = {it for it in nodes if nodes[it].kind == "linux" and cables[it] == 1}
+    leaves = {it for it in leaves if str(nodes[it].labels.get("role")).lower() != "switch"}
     for cable in drawing.cables:
         if len(hosts := leaves & {end.node for end in cable}) == 1:
-            drawing.nodes[hosts.pop()].setdefault("role", "host")
+            drawing.nodes[hosts.pop()]["role"] = "host"
     return drawing
 
 

@@ -32,6 +32,13 @@ int isatty(int descriptor)
     return (descriptor == STDOUT_FILENO && stage == IN_SETUP) || !tcgetattr(descriptor, &settings);
 }
 
+/* This stands in for C++'s std::ios_base::sync_with_stdio, which would give std::cout a buffer of
+ * its own. The standard lets the streams stay synchronised. */
+_Bool _ZNSt8ios_base15sync_with_stdioEb(void)
+{
+    return 1;
+}
+
 /* Without this, AddressSanitizer refuses to start behind a preloaded library. output.py puts the
  * same into the environment, but a start script may replace that. */
 const char *__asan_default_options(void)
