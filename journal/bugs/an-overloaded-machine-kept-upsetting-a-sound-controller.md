@@ -14,3 +14,9 @@ A violation is blamed only half of `grace` after the latest upset, unless it has
 **Test.** `tests/testbed/settling/test_overload.py`. With the same busy loops for 40 s, none of 10 runs of Kestrel is now blamed, and each has no verdict.
 
 **Cost.** On such a machine, a true bug whose violation keeps changing gets no verdict, where it was reported with a doubt. A harm that lasts, such as an exit for a lost lease, is [still reported with that doubt](a-paused-worker-failed-a-night.md).
+
+**A run that overloads its own core.** On 1,600 switches and one core, the correct Kestrel was blamed in 1 of 12 runs of 40 s or more. Its leader missed its heartbeats, and each new one began to rewrite the tables. The threads waited for about half of the time.
+That was no upset, since the run itself had used the core. To count all such waits would let three replicas in an endless loop excuse any violation. So they count only once Winnow has lagged in that run, if they take a third of the time, and while the violation keeps changing.
+A toy shows the rule. Four further runs of Kestrel were clean, but the alarm is too rare for that to show that it is gone.
+
+**Such a night stays unjudged.** We weighed calling the run lost once its replays are all clean. But a delay is also what opens a rare race, so a loaded farm would then pass the very bugs that it is best at finding.

@@ -61,8 +61,21 @@ class Switch:
     table: openflow.Table = field(default_factory=dict)
 
 
+def uptime_ns() -> int:
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+
+
+def time_of_boot_ns(kept: Path) -> int:
+    """It is worked out once for each boot, since the time of day may be wrong at a restart."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    if not kept.exists() or not kept.read_text().startswith(boot):
+        kept.write_text(f"{boot} {max(time.time_ns() - uptime_ns() for _ in range(5))}")
+    return int(kept.read_text().split()[1])
+
+
 class Replica:
-    def __init__(self, store: str, topology: dict[str, Any]) -> None:
+    def __init__(self, store: str, topology: dict[str, Any], state_dir: Path) -> None:
+        self.booted_ns = time_of_boot_ns(state_dir / "booted")
         self.store, self.topology, self.name = store, topology, secrets.token_hex(8)
         self.switches: dict[int, Switch] = {}
         self.places: dict[str, tuple[int, int]] = {}
@@ -70,6 +83,10 @@ class Replica:
         self.has_moves = asyncio.Event()
         self.leads_until_s = 0.0
         self.script = ""
+
+    def now_ns(self) -> int:
+        """A time of day that never jumps. Of two moves or two claims, the later one wins."""
+        return self.booted_ns + uptime_ns()
 
     async def keep(self, work: Callable[[Redis], Awaitable[None]]) -> None:
         """Runs `work` on a connection of its own, and again whenever that breaks."""
@@ -144,7 +161,7 @@ class Replica:
             for switch in self.switches.values():
                 switch.writer.write(openflow.ASK_FOR_PORTS)
                 if time.monotonic() < self.leads_until_s:
-                    switch.writer.write(openflow.claim(time.time_ns()) + openflow.ASK_FOR_FLOWS)
+                    switch.writer.write(openflow.claim(self.now_ns()) + openflow.ASK_FOR_FLOWS)
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         switch, number = Switch(writer), 0
@@ -167,7 +184,7 @@ class Replica:
     def handle(self, number: int, switch: Switch, kind: int, body: bytes) -> None:
         if kind == openflow.PACKET_IN:
             host, port = openflow.arrival_in(body)
-            self.unsaved[host] = f"{time.time_ns()} {host} {number} {port}"
+            self.unsaved[host] = f"{self.now_ns()} {host} {number} {port}"
             self.has_moves.set()
         elif kind == openflow.MULTIPART_REPLY and body[1] == openflow.FLOWS:
             believed, switch.table = switch.table, openflow.table_in(body[8:])
@@ -180,12 +197,12 @@ class Replica:
                 self.program()
 
 
-async def main(port: str, store: str, topology: str) -> None:
-    replica = Replica(store, json.loads(topology))
+async def main(port: str, store: str, topology: str, state_dir: str) -> None:
+    replica = Replica(store, json.loads(topology), Path(state_dir))
     async with await asyncio.start_server(replica.serve, "127.0.0.1", port):
         works = replica.contend, replica.save_moves, replica.follow_moves
         await asyncio.gather(replica.poll(), *map(replica.keep, works))
 
 
 if __name__ == "__main__":
-    asyncio.run(main(sys.argv[1], sys.argv[2], Path(sys.argv[3]).read_text()))
+    asyncio.run(main(sys.argv[1], sys.argv[2], Path(sys.argv[3]).read_text(), sys.argv[4]))

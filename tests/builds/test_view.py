@@ -1,6 +1,7 @@
 """A run gets its build as it was frozen, and the rest of the machine as the user has it."""
 
 import json
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -16,6 +17,7 @@ from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.builds.trees import ProvidedTree
 from winnow.replay.driver import Replayer
 from winnow.replay.stepping import SteppingReplayer
+from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.processes.installs import install, tree_of
@@ -103,6 +105,40 @@ def test_a_replay_on_a_changed_working_tree_is_no_miss(project: Path, change: st
     assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
 
 
+@pytest.mark.parametrize(
+    ("before", "change"),
+    [
+        ("rm -r .git", "echo true > lib/bug.sh"),
+        ("rm -r .git", "rm lib/bug.sh"),
+        ("rm -r .git", "echo 'shift 2' > lib/fix.sh"),
+        ("true", "rm -r .git lib"),
+    ],
+    ids=["an edit with no repository", "a removal", "a new file", "a machine that lacks it all"],
+)
+def test_a_replay_on_other_code_is_no_miss_though_no_repository_is_there(
+    project: Path, before: str, change: str
+) -> None:
+    (project / "lib/bug.sh").write_text('set -- timeout 3 "$@"\n')
+    subprocess.run(["sh", "-ec", before], cwd=project, check=True)
+    script = f'eval "$(cat {project}/lib/bug.sh {project}/lib/fix.sh 2> /dev/null)"'
+    recorded = run(project.parent, _target(project, script), LINK_DOWN, SETTLE | {"wait": 4})
+    subprocess.run(["sh", "-ec", change], cwd=project, check=True)
+    attempt = Replayer(recorded).attempt()
+    assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
+
+
+def test_a_program_that_a_machine_has_elsewhere_on_its_path_takes_no_verdict(project: Path) -> None:
+    (tools := project.with_name("tools")).mkdir()
+    shutil.copy("/bin/cat", tools)
+    script = f'PATH={tools}:$PATH env cat $OWN/word; [ -z "$BUG" ] || set -- timeout 3 "$@"'
+    target = _target(project, script, BUG="on")
+    recorded = run(project.parent, target, LINK_DOWN | {"wait": 4}).header.target
+    assert recorded.unfrozen
+    shutil.rmtree(tools)
+    again = run(project.parent, replace(recorded, env={}), LINK_DOWN)
+    assert again.summary.outcome.ending == "clean"
+
+
 def test_a_debugger_can_attach_to_a_stepped_replay_that_reads_the_working_tree(
     project: Path,
 ) -> None:
@@ -160,7 +196,6 @@ def test_a_target_is_the_same_in_any_working_tree(project: Path) -> None:
     assert _target(project.rename(project.with_name("other")), "") == target
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/a-build-is-a-frozen-tree.md")
 @pytest.mark.parametrize("moved", ["$OWN/sub", "$PROJECT/lib/word"])
 def test_a_controller_can_rename_in_its_build_as_in_any_folder(project: Path, moved: str) -> None:
     (project / "dist/sub").mkdir()
@@ -169,6 +204,84 @@ def test_a_controller_can_rename_in_its_build_as_in_any_folder(project: Path, mo
     script = f"{rename} {moved} $OWN/moved && echo said done"
     target = _target(project, script, PROJECT=str(project))
     assert _said(run(project.parent, target, LINK_DOWN)) == ["done"]
+
+
+def _in_python(code: str) -> str:
+    return f"'{sys.executable}' -c \"import os; {code}\""
+
+
+@pytest.mark.parametrize("part", ["bundle", "install"])
+def test_a_rename_out_of_the_build_by_a_link_lasts_for_that_run_alone(
+    project: Path, part: str
+) -> None:
+    rename = _in_python("os.rename('current/word', 'taken')")
+    script = f"ln -s $OWN current; {rename}; test ! -e $OWN/word; echo said $(cat taken)"
+    assert _said(run(project.parent, target := _target(project, script, part), LINK_DOWN)) == [
+        "old"
+    ]
+    assert tree_of(target).layers[0].damaged_files("urgent") == []
+
+
+def test_a_failure_of_a_build_that_renames_comes_back_in_real_time(
+    project: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = _in_python("os.rename('$OWN/word', 'taken')") + '; set -- timeout 3 "$@"'
+    recorded = run(project.parent, _target(project, script), LINK_DOWN, SETTLE | {"wait": 4})
+    monkeypatch.setenv(REAL_TIME_VARIABLE, "1")
+    assert Replayer(recorded).attempt().outcome == "reproduced"
+
+
+def test_a_rename_of_a_missing_file_into_the_build_fails_as_in_any_folder(project: Path) -> None:
+    rename = _in_python("os.rename('none', '$OWN/word')")
+    script = f"echo said $({rename} 2>&1 | grep -o '^[A-Za-z]*Error') $(cat $OWN/word)"
+    assert _said(run(project.parent, _target(project, script), LINK_DOWN)) == [
+        "FileNotFoundError old"
+    ]
+
+
+@pytest.mark.parametrize(
+    ("making", "taken", "error"),
+    [
+        ("mkdir", "sub", "Directory not empty"),
+        ("touch", "sub", "Is a directory"),
+        ("mkdir", "word", "Not a directory"),
+    ],
+)
+def test_a_rename_to_a_name_that_the_build_has_fails_as_in_any_folder_and_takes_no_verdict(
+    project: Path, making: str, taken: str, error: str
+) -> None:
+    (project / "dist/sub").mkdir()
+    (project / "dist/sub/word").touch()
+    rename = _in_python(f"os.rename('new', '$OWN/{taken}')")
+    script = f"""{making} new; echo said $({rename} 2>&1 | grep -o '{error}'; ls -d new; ls -A $OWN)
+        set -- timeout 3 "$@" """
+    recorded = run(project.parent, _target(project, script), LINK_DOWN | {"wait": 4})
+    assert _said(recorded) == [f"{error} new start sub word"] and recorded.summary.violation
+
+
+def test_a_reader_always_finds_a_whole_file_where_a_rename_replaces_one_in_the_build(
+    project: Path,
+) -> None:
+    rename = _in_python("[os.rename(f'new{it}', '$OWN/word') for it in range(20)]")
+    script = f"""for it in $(seq 0 19); do echo new > new$it; done
+        (until [ -e finished ]; do [ -s $OWN/word ] || : > torn; done) &
+        {rename}; touch finished; wait; echo said $(cat $OWN/word; ls torn 2> /dev/null)"""
+    assert _said(run(project.parent, _target(project, script), LINK_DOWN)) == ["new"]
+
+
+@pytest.mark.parametrize("failure", ["exit 1", 'set -- timeout 3 "$@"'])
+@pytest.mark.parametrize(
+    "code",
+    ["log = open('$OWN/word', 'a'); os.rename(log.name, 'old')", "os.link('$OWN/word', 'same')"],
+    ids=["an open file", "a hard link"],
+)
+def test_a_failure_after_a_rename_that_only_the_overlay_refuses_is_not_the_builds(
+    project: Path, code: str, failure: str
+) -> None:
+    target = _target(project, f"{_in_python(code)} 2> /dev/null || {failure}")
+    with pytest.raises(ControllerError, match='could not rename or link "word"') as raised:
+        run(project.parent, target, LINK_DOWN | {"wait": 4})
+    assert raised.value.reason is Reason.UNCONFIRMED
 
 
 @pytest.mark.parametrize("part", ["bundle", "install"])

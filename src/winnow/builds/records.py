@@ -36,11 +36,13 @@ class Image(Struct, frozen=True):
     mounts: dict[str, str] = {}  # what lies at each of these paths, such as {data_dir}
 
 
-class UnfrozenFiles(Struct, frozen=True):
+class UnfrozenFiles(Struct, frozen=True, omit_defaults=True):
     """The files of working trees that a run has read, and that are no part of its build."""
 
     at_unix_s: float
     hashes: dict[bytes, str]  # by absolute path
+    # Digests of the code beside those files, by patterns such as /opt/lib/*.py.
+    neighbours: dict[bytes, str] = {}
 
 
 def write_files(files: Iterable[TargetFile], folder: Path) -> None:

@@ -54,6 +54,8 @@ class BuildView:
     def _mount_overlay(self, layer: Layer, own: Path, place: Path) -> bool:
         if self._namespace is None:
             return False
+        # By this name, testbed/clock/native/renames.c knows where to make up for a failed rename.
+        name = "winnow-build" if place == layer.folder else "overlay"
         upper, work = own / "upper", own / "work"
         folders = {"lowerdir": layer.folder, "upperdir": upper, "workdir": work}
         options = [f"{name}={_escaped(path)}" for name, path in folders.items()]
@@ -62,7 +64,7 @@ class BuildView:
         for folder in (upper, work):
             folder.mkdir(parents=True, exist_ok=True)
         try:
-            self._namespace.mount("overlay", place, "overlay", 0, ",".join(options))
+            self._namespace.mount(name, place, "overlay", 0, ",".join(options))
         except OSError:
             return False
         # The kernel lets nobody into these, which would slow measuring and removing them.

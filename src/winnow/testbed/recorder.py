@@ -55,7 +55,9 @@ def record(
     header = replace(header, flushes_lines=True)
     with suppress(SkippedTooSoonError):
         return _record(header, lines, out, options, on_verdict)
-    return _record(header, lines, out, replace(options, real_time=True), on_verdict)
+    # It is still traced, which flushes its lines, makes its renames and notes its files.
+    options = replace(options, real_time=True, orders_timers=True)
+    return _record(header, lines, out, options, on_verdict)
 
 
 def _record(

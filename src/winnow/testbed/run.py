@@ -81,6 +81,10 @@ _LATER_CODE = (
     "this was not the recorded build: the controller read {}, which has changed since (undo the "
     "change, or test today's code with --target; a trace keeps only `files` and the bundle)"
 )
+_REFUSED_RENAME = (
+    'the controller could not rename or link "{}", since {{bundle}} and {{installed}} are overlays '
+    "(do that in `install`, or within {{state_dir}})"
+)
 _SHORT_OF_MEMORY = Trouble(
     Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
 )
@@ -127,6 +131,7 @@ class Run:
         self._hang: str | None = ""  # the latest answer of `find_hang`
         self._failed_inputs = FailedInputs(testbed.options.may_fail)
         self._strain: Strain | None = None
+        self._refused_rename = ""
         self._usage_before = Usage.so_far()
 
     @property
@@ -368,6 +373,9 @@ class Run:
         if self._strain:
             return self._strain
         stalls, is_disk_full = self.testbed.upsetting_stalls, self.testbed.workspace.is_disk_full()
+        if self.testbed.workspace.view.covered:
+            with suppress(ControllerError):  # a timekeeper's death has been reported already
+                self._refused_rename = self.testbed.clock.refused_rename()
         self.testbed.stop()
         usage = Usage.so_far().since(self._usage_before)
         if self.testbed.clock.waited_s:
@@ -478,16 +486,23 @@ class Run:
             summary = replace(summary, obstacle=self._explained(summary.obstacle))
         if summary.violation or summary.obstacle:
             self.require_undamaged_build()
+            failure = f'"{violation.invariant}" did not hold' if violation else summary.unjudged
+            if error := self.unconfirmed(failure):
+                raise error
         summary = self._with_unfrozen_files(summary)
         on_verdict(summary)
         self._complete_trace(summary, attachments or {})
         return summary
 
     def _with_unfrozen_files(self, summary: Summary) -> Summary:
-        """Notes what a failing recording has read outside its build."""
+        """Notes what a failing recording has read outside its build. Its replays are then traced
+        even in real time, as they must also be if the timekeeper has helped this run.
+        """
         is_first = self.testbed.options.notes_opened_files and not self.header.target.unfrozen
         read = self._unfrozen_files() if is_first and summary.violation else None
-        return replace(summary, unfrozen=cut_to_fit(read)) if read and read.hashes else summary
+        if read and (read.hashes or self.testbed.clock.has_helped):
+            return replace(summary, unfrozen=cut_to_fit(read))
+        return summary
 
     def _unfrozen_files(self) -> UnfrozenFiles:
         return unfrozen_among(self.testbed.clock.opened_files(), self.testbed.workspace.folder)
@@ -495,7 +510,8 @@ class Run:
     def _require_the_recorded_files(self) -> None:
         """Keeps a run that has ended from passing, if it has met later code outside its build."""
         recorded = self.header.target.unfrozen
-        if changed := recorded and first_change(recorded, self._unfrozen_files()):
+        opened = self.testbed.clock.opened_files() if recorded else {}
+        if changed := recorded and first_change(recorded, opened, self.testbed.workspace.folder):
             self.testbed.recording.warn(why := _LATER_CODE.format(changed))
             if not (self.violation or self.obstacle):
                 self.obstacle = RunOutcome(Reason.LATER_CODE, why)
@@ -517,6 +533,12 @@ class Run:
         was_private = self.testbed.workspace.view.is_private
         if damage := self._build.damage(local_supplies(), reading, was_private=was_private):
             raise ControllerError(f"the run does not count: {damage}", Reason.TESTBED_FAILED)
+
+    def unconfirmed(self, failure: str) -> ControllerError | None:
+        """The error to end with instead, if an overlay has refused what a plain folder allows."""
+        self.stop()
+        text = f"{_REFUSED_RENAME.format(self._refused_rename)}. That may explain this: {failure}"
+        return ControllerError(text, Reason.UNCONFIRMED) if self._refused_rename else None
 
     def summary_after(self, error: RunOutcome) -> Summary:
         """Sums up a run that an error has ended, with any violation that it had seen."""
@@ -608,6 +630,8 @@ def _ended_by(error: InvariantError | ControllerError, run: Run) -> ControllerEr
     try:
         if explained.reason.ending != "lost":
             run.require_undamaged_build()
+            if explained.reason is not Reason.UNCONFIRMED:
+                explained = run.unconfirmed(str(explained)) or explained
     except ControllerError as damage:
         explained = damage
     explained.is_at_start = not run.testbed.health.has_started
@@ -623,7 +647,8 @@ def _ended_by(error: InvariantError | ControllerError, run: Run) -> ControllerEr
 def _notes_opened_files(header: Header, options: Options) -> bool:
     """A recording in real time does not, since that is the way to run what cannot be traced."""
     is_real_time = options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
-    return bool(header.target.unfrozen) or not (header.made_by == "replay" or is_real_time)
+    is_traced = options.orders_timers or not is_real_time
+    return bool(header.target.unfrozen) or (is_traced and header.made_by != "replay")
 
 
 def _slept_through_its_start(testbed: Testbed) -> bool:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable
 
 from heron import openflow
+from heron.clock import Clock
 from heron.notes import note
 from heron.openflow import Slot
 
@@ -16,9 +17,12 @@ POLL_S = 0.6
 
 
 class Datapath:
-    def __init__(self, connection: socket.socket, fires: Callable[[str], bool]) -> None:
+    def __init__(
+        self, connection: socket.socket, fires: Callable[[str], bool], clock: Clock
+    ) -> None:
         self._connection = connection
         self._fires = fires
+        self._clock = clock
         self._xid = 0
         self._asked_s = 0.0
         self._awaited_xid = 0
@@ -45,7 +49,7 @@ class Datapath:
 
     def claim(self) -> None:
         self._wanted = None
-        request = struct.pack("!I4xQ", openflow.MASTER, time.time_ns() // 1000)
+        request = struct.pack("!I4xQ", openflow.MASTER, self._clock.now_us())
         self._ask("claiming", openflow.ROLE_REQUEST, request)
 
     def _audit(self) -> None:

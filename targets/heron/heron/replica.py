@@ -11,6 +11,7 @@ import time
 import zlib
 
 from heron import openflow
+from heron.clock import Clock
 from heron.datapath import Datapath
 from heron.gossip import Fact, Gossip
 from heron.notes import note
@@ -29,6 +30,7 @@ class Replica:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._lock = threading.Lock()
+        self._clock = Clock(settings.state_dir)
         self._map = Map(settings.topology, settings.paths == "random")
         self._gossip = Gossip(settings, self._heard)
         self._size = len(settings.peers.split(","))
@@ -66,7 +68,7 @@ class Replica:
         """After a pause, the sockets hold messages that came at some time since it began."""
         silent_s, self._ticked_s = now_s - self._ticked_s, now_s
         if silent_s > 2 * self._settings.heartbeat_s:
-            self._stalled_us = time.time_ns() // 1000 - int(silent_s * 1e6)
+            self._stalled_us = self._clock.now_us() - int(silent_s * 1e6)
             self._caught_up_s = now_s + self._settings.heartbeat_s
 
     def _tick(self, now_s: float) -> None:
@@ -113,7 +115,7 @@ class Replica:
     # The facts.
 
     def _fact(self, kind: str, subject: int, values: tuple[int, ...]) -> Fact:
-        return Fact(kind, subject, time.time_ns() // 1000, values)
+        return Fact(kind, subject, self._clock.now_us(), values)
 
     def _digest(self) -> int:
         covered = ("port",) if self._fires("thin-digest") else ("port", "host")
@@ -148,8 +150,10 @@ class Replica:
         if fact.kind == "host":
             hosts = [each for each in self._facts.values() if each.kind == "host"]
             draft = self._saved.with_suffix(".new")
-            draft.write_text(json.dumps(hosts))
-            draft.replace(self._saved)
+            # The disk may be full. After a restart, gossip brings back what was not saved.
+            with contextlib.suppress(OSError):
+                draft.write_text(json.dumps(hosts))
+                draft.replace(self._saved)
             stamps = sum(each.stamp_us for each in hosts)
             note("thin-digest", f"replica {self._settings.replica}", str(stamps))
         if is_news:
@@ -221,7 +225,7 @@ class Replica:
         listener = socket.create_server(("127.0.0.1", self._settings.openflow_port))
         while True:
             connection = listener.accept()[0]
-            datapath = Datapath(connection, self._fires)
+            datapath = Datapath(connection, self._fires, self._clock)
             threading.Thread(target=self._serve_switch, args=(connection, datapath)).start()
 
     def _serve_switch(self, connection: socket.socket, datapath: Datapath) -> None:

@@ -42,20 +42,31 @@ FOR_EVER = 10**6
 
 
 def summary_of(
-    folder: Path, monkeypatch: pytest.MonkeyPatch, steps: int, waiting_share: float
+    folder: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    steps: int,
+    waiting_share: float,
+    is_own: bool = False,
 ) -> Summary:
-    """The kernel is made to say that Winnow waits for a core for this share of all time."""
+    """The kernel is made to say that Winnow waits for a core for this share of all time. If that
+    `is_own` doing, the run itself uses the core, and Winnow has lagged before the input.
+    """
     testbeds: list[Testbed] = []
 
     def lines(testbed: Testbed) -> list[Line]:
         testbeds.append(testbed)
+        if is_own:
+            testbed.poller.stalls = testbed.poller.stalls._replace(lagged_s=1.0)
         return [Line("link-down", a=1, b=2)]
 
     def waits_s(_: list[int]) -> dict[str, float]:
         return {"winnow": waiting_share * testbeds[0].now_s} if testbeds else {}
 
+    def used_s(_: list[int]) -> float:
+        return testbeds[0].now_s if testbeds and is_own else 0.0
+
     monkeypatch.setattr(grace, "cpu_waits_s", waits_s)
-    monkeypatch.setattr(grace, "used_cpu_s", lambda _: 0.0)
+    monkeypatch.setattr(grace, "used_cpu_s", used_s)
     monkeypatch.setattr(strain, "own_cpu_wait_s", lambda: waits_s([]).get("winnow", 0.0))
     path = make_target(folder, GIVING_UP % steps, '"one-master"') / "target.toml"
     path.write_text(path.read_text().replace("grace = 0.5", "grace = 2"))
@@ -69,6 +80,15 @@ def test_a_controller_that_never_comes_to_rest_on_an_overloaded_machine_is_not_b
     summary = summary_of(tmp_path, monkeypatch, FOR_EVER, waiting_share=0.7)
     assert summary.violation is None and summary.unjudged.endswith("starved of CPU")
     assert summary.outcome.reason is Reason.OVERLOADED
+
+
+@pytest.mark.parametrize(("steps", "ending"), [(FOR_EVER, "unknown"), (0, "violated")])
+def test_a_run_that_is_too_large_for_its_cores_is_blamed_only_for_a_steady_violation(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, steps: int, ending: str
+) -> None:
+    summary = summary_of(tmp_path, monkeypatch, steps, waiting_share=0.5, is_own=True)
+    assert bool(summary.violation) == (ending == "violated")
+    assert summary.unjudged.endswith("starved of CPU") == (ending == "unknown")
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ from typing import NoReturn
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.idleness import cpu_waits_s
+from winnow.testbed.processes.output import LINE_BUFFERS
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import LONGEST_JUMP_S
 
@@ -36,8 +37,8 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 # The layouts of `struct request` and `struct answer` in native/main.c.
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
-_SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE = range(5, 8)
-_ANSWER = struct.Struct("=qqqqqq200s")
+_SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE, _ADOPT_AND_FLUSH = range(5, 9)
+_ANSWER = struct.Struct("=qqqqqqq200s200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
 
@@ -59,8 +60,10 @@ class SkippingClock:
         # Set this after sending a process a signal, which can wake a thread that nothing else can.
         self.has_signalled = False
         self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
+        # Whether it has flushed lines or made a rename, as no untraced run could have.
+        self.has_helped = False
         self._listing: int | None = None  # a file in which the timekeeper lists the opened files
-        self._listed = b""
+        self._listed = self._refused_name = b""
         self._awaited_s = 0.0  # how long Winnow has waited for the timekeeper's answers
         self._is_real_time = self._is_spoilt = self._has_adopted = False
         # The timekeeper makes this file if a process reads the uptime. See native/kernel_files.c.
@@ -99,6 +102,7 @@ class SkippingClock:
                         str(epoll),
                         self._uptime,
                         networks,
+                        LINE_BUFFERS,
                         *map(str, winnows_ports),
                     ],
                     stdin=self._far_end.fileno(),
@@ -138,9 +142,17 @@ class SkippingClock:
         """Whether time was skipped before the controller was found to read a clock that stays
         behind. The run then proves nothing, and should be made again in real time.
         """
+        self._fetch_news()
+        return bool(self._is_spoilt)
+
+    def refused_rename(self) -> str:
+        """Names a file that could not be renamed or linked only since the build is an overlay."""
+        self._fetch_news()
+        return self._refused_name.partition(b"\0")[0].decode(errors="replace")
+
+    def _fetch_news(self) -> None:
         if self._timekeeper and self._has_adopted:  # only an answer brings the news
             self.pass_time(0, 0, may_skip=False)
-        return bool(self._is_spoilt)
 
     def opened_files(self) -> dict[Path, bool]:
         """The absolute paths that the run has tried to open or execute, each with whether that was
@@ -170,14 +182,21 @@ class SkippingClock:
         is_needed = self.is_keeping_time or self._poller.skipped_s or is_listing
         return f"{self.pids[0]}:{_filter_for(self._mode)}" if is_needed else ""
 
-    def adopt(self, pid: int, its_input: socket.socket, owner: Hashable = None) -> None:
+    def adopt(
+        self,
+        pid: int,
+        its_input: socket.socket,
+        owner: Hashable = None,
+        flushes_lines: bool = False,
+    ) -> None:
         """Has the timekeeper, the program that skips idle time, attach to a process that was
         started with `tracing`.
 
         The process writes a byte to its standard input when it is ready, and waits to hear whether
-        the timekeeper has attached. All processes of one `owner` share a monotonic clock.
+        the timekeeper has attached. All processes of one `owner` share a monotonic clock. With
+        `flushes_lines`, all that it starts sends each line at once (see native/line_buffering.c).
         """
-        self._has_adopted = True
+        self._has_adopted, kind = True, _ADOPT_AND_FLUSH if flushes_lines else _ADOPT
         waiting = select.poll()
         waiting.register(its_input, select.POLLIN)
         for _ in range(_MOST_WAITS_FOR_A_START):
@@ -186,7 +205,7 @@ class SkippingClock:
             self._poller.keep_up()
         with suppress(OSError):  # it has died, which its owner will find out
             if its_input.recv(1):
-                its_input.send(bytes([self._ask(_ADOPT, pid, self._pace_of(owner), 0, 0, 0)]))
+                its_input.send(bytes([self._ask(kind, pid, self._pace_of(owner), 0, 0, 0)]))
                 self.has_signalled = True
 
     def _pace_of(self, owner: Hashable) -> int:
@@ -251,11 +270,13 @@ class SkippingClock:
     def _read_answer(self) -> bool:
         try:
             answer = self._socket.recv(_ANSWER.size)
-            lead_ns, is_yes, *news, obstacle = _ANSWER.unpack(answer)
+            lead_ns, is_yes, *news, self.seen_cpu_ns, obstacle, self._refused_name = _ANSWER.unpack(
+                answer
+            )
         except (OSError, struct.error):
             self._complain()
         self._poller.skipped_s = lead_ns / 1e9
-        self.opened_listeners, self.closed_listeners, self._is_spoilt, self.seen_cpu_ns = news
+        self.opened_listeners, self.closed_listeners, self._is_spoilt, self.has_helped = news
         if obstacle[0] and not self.obstacle:
             self._give_up(obstacle.partition(b"\0")[0].decode(errors="replace"))
         return bool(is_yes)

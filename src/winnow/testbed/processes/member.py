@@ -19,7 +19,7 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
 from winnow.testbed.processes.image_root import ImageRoot
 from winnow.testbed.processes.log_files import LinePattern, LogFile
-from winnow.testbed.processes.output import with_line_buffers, without_colours
+from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.trace.targets.placeholders import expand
@@ -171,8 +171,6 @@ class Member:
         pinned = self.spec.image.variables if root and self.spec.image else {}
         env |= {**self._seeds, **pinned, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
-        if is_own and self.around.options.flushes_lines:
-            env = with_line_buffers(env)
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
         values = {**context.placeholders, "pid": str(pid or "none")}
         written = (*self.around.options.wrapper, *command)
@@ -182,7 +180,10 @@ class Member:
         entrance = self.around.wiring.entrance(
             self.id if is_own else self.id._replace(name=COMMANDS)
         )
-        return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance)
+        flushes = is_own and self.around.options.flushes_lines
+        return Process(
+            words, env, context.folder, poller, clock, on_line, self.id, entrance, flushes
+        )
 
     def start(self) -> None:
         self.started_s = self.around.poller.tick()

@@ -3,6 +3,7 @@
 Its stdout and stderr are one pipe, so its lines keep their order, and no logger takes on the words
 that it has for a terminal. But C, Python, Perl and Ruby keep what they print to a pipe in a buffer,
 which a kill throws away. A preloaded library (native/line_buffers.c) has them send each line.
+The timekeeper sees to the programs which that does not reach (clock/native/line_buffering.c).
 """
 
 import os

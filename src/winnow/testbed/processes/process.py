@@ -19,7 +19,7 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.isolation.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe, are_stopped, count_awake
-from winnow.testbed.processes.output import Output
+from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
 
 _LONGEST_STOPPING_S = 0.1
@@ -45,12 +45,14 @@ class Process:
         on_line: Callable[[str], None] = lambda line: None,
         owner: Hashable = None,
         entrance: Entrance = WINNOWS_OWN,
+        flushes_lines: bool = False,
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
         All processes that are started with the same `owner` share a monotonic clock, whose speed
-        Winnow can change.
+        Winnow can change. With `flushes_lines`, they keep no line in a buffer (see output.py).
         """
+        env = with_line_buffers(env) if flushes_lines else env
         # The reaper is traced too, since no time may be skipped while it starts or ends a command.
         env = {**env, reaper.TRACING_VARIABLE: (tracing := clock.tracing)}
         if entrance.words:  # the folder may exist only there
@@ -74,7 +76,7 @@ class Process:
             )
         self._lifeline.settimeout(_REAPER_PATIENCE_S)
         if tracing:
-            clock.adopt(self._reaper.pid, self._lifeline, owner)
+            clock.adopt(self._reaper.pid, self._lifeline, owner, flushes_lines)
         self.probe = IdleProbe(self._reaper.pid)
         self._report = b""
         self._is_watched = True

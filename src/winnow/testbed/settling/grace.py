@@ -77,6 +77,8 @@ class GraceClock:
         self._last_look: _Look | None = None
         # When other programs, or a pause of the machine, last took most of the time between looks.
         self.upset_at_s = -inf
+        # When a run that has been too much for its cores, so that Winnow lagged, last crowded them.
+        self.cramped_at_s = -inf
         self._excused_before_s = testbed.steering.slowed_s + testbed.health.loading_s
 
     def elapsed_s(self) -> float:
@@ -127,3 +129,5 @@ class GraceClock:
         # As much of the wait as the run itself has used may have been for its own processes.
         if wait_s + lagged_s - used_s > passed_s / 2:
             self.upset_at_s = self._looked_s - self._starved_s
+        if self._testbed.poller.stalls.lagged_s and wait_s + lagged_s > passed_s / 3:
+            self.cramped_at_s = self._looked_s - self._starved_s

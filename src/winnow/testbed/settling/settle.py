@@ -346,7 +346,11 @@ class _ViolationAge:
     def has_had_its_chance(self, clock: GraceClock) -> bool:
         elapsed_s, fair_s = clock.elapsed_s(), self._testbed.target.check.grace_s / 2
         idle_s = self._testbed.quiet.idle_clock_s - self._idle_then_s
-        is_content = elapsed_s - self._since_s >= fair_s and idle_s >= _KEEPS_UP_IDLE_SHARE * fair_s
+        if elapsed_s - self._since_s < fair_s:
+            # Winnow and the replicas of a large network may take the cores from each other. That
+            # excuses only a violation which keeps changing, or an endless loop would excuse any.
+            return elapsed_s - max(clock.upset_at_s, clock.cramped_at_s) >= fair_s
+        is_content = idle_s >= _KEEPS_UP_IDLE_SHARE * fair_s
         return is_content or elapsed_s - clock.upset_at_s >= fair_s
 
 

@@ -29,7 +29,7 @@ struct test {
 #define LOW_HALF(argument) (offsetof(struct seccomp_data, args) + 8 * (argument))
 #define HIGH_HALF(argument) (LOW_HALF(argument) + 4)
 
-static struct sock_filter program[1024];
+static struct sock_filter program[2048];
 static unsigned short length;
 
 static void add(struct sock_filter instruction)
@@ -142,6 +142,8 @@ static void write_program(void)
         stop_if(always[at], any, any);
     stop_if(SYS_sysinfo, is_on_no_detour, any);
     stop_for_wakings();
+    for (size_t at = 0; at < naming_call_count; at++)
+        stop_if(naming_calls[at].number, any, any);
     if (may_skip)
         stop_for_other_times();
     for (size_t at = 0; notes_files && at < opening_call_count; at++)

@@ -1,6 +1,6 @@
 /* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
  *
- *     timekeeper serve MODE EPOLL UPTIME_FILE private|shared PORT...
+ *     timekeeper serve MODE EPOLL UPTIME_FILE private|shared LINE_BUFFERS PORT...
  *                                         standard input is a socket to Winnow, whose these are
  *     timekeeper filter MODE              prints the seccomp filter for a traced command
  *
@@ -37,7 +37,7 @@
 struct request {
     enum {
         ADOPT, SET_SPEED, WAIT_FOR_SLEEP, SKIP, WAIT_IN_REAL_TIME,
-        SHIFT_TIME_OF_DAY, EXPECT_REFUSED_WRITES, TAKE_REFUSED_WRITE,
+        SHIFT_TIME_OF_DAY, EXPECT_REFUSED_WRITES, TAKE_REFUSED_WRITE, ADOPT_AND_FLUSH_LINES,
     } kind;
     int process, pace, percent; /* for the kinds that let no time pass */
     int64_t longest_ns;         /* on the controller's clock; or the shift of the time of day */
@@ -47,12 +47,13 @@ struct request {
 struct answer {
     int64_t lead_ns;
     int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
-    int64_t opened_listeners, closed_listeners, is_spoilt;
+    int64_t opened_listeners, closed_listeners, is_spoilt, has_helped;
     int64_t asleep_at_cpu_ns; /* the run's CPU time when all were last found asleep */
     char why_not_skipping[sizeof why_not_skipping];
+    char refused_name[sizeof refused_name];
 };
 
-bool may_skip, notes_files;
+bool may_skip, notes_files, has_helped;
 
 static int winnows;         /* Winnow's epoll, which is readable when it has something to read */
 static int stops;           /* readable when some thread has stopped */
@@ -243,16 +244,19 @@ static int serve(void)
             expect_refused_writes(request.pace % PACE_COUNT);
         else if (request.kind == TAKE_REFUSED_WRITE)
             answer.is_yes = take_refused_write(request.pace % PACE_COUNT);
-        else if (request.kind == ADOPT)
-            answer.is_yes = adopt(request.process, request.pace % PACE_COUNT);
+        else if (request.kind == ADOPT || request.kind == ADOPT_AND_FLUSH_LINES)
+            answer.is_yes = adopt(request.process, request.pace % PACE_COUNT,
+                                  request.kind == ADOPT_AND_FLUSH_LINES);
         else
             answer.is_yes = pass_time(request, answer.opened_listeners);
         answer.lead_ns = *lead_ns;
         answer.opened_listeners = opened_listeners;
         answer.closed_listeners = closed_listeners;
         answer.is_spoilt = is_spoilt;
+        answer.has_helped = has_helped;
         answer.asleep_at_cpu_ns = asleep_at_cpu_ns;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
+        memcpy(answer.refused_name, refused_name, sizeof refused_name);
     }
     return 0;
 }
@@ -261,11 +265,12 @@ int main(int count, char **words)
 {
     may_skip = count >= 3 && strstr(words[2], "skip");
     notes_files = count >= 3 && strstr(words[2], "+files");
-    if (count >= 6 && !strcmp(words[1], "serve")) {
+    if (count >= 7 && !strcmp(words[1], "serve")) {
         winnows = atoi(words[3]);
         stand_in_path = words[4];
         has_private_networks = !strcmp(words[5], "private");
-        for (int at = 6; at < count; at++)
+        line_buffers_path = words[6];
+        for (int at = 7; at < count; at++)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
         return serve();
     }

@@ -2,6 +2,7 @@
  *
  * Each goes to standard output once for reading and once for writing, at most: an "r" or a "w", the
  * absolute path, and a zero byte. Links are not resolved, and a call that then fails is listed too.
+ * The new name of a renamed or linked file counts as written, since programs save data in that way.
  */
 #include "timekeeper.h"
 
@@ -51,17 +52,24 @@ int compare_texts(const void *one, const void *other)
     return strcmp(one, other);
 }
 
-static void list(struct thread *thread, registers *call, int path_argument)
+/* Makes a call's path absolute. If it `has_folder`, that descriptor is the argument before. */
+bool read_path(struct thread *thread, registers *call, int path_argument, bool has_folder,
+               char whole[2 * PATH_MAX])
+{
+    char path[PATH_MAX];
+    int folder = has_folder ? (int)*argument(call, path_argument - 1) : AT_FDCWD;
+    *whole = 0;
+    return read_text(thread, *argument(call, path_argument), path, sizeof path) &&
+           (*path == '/' || find_folder(thread, folder, whole)) && strcat(whole, path);
+}
+
+static void list(struct thread *thread, registers *call, int path_argument, bool has_folder, char use)
 {
     static void *listed; /* a tree of the entries so far */
-    char path[PATH_MAX], folder[PATH_MAX], entry[2 * PATH_MAX];
-    *folder = 0;
-    if (!read_text(thread, *argument(call, path_argument), path, sizeof path))
+    char path[2 * PATH_MAX], entry[2 * PATH_MAX + 1];
+    if (!read_path(thread, call, path_argument, has_folder, path))
         return;
-    if (*path != '/' && !find_folder(thread, path_argument ? (int)call->rdi : AT_FDCWD, folder))
-        return;
-    char use = is_for_writing(thread, call, path_argument) ? 'w' : 'r';
-    int length = snprintf(entry, sizeof entry, "%c%s%s", use, folder, path);
+    int length = snprintf(entry, sizeof entry, "%c%s", use, path);
     if (tfind(entry, &listed, compare_texts))
         return;
     tsearch(strdup(entry), &listed, compare_texts);
@@ -71,7 +79,14 @@ static void list(struct thread *thread, registers *call, int path_argument)
 /* The thread has stopped at the start of any call. */
 void note_opened_file(struct thread *thread, registers *call)
 {
-    for (size_t at = 0; notes_files && at < opening_call_count; at++)
-        if (opening_calls[at].number == (long)call->orig_rax)
-            list(thread, call, opening_calls[at].path_argument);
+    if (!notes_files)
+        return;
+    for (size_t at = 0; at < opening_call_count; at++)
+        if (opening_calls[at].number == (long)call->orig_rax) {
+            int path = opening_calls[at].path_argument;
+            list(thread, call, path, path, is_for_writing(thread, call, path) ? 'w' : 'r');
+        }
+    const struct naming_call *naming = find_naming_call(call);
+    if (naming)
+        list(thread, call, naming->new_argument, naming->old_argument, 'w');
 }

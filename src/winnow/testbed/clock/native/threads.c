@@ -80,6 +80,7 @@ static struct thread *add(pid_t id)
         find_thread(thread->process == id ? proc_number(id, "status", "PPid: %ld") : thread->process);
     thread->lead_at_start_ns = *lead_ns;
     thread->pace = parent ? parent->pace : 0;
+    thread->flushes_lines = parent && parent->flushes_lines;
     thread->group = join_group(thread->process);
     note_awake(thread);
     thread->stat_file = open_threads_file(id, "stat");
@@ -105,7 +106,7 @@ static void forget(pid_t id)
 }
 
 /* All that it starts is traced too. If the timekeeper ends, the kernel kills them all. */
-bool adopt(pid_t process, int pace)
+bool adopt(pid_t process, int pace, bool flushes_lines)
 {
     long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
                    PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
@@ -116,6 +117,7 @@ bool adopt(pid_t process, int pace)
     }
     struct thread *reaper = add(process);
     reaper->pace = pace;
+    reaper->flushes_lines = flushes_lines;
     reaper->is_reaper = true;
     return true;
 }
@@ -169,7 +171,9 @@ static void begin_call(struct thread *thread)
         stop_skipping(thread->process, "uses io_uring or Linux AIO, whose waits cannot be seen");
         break;
     default:
-        if (answer_clock_call(thread, &call, &result) || answer_timer_call(thread, &call, &result)) {
+        if (find_naming_call(&call))
+            thread->has_result_to_see = true;
+        else if (answer_clock_call(thread, &call, &result) || answer_timer_call(thread, &call, &result)) {
             call.orig_rax = -1; /* the kernel then passes the call over, and returns rax */
             call.rax = result;
             ptrace(PTRACE_SETREGS, thread->id, 0, &call);
@@ -185,7 +189,12 @@ static void see_result(struct thread *thread)
         return;
     if (call.orig_rax == SYS_bind && (long)call.rax == -EADDRINUSE)
         note_refused_bind(thread, &call);
-    if (call.orig_rax == SYS_bind || (long)call.rax < 0 || finish_open(thread, &call))
+    if ((long)call.rax == -EXDEV && find_naming_call(&call)) {
+        finish_refused_naming(thread, &call);
+        return;
+    }
+    if (call.orig_rax == SYS_bind || find_naming_call(&call) || (long)call.rax < 0 ||
+        finish_open(thread, &call))
         return;
     if (call.orig_rax == SYS_rt_sigaction)
         thread->group->catches_faults = is_catching_faults(thread->id);
@@ -222,6 +231,7 @@ static void serve_stop(pid_t id, int signal, int event)
         forget_timers(id, true);
         struct thread *renewed = add(id);
         renewed->pace = before.pace;
+        renewed->flushes_lines = before.flushes_lines;
         renewed->lead_at_start_ns = before.lead_at_start_ns;
         renewed->hand_over_step = 1;
         renewed->group->catches_faults = false;

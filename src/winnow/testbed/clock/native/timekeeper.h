@@ -26,6 +26,7 @@
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <limits.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -75,6 +76,13 @@ struct opening_call {
     int path_argument; /* counted from 0. If it is 1, the folder's descriptor comes before it */
 };
 
+/* A system call that gives a file another name. renames.c has the table of them. */
+struct naming_call {
+    long number;
+    int old_argument, new_argument; /* if the first is 1, a folder's descriptor comes before each */
+    bool moves;                     /* or else it makes a hard link */
+};
+
 struct socket_option {
     int level, name;
 };
@@ -109,6 +117,7 @@ struct thread {
     bool is_reaper; /* Winnow's own, which sleeps until its command ends or Winnow kills it */
     int64_t counter_readings;
     int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
+    bool flushes_lines; /* see line_buffering.c. A child inherits this too */
     int64_t lead_at_start_ns; /* how much time had been skipped before it began */
 
     /* The latest timed wait, which the timekeeper ends in place of the kernel. */
@@ -141,6 +150,7 @@ struct thread {
 
 /* main.c: what the run is traced for, beside the paces of its clocks. */
 extern bool may_skip, notes_files;
+extern bool has_helped; /* with lines or a rename, so the run would go otherwise if not traced */
 
 /* clock.c: the time. Every deadline is a reading of now_ns(). */
 extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
@@ -191,7 +201,7 @@ extern struct group *groups;
 struct group *find_group(pid_t process);
 struct thread *find_thread(pid_t id);
 bool was_ever_ours(pid_t id);
-bool adopt(pid_t process, int pace);
+bool adopt(pid_t process, int pace, bool flushes_lines);
 bool serve_stops(pid_t first);
 
 /* sleep.c */
@@ -248,7 +258,20 @@ void add_detour(struct thread *thread, registers *call, int buffer_argument);
 extern const struct opening_call opening_calls[];
 extern const size_t opening_call_count;
 int compare_texts(const void *one, const void *other);
+bool read_path(struct thread *thread, registers *call, int path_argument, bool has_folder,
+               char whole[2 * PATH_MAX]);
 void note_opened_file(struct thread *thread, registers *call);
+
+/* renames.c */
+extern const struct naming_call naming_calls[];
+extern const size_t naming_call_count;
+extern char refused_name[200]; /* of the first file that its overlay kept from getting another */
+const struct naming_call *find_naming_call(registers *call);
+void finish_refused_naming(struct thread *thread, registers *call);
+
+/* line_buffering.c */
+extern const char *line_buffers_path;
+void buffer_by_lines(struct thread *thread);
 
 /* kernel_files.c */
 extern const char *stand_in_path;
