@@ -15,7 +15,7 @@ from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.choosing import make_wiring
 from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.channels.poller import Poller
-from winnow.testbed.channels.proxy import Proxy, wire_opener
+from winnow.testbed.channels.proxy import Proxy, switches_opener
 from winnow.testbed.channels.stand_in import StandIn
 from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
@@ -157,8 +157,7 @@ class Deployment:
         wiring.pids_of = lambda process: self.machines[process.machine].members[process.name].pids()
         self.control_ports: list[ControlPort] = []
         for number, replica in enumerate(self.replicas):
-            where = f"between a switch and replica {number}"
-            opener = wire_opener(self.exchange, target.openflow, replica.main, False, where)
+            opener = switches_opener(self.exchange, target.openflow, replica.main)
             listener = wiring.dial(replica.main.id, addresses.openflow_ports[number])
             self.control_ports.append(ControlPort(number, listener, self.exchange, opener))
         resources.callback(self.stop)

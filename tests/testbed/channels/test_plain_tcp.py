@@ -656,3 +656,34 @@ def test_no_signal_makes_a_connect_fail_that_does_not_block(tmp_path: Path) -> N
     """
     trace = run(tmp_path, talking(code), GO, SETTLE, options=Options(real_time=True))
     assert not all_of(trace, StateChange)
+
+
+@pytest.mark.parametrize("shows_certificate", [False, True])
+def test_a_callee_over_tls_sees_the_callers_name_protocol_and_certificate(
+    tmp_path: Path, shows_certificate: bool
+) -> None:
+    code = f"""
+        def context_for(side):
+            context = ssl.SSLContext(side)
+            context.load_verify_locations(os.environ["CERT"])
+            context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+            context.set_alpn_protocols(["gossip"])
+            if side == ssl.PROTOCOL_TLS_SERVER or {shows_certificate}:
+                context.load_cert_chain(os.environ["CERT"], os.environ["KEY"])
+            return context
+
+        def answer():
+            context = context_for(ssl.PROTOCOL_TLS_SERVER)
+            context.verify_mode = ssl.CERT_OPTIONAL
+            context.sni_callback = lambda _call, name, _context: saw(name)
+            connection = context.wrap_socket(listen().accept()[0], True)
+            saw(connection.selected_alpn_protocol())
+            saw(bool(connection.getpeercert()))
+            time.sleep(1e6)
+
+        def call():
+            context = context_for(ssl.PROTOCOL_TLS_CLIENT)
+            with context.wrap_socket(dial(), server_hostname="localhost"):
+                time.sleep(1e6)
+    """
+    assert seen_over_tls(tmp_path, code) == ["localhost", "gossip", str(shows_certificate)]

@@ -66,7 +66,8 @@ TALKS = [
 
 
 def split_in_reads(split: Splitter, stream: bytes, cuts: list[int]) -> list[Piece]:
-    pieces, rest = [], b""
+    pieces: list[Piece] = []
+    rest = b""
     for start, end in pairwise(sorted({0, len(stream), *(cut % len(stream) for cut in cuts)})):
         whole, rest = split(rest + stream[start:end])
         for piece in whole:

@@ -13,6 +13,7 @@ import resource
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache, partial
+from typing import TYPE_CHECKING
 
 from msgspec import structs
 
@@ -27,7 +28,12 @@ from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.placeholders import expand
-from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, keys_of
+from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, TlsKeys, keys_of
+
+if TYPE_CHECKING:
+    from ssl import SSLError
+
+    from winnow.testbed.channels.tls import Interception
 
 _DESCRIPTORS_PER_RELAY = 3  # it takes two, and the rest are for the switches
 # For so long the next input waits until a killed process has let go of its sockets, and only the
@@ -36,31 +42,23 @@ _SLOW_DEATH_S = 0.2
 _LOOK_AT_THE_DYING_S = 0.005
 
 
-def wire_opener(
-    exchange: Exchange,
-    spec: ChannelSpec | OpenFlowSpec,
-    member: Member,
-    is_server: bool,
-    where: str,
-) -> OpenWire:
-    """Returns the function that opens one end of a connection, with TLS if `spec` asks for that.
-
-    With TLS, Winnow presents the certificate of `member`, the process that it stands in for.
-    `where` names the connection in a warning.
-    """
-    # Only a connection between the target's processes carries heartbeats, and so is urgent.
-    poller, is_urgent = exchange.poller, isinstance(spec, ChannelSpec)
+def switches_opener(exchange: Exchange, spec: OpenFlowSpec, replica: Member) -> OpenWire:
+    """Returns the function that opens a switch's end of a connection, with TLS if need be."""
     if (keys := keys_of(spec.tls)) is None:
-        return partial(Wire, poller, is_urgent=is_urgent)
-    from winnow.testbed.channels.tls import TlsWire, tls_context
+        return partial(Wire, exchange.poller)
+    from winnow.testbed.channels.tls import Identity, TlsWire
 
-    def complain(reason: str) -> None:
-        exchange.recording.warn(f"TLS failed {where}: {reason}")
+    def complain(error: "SSLError") -> None:
+        where = f"between a switch and replica {replica.id.machine}"
+        exchange.recording.warn(_tls_failure(where, error))
 
     # The keys are not read before the first connection, since the controller may make them itself.
-    is_http2 = isinstance(spec, ChannelSpec) and spec.framing == "http2"
-    context = cache(partial(tls_context, keys, member.placeholders, is_server, is_http2))
-    return lambda *ends: TlsWire(context(), complain, poller, *ends, is_urgent)
+    context = cache(Identity(keys, replica.placeholders, is_server=False).context)
+    return lambda *ends: TlsWire(complain, exchange.poller, *ends).begin(context())
+
+
+def _tls_failure(where: str, error: "SSLError") -> str:
+    return f"TLS failed {where}: {str(error.reason).lower().replace('_', ' ')}"
 
 
 @dataclass(eq=False)
@@ -84,8 +82,7 @@ class Proxy:
         self.is_starting_up = True
         self._starting: set[ProcessId] = set()
         self._may_stay_closed: set[str] = set()  # the names of such ports
-        # Reading a key takes a millisecond, which not every connection should pay.
-        self._wire_opener = cache(self._make_wire_opener)
+        self._interception = cache(self._intercept)
 
     def process_started(self, process: ProcessId) -> None:
         if not self.is_starting_up:
@@ -114,7 +111,7 @@ class Proxy:
             if not dying.tend(self._poller.real_s, _LOOK_AT_THE_DYING_S):
                 self._hang_ups.remove(dying)
             self._poller.keep_up()
-        self._wire_opener.cache_clear()  # the process may have new TLS keys when it starts again
+        self._interception.cache_clear()  # the process may have new TLS keys when it starts again
 
     def close(self) -> None:
         while self._hang_ups:
@@ -213,25 +210,39 @@ class Proxy:
             )
             call.connection.close()
             return
-        # To each end, Winnow stands in for the other.
-        as_callee = self._wire_opener(endpoint, endpoint.owner, True)
-        openers = (as_callee, self._wire_opener(endpoint, caller, False))
         exchange = self.wiring.exchange_for(caller, endpoint)
         if not exchange.records:  # then its bytes are passed on as they come, encrypted or not
             endpoint = replace(endpoint, spec=ChannelSpec())
-            openers = (partial(Wire, self._poller, is_urgent=True),) * 2
         elif endpoint.spec.descriptors:
             path = expand(endpoint.spec.descriptors, self.machines[0].main.placeholders)
             endpoint = replace(endpoint, spec=structs.replace(endpoint.spec, descriptors=path))
         number = next(self.wiring.numbers) if exchange.records else 0
         ends, on_need = (caller, endpoint, call.connection), self._in_need.setdefault
-        relay = Relay(number, *ends, openers, exchange, dial, may_wait, on_need)
+        keys = keys_of(endpoint.spec.tls)
+        new_wire = self._interception(endpoint, caller, keys).opener() if keys else Wire
+        open_wire = partial(new_wire, self._poller, is_urgent=True)  # it may carry heartbeats
+        relay = Relay(number, *ends, open_wire, exchange, dial, may_wait, on_need)
         self._relays[relay] = self._in_need[relay] = None
         for channel in (relay.request, relay.reply) if exchange.records else ():
             self.wiring.note_use(channel)
         relay.tend()
 
-    def _make_wire_opener(self, called: Endpoint, shown: ProcessId, is_server: bool) -> OpenWire:
-        machine, where = self.machines[shown.machine], f'on port "{called.channel}"'
-        member = machine.members.get(shown.name, machine.main)
-        return wire_opener(self.exchange, called.spec, member, is_server, where)
+    def _intercept(self, called: Endpoint, caller: ProcessId, keys: TlsKeys) -> "Interception":
+        from winnow.testbed.channels.tls import Identity, Interception
+
+        def identity_of(process: ProcessId, is_server: bool) -> Identity:
+            machine = self.machines[process.machine]
+            member = machine.members.get(process.name, machine.main)
+            return Identity(keys, member.placeholders, is_server)
+
+        def complain(error: "SSLError") -> None:
+            where = f'on port "{called.channel}"'
+            self._warn(_tls_failure(where, error))
+            if error.reason == "CERTIFICATE_VERIFY_FAILED":
+                self._turned_away = (
+                    f"Winnow has turned a caller {where} away, whose certificate is not valid, or "
+                    "is not the one that `tls` names (add `client_cert` and `client_key`)"
+                )
+
+        ends = identity_of(caller, False), identity_of(called.owner, True)
+        return Interception(*ends, called.spec.framing == "http2", complain)

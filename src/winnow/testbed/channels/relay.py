@@ -125,7 +125,7 @@ class Relay:
     caller: ProcessId
     called: Endpoint
     accepted: socket.socket  # the caller's connection to the proxy
-    wire_openers: tuple[OpenWire, OpenWire]  # for the caller's side, and for the other
+    open_wire: OpenWire  # is called for the caller's side, and then for the other
     exchange: Exchange
     _dial: Dial
     may_wait: bool  # for the called process to listen, if it does not yet
@@ -253,10 +253,9 @@ class Relay:
         if self.exchange.conditions.is_stalled(self.request):
             return
         if dialed := self._dial.attempt(self.exchange.now_us / 1e6):
-            sides = zip(self.wire_openers, (self.accepted, dialed), self._flows, strict=True)
+            sides = zip((self.accepted, dialed), self._flows, strict=True)
             self._wires = [
-                open_wire(end, flow.read, partial(self._end, flow))
-                for open_wire, end, flow in sides
+                self.open_wire(end, flow.read, partial(self._end, flow)) for end, flow in sides
             ]
 
     def close_after(

@@ -174,7 +174,7 @@ class LogFile:
     def _turn_to(self, newest: BinaryIO) -> None:
         """Finishes the open file, and reads those that have had its name between the two."""
         self._drain(is_last=True)
-        finished = self._stream and os.fstat(self._stream.fileno())
+        finished = os.fstat(self._stream.fileno()) if self._stream else None
         self.close()
         self._stream = newest
         for stream in self._rotated.between(finished, os.fstat(newest.fileno()), self._path):

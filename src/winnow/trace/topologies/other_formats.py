@@ -64,7 +64,7 @@ def _read_graphml(text: str) -> Drawing:
         edges = document.findall(".//{*}edge")
         for number, edge in enumerate(edges):
             edge.set("id", str(number))
-        graph = parse_graphml(tostring(document, "unicode"), force_multigraph=True)
+        graph: Any = parse_graphml(tostring(document, "unicode"), force_multigraph=True)
         for _, _, number, attributes in graph.edges(keys=True, data=True):  # NetworkX drops ports
             edge = edges[number]
             ends = ("source", "target")
