@@ -574,3 +574,37 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A failing trace could hold a command that its machine had put in](bugs/a-finding-held-its-machines-command.md)
 - [An ephemeral worker left with a failing trace](bugs/an-ephemeral-worker-left-with-a-trace.md)
 - [A night's log could outgrow one write](bugs/a-nights-log-outgrew-one-write.md)
+- [A backup deleted any folder named .draft-*](bugs/a-backup-deleted-a-users-draft.md)
+- [A copy of a bundle that had lost an empty folder stayed damaged](bugs/a-bundle-that-lost-an-empty-folder-stayed-damaged.md)
+- [A command could not be called back](bugs/a-command-could-not-be-called-back.md)
+- [A command with no path never ran in an image](bugs/a-command-with-no-path-never-ran-in-an-image.md)
+- [`init --from` changed a service in silence](bugs/a-compose-file-was-changed-in-silence.md)
+- [A log that rotated twice between two looks lost whole files](bugs/a-log-that-rotated-twice-lost-files.md)
+- [A fuzz run that skipped time had misled passed](bugs/a-misled-fuzz-run-passed.md)
+- [Winnow's own switch took the controller's fixed port](bugs/a-switch-took-the-controllers-fixed-port.md)
+- [An exit on a full disk crashed Winnow if a thread had died first](bugs/an-excused-exit-crashed-winnow.md)
+- [An image's files lost their permissions](bugs/an-images-files-lost-their-permissions.md)
+- [An image's seed was overwritten](bugs/an-images-seed-was-overwritten.md)
+- [A restore on an old copy dropped the running farm's jobs](bugs/an-old-copy-acted-on-the-running-farm.md)
+- [A C++ stream that was not synchronised kept its lines](bugs/an-unsynchronised-stream-kept-its-lines.md)
+- [An upgrade lost what `prepare` had made in `{here}`](bugs/an-upgrade-lost-what-prepare-had-made.md)
+- [Connection 2,001 was closed, and the controller was blamed](bugs/connection-2001-was-closed.md)
+- [Framings withheld bytes, and the controller was blamed](bugs/framings-withheld-bytes.md)
+- [Half-open connections had correct controllers blamed](bugs/half-open-connections-blamed-correct-controllers.md)
+- [`hitless` excused entries that expired by a hard timeout](bugs/hitless-excused-hard-timeouts.md)
+- [`hitless` misjudged what an input had touched](bugs/hitless-misjudged-what-an-input-touched.md)
+- [Images shared the machine's /dev/shm](bugs/images-shared-the-machines-memory.md)
+- [Logs were sought where the process did not write](bugs/logs-were-sought-where-the-process-did-not-write.md)
+- [`members` lost all but its last 40 lines](bugs/members-lost-its-first-lines.md)
+- [Other tools' topologies were misread in silence](bugs/other-tools-topologies-were-misread.md)
+- [A router's datagram came from another port](bugs/routers-datagrams-came-from-another-port.md)
+- [Routes were not judged as a stock kernel forwards by them](bugs/routes-were-not-judged-as-a-stock-kernel-forwards.md)
+- [Stopping Winnow was the controller's crash](bugs/stopping-winnow-was-the-controllers-crash.md)
+- [TCP crossed a partition in a shared network](bugs/tcp-crossed-a-partition-in-a-shared-network.md)
+- [The controller inherited ignored signals](bugs/the-controller-inherited-ignored-signals.md)
+- [The switch forwarded by entries that Open vSwitch refuses](bugs/the-switch-forwarded-by-entries-that-others-refuse.md)
+- [Three deaths that runtimes announce were missed](bugs/three-announced-deaths-were-missed.md)
+- [Replacing three stores at once lost traces](bugs/three-stores-replaced-at-once.md)
+- [With `tls`, Winnow lent a certificate, and dropped the caller's name and protocol](bugs/tls-lent-a-certificate-and-dropped-a-name.md)
+- [Too few file descriptors were an internal error](bugs/too-few-descriptors-were-an-internal-error.md)
+- [Two stores on each of three machines were accepted](bugs/two-stores-on-each-of-three-machines.md)

@@ -53,6 +53,8 @@ def make_toy_images(folder: Path) -> None:
     for file in {str(PYTHON), *re.findall(r"(/\S+) \(0x", linked)}:
         Path(f"{root}{file}").parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(file, f"{root}{file}")
+    (root / "keys").mkdir(0o700)
+    (root / "keys/private").touch(0o600)
     (folder / "app").mkdir()
     (folder / "app/toy.py").write_bytes(toy().files[0].content)
     (folder / "app/removed").touch()

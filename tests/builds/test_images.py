@@ -258,3 +258,8 @@ services:
     assert process["command"] == [ENTRY_POINT]
     for word in ("OUTER", "INNER", "tmpfs", "read-only"):
         assert any(word in each for each in compose.left_out), word
+
+
+def test_an_images_private_files_keep_their_permissions(made: Path, tmp_path: Path) -> None:
+    script = "print('said', *(oct(os.stat(it).st_mode)[-3:] for it in ('/keys', '/keys/private')))"
+    assert _said_in_an_image(made, tmp_path, script) == ["700 600"] * 2

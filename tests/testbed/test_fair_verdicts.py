@@ -132,3 +132,31 @@ cpp._ZNSo5writeEPKcl(cpp._ZSt4cout, b"FATAL\\n", 6)
     target = patched(router(), "HABITS = ", f"{prints}HABITS = ")
     target = replace(target, check=replace(target.check, never=("FATAL",)))
     assert verdict_of(run(tmp_path, target, SETTLE)) == "never"
+
+
+@pytest.mark.parametrize(("timeouts", "verdict"), [("0, 5", "hitless"), ("5, 0", "clean")])
+def test_a_hard_timeout_cuts_hosts_off_though_an_idle_one_does_not(
+    tmp_path: Path, timeouts: str, verdict: str
+) -> None:
+    expiring = f"command, *(({timeouts}) if mac else (0, 0)),"
+    target = patched(router("takes-misses", 0.3), "command, 0, 0,", expiring)
+    target = replace(target, check=replace(target.check, invariants=("hitless",)))
+    lines = {"do": "port-down", "switch": 3, "port": 4}, SETTLE, {"do": "settle", "wait": 10}
+    assert verdict_of(run(tmp_path, target, *lines)) == verdict
+
+
+def test_tcp_that_crosses_a_partition_in_a_shared_network_costs_the_verdict(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
+    meet = """back_door = socket.create_server(("127.0.0.1", 0))
+try:
+    os.symlink(str(back_door.getsockname()[1]), "port")
+except FileExistsError:
+    call = socket.create_connection(("127.0.0.1", int(os.readlink("port"))))
+else:
+    call = back_door.accept()
+"""
+    target = replace(patched(router(), "HABITS = ", f"{meet}HABITS = "), replicas=2)
+    lines = {"do": "partition", "replica": 0}, SETTLE, {"do": "heal", "replica": 0}
+    assert "cannot stop TCP" in verdict_of(run(tmp_path, target, *lines))

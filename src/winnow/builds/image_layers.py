@@ -3,6 +3,9 @@
 The merging is done on names in memory, so no member of an image can reach this machine's files.
 """
 
+import io
+import os
+import stat
 import tarfile
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -13,6 +16,9 @@ import zstandard
 from winnow.builds.archive import MEMBER_BYTES
 
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
+# All runs share a bundle, so all may read its files. This file of it lists the private and sticky
+# permissions, which the first command in each copy of the image then sets (see reaper.py).
+_MODES_FILE = ".winnow-modes"
 _MOST_LINKS = 40  # on one path, as in Linux
 
 
@@ -23,6 +29,7 @@ class _Node:
     member: tarfile.TarInfo | None = None
     layer: tarfile.TarFile | None = None
     children: dict[str, "_Node"] = field(default_factory=dict)
+    mode: int = 0o755
 
 
 class MergedLayers:
@@ -46,7 +53,7 @@ class MergedLayers:
         """Devices and pipes are left out, since a run brings its own /dev."""
         siblings = self._folder(path.parent).children
         if member.isdir():
-            self._folder(path, follows_last=False)
+            self._folder(path, follows_last=False).mode = member.mode | stat.S_IRWXU
         elif member.islnk():
             source = PurePosixPath("/", member.linkname)
             linked = self._folder(source.parent).children.get(source.name)
@@ -54,7 +61,8 @@ class MergedLayers:
                 raise ValueError(f"{path} is a link to {source}, which is no file of the image")
             siblings[path.name] = linked
         elif member.isfile() or member.issym():
-            siblings[path.name] = _Node(member, layer)
+            mode = 0o777 if member.issym() else member.mode & 0o777 | stat.S_IRUSR
+            siblings[path.name] = _Node(member, layer, mode=mode)
 
     def _folder(self, path: PurePosixPath, follows_last: bool = True) -> _Node:
         """Finds or makes a folder, and follows symbolic links as a program in the image would."""
@@ -100,7 +108,18 @@ class MergedLayers:
                     )
                 tar.addfile(member, content)
                 unpacked_bytes += member.size + MEMBER_BYTES
+            if modes := self._special_modes():
+                (member := tarfile.TarInfo(_MODES_FILE)).size = len(modes)
+                tar.addfile(member, io.BytesIO(modes))
+                unpacked_bytes += member.size + MEMBER_BYTES
         return unpacked_bytes
+
+    def _special_modes(self) -> bytes:
+        return b"".join(
+            os.fsencode(f"{node.mode & 0o1777:o} /{name}\0")
+            for name, node in _below(self._root, "")
+            if node.mode & (stat.S_ISVTX | stat.S_IWOTH) or not node.mode & stat.S_IROTH
+        )
 
 
 def _below(folder: _Node, prefix: str) -> Iterator[tuple[str, _Node]]:

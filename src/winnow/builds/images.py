@@ -150,5 +150,7 @@ def settings_of(path: Path) -> ImageSettings:
 def pack_image(path: Path) -> Bundle:
     """Makes a bundle of an image's files. That is done once for each image on a machine."""
     with _opened(path) as image:
-        state = hashlib.sha256(b"image " + msgspec.json.encode(image.config.rootfs)).hexdigest()
+        state = hashlib.sha256(
+            b"image with modes " + msgspec.json.encode(image.config.rootfs)
+        ).hexdigest()
         return packed_once(state, image.pack)

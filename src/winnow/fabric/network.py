@@ -50,7 +50,7 @@ class Network:
         # it.
         self.outbox: list[tuple[int, int, bytes]] = []
         # Counts the controller's messages that left a switch different from before.
-        self.changes = 0
+        self.changes = self.hard_expiries = 0
         # Counts all changes that an invariant could see, so that a check is repeated only after
         # one.
         self.revision = 0
@@ -281,6 +281,7 @@ class Network:
             self.outbox.append((switch, replica, message))
         if effects.changed:
             self.changes += 1
+        self.hard_expiries += effects.has_hard_expiry
         if effects.edited_rules:
             self.revision += 1
             self.paths.note_rules(switch, effects.edited_rules)

@@ -28,6 +28,7 @@ class Effects(Struct, gc=False):
     edited_rules: list[Rule] = []  # flow entries that were added, removed or modified
     edited_otherwise: bool = False  # a group or a port's configuration changed
     changed: bool = False  # a controller's message left the switch different from before
+    has_hard_expiry: bool = False  # an entry has timed out that no traffic would have kept
     warning: str = ""  # tells the user about an unsupported or malformed message
     # The switch's state after the call, so that the network need not make a second call to ask.
     master: int | None = None

@@ -17,7 +17,7 @@ from winnow.fabric.switches.datapath import Datapath, Effects
 from winnow.fabric.switches.multipart import answer_multipart
 from winnow.fabric.switches.pipeline import Forwarding, Passage
 from winnow.fabric.switches.ports import PORT_ADDED, PORT_MODIFIED, Port
-from winnow.fabric.switches.tables import Rule
+from winnow.fabric.switches.tables import REMOVED_HARD, Rule
 from winnow.protocols.openflow import type_name
 
 FEATURES = Layout("!QIBB2xII")
@@ -75,6 +75,7 @@ class Switch(Datapath):
         self.now_s = now_s
         for entry, reason in self.tables.expired(now_s):
             self.remove_entry(entry, reason)
+            self.effects.has_hard_expiry |= reason == REMOVED_HARD
         return self._take_effects()
 
     def probe(self, in_port: int, frame: Frame) -> Forwarding:

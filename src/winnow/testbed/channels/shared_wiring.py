@@ -21,7 +21,7 @@ from winnow.testbed.isolation.namespaces import Entrance
 from winnow.testbed.isolation.stacks import MACHINES_STACK
 from winnow.trace.errors import BadInputError
 
-_LOOK_FOR_UDP_EVERY_S = 0.1
+_LOOK_FOR_SLIPS_EVERY_S = 0.1
 
 
 class SharedWiring(ProcessWiring):
@@ -92,10 +92,14 @@ class SharedWiring(ProcessWiring):
         if not self.exchange.conditions.is_any_cut:
             self._next_look_s = 0.0
         elif self.poller.real_s >= self._next_look_s and not self._slip:
-            self._next_look_s, in_use = self.poller.real_s + _LOOK_FOR_UDP_EVERY_S, udp_ports()
+            self._next_look_s, in_use = self.poller.real_s + _LOOK_FOR_SLIPS_EVERY_S, udp_ports()
             for each in self.addresses.endpoints:
                 if each.real_port in in_use:
                     self._note_slip(f'a partition cannot stop UDP on port "{each.channel}"')
+            silences = self.exchange.conditions.silences
+            for near, far in self.unrecorded_pairs():
+                if near.machine != far.machine and silences(*near, far.machine):
+                    self._note_slip("a partition cannot stop TCP on a port that is not declared")
 
     def _note_slip(self, what: str) -> None:
         if not self._slip:

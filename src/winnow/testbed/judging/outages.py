@@ -182,7 +182,11 @@ class OutageWatch:
             if outage.is_probed and outage.walk.to_controller and flow not in awaited:
                 self._end(flow, self._first_change_s)
                 self._paths[flow] = None
-        self._look_at_s, self._seen_changes = inf, self._network.changes
+        self._look_at_s, self._seen_changes = inf, self._changes
+
+    @property
+    def _changes(self) -> int:
+        return self._network.changes + self._network.hard_expiries
 
     def _note_walk(self, flow: HostFlow, walk: Walk) -> None:
         if flow in self._paths and flow not in self._excused and self._is_touched(flow):
@@ -202,11 +206,11 @@ class OutageWatch:
     def _needs_a_probe(self, flow: HostFlow) -> bool:
         """Whether a frame that now goes to the controller counts as lost until a real one arrives.
 
-        It does if the controller has taken its path away. An entry that has only timed out would
+        It does if the controller has taken its path away. An entry that has only been idle would
         have been kept by real traffic. Real frames teach a controller, so only `hitless` sends any.
         """
-        is_by_a_write = self._network.changes != self._seen_changes or flow in self._outages
-        return self.limit_s < inf and self._paths.get(flow) is not None and is_by_a_write
+        is_its_doing = self._changes != self._seen_changes or flow in self._outages
+        return self.limit_s < inf and self._paths.get(flow) is not None and is_its_doing
 
     def _probe(self) -> None:
         deployment = self._deployment

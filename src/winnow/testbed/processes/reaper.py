@@ -37,6 +37,7 @@ _SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, _INSTRUCTION_BYTES = 317, 1, 4, 8
 _CAPABILITY_VERSION = 0x20080522
 _NEW_HOST_NAME, _NEW_MOUNTS, _BIND_WITH_ALL_BELOW = 0x4000000, 0x20000, 0x5000
 _CAP_NET_ADMIN, _NS_GET_USERNS = 1 << 12, 0xB701
+_MODES_FILE = "/.winnow-modes"
 _LIFELINE = 0
 _CANNOT_RUN = 127
 
@@ -125,6 +126,7 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
     _check(libc.unshare(_NEW_MOUNTS))
     os.chdir("/")
     os.chroot(root)
+    _set_images_modes()
     for place, source in zip(mounts[::2], sources, strict=True):
         if not os.path.exists(source):  # noqa: PTH110
             os.makedirs(source, 0o700, exist_ok=True)  # noqa: PTH103
@@ -138,6 +140,18 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
     for each in (b"/tmp", folder):
         os.makedirs(each, exist_ok=True)  # noqa: PTH103
     os.chdir(folder)
+
+
+def _set_images_modes() -> None:
+    """Gives files the permissions that builds/image_layers.py has listed, once for each root."""
+    try:
+        with open(_MODES_FILE, "rb") as listing:  # noqa: PTH123
+            for entry in listing.read().split(b"\0")[:-1]:
+                mode, _, path = entry.partition(b" /")
+                os.chmod(b"/" + path, int(mode, 8) & 0o1777)  # noqa: PTH101
+        os.unlink(_MODES_FILE)  # noqa: PTH108
+    except (FileNotFoundError, PermissionError):  # in a sandbox, the files may be another user's
+        return
 
 
 def _keep_only(rights: int, libc: ctypes.CDLL) -> None:
