@@ -60,7 +60,7 @@ from winnow.trace.saving import CannotSaveError, save, saving
 from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed, with_the_rest_drawn
-from winnow.trace.targets.target import AT_ONCE, Target
+from winnow.trace.targets.target import AT_ONCE, HITLESS, Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
 
@@ -315,6 +315,8 @@ class Run:
             check = testbed.target.check
             own = (each.name for each in check.declared if testbed.may_judge(each))
             self._checked_after |= dict.fromkeys((*check.invariants, *own), len(self._applied))
+        if testbed.inputs and testbed.referee.outages.is_judging:
+            self._checked_after[HITLESS] = len(self._applied)
         # After a fault that can set off a timeout or an election, a pause is no batching delay.
         was_plain = not any(KINDS[each.do].upsets for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):

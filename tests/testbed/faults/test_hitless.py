@@ -118,3 +118,8 @@ def test_hosts_whose_moved_link_is_plugged_back_are_excused(tmp_path: Path) -> N
     lines = move, {"do": "settle", "wait": 3}, {"do": "link-up", "a": 1, "b": 2}
     target = router("probes-links", 0.05)
     assert verdict_of(run(tmp_path, target, *lines, topology=_chain(tmp_path, 1))) == "clean"
+
+
+def test_a_run_that_ends_with_the_controller_down_has_still_judged_outages(tmp_path: Path) -> None:
+    trace = run(tmp_path, router(outage_s=0.3), {"do": "controller-stop", "replica": 0})
+    assert "hitless" not in trace.summary.idle_invariants

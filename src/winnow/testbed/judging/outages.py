@@ -69,9 +69,14 @@ class OutageWatch:
         self._busy_s = 0.0
         self._cpu_s: list[float] = []
 
+    @property
+    def is_judging(self) -> bool:
+        """Whether `hitless` applies now, as it does even while no replica runs."""
+        return self.limit_s < inf and self.longest_s is not None and not self._is_delayed()
+
     def may_break_the_limit(self) -> bool:
         """Whether hosts are cut off now, so that a settle must wait to see for how long."""
-        if self.limit_s == inf or self.longest_s is None or self._is_delayed():
+        if not self.is_judging:
             return False
         if self._look_at_s < inf:
             self._look()
