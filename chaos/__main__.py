@@ -50,7 +50,14 @@ def _arguments() -> argparse.Namespace:
         "--restore", action="store_true", help="at the end, wipe the stores and restore a backup"
     )
     parser.add_argument("--haste", action="store_true", help="make checkpoints and packs soon")
-    parser.add_argument("--stores", type=int, default=6, help="those past six hold only blobs")
+    parser.add_argument(
+        "--stores",
+        type=int,
+        default=6,
+        choices=range(6, 100),
+        metavar="N",
+        help="those past six hold only blobs",
+    )
     parser.add_argument("--bucket", action="store_true", help="keep the blobs in an S3 server")
     parser.add_argument("--tls", action="store_true", help="on every connection")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")

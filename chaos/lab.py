@@ -97,8 +97,7 @@ class Lab:
         self._is_stuck = False
         self.machines: list[Machine] = []
         self._cables = 0
-        # A farm of five is as one from before there were zones.
-        self._zones = itertools.cycle(_ZONES if stores > 5 else [""])
+        self._zones = itertools.cycle(_ZONES)
         self.stores = self._add("store", stores)
         self.coordinators = self._add("coordinator", 3)
         self.workers = self._add("worker", workers)

@@ -48,8 +48,6 @@ def _suits(name: str, lab: Lab) -> bool:
     plot = PLOTS.get(name)
     if plot is None:
         return True
-    if plot.needs_six and len(lab.voters) < 6:
-        return False
     return plot.has_bucket in (None, lab.bucket is not None) and plot.has_tls in (None, lab.has_tls)
 
 

@@ -33,7 +33,6 @@ class Plot(NamedTuple):
     needs_root: bool = False
     has_bucket: bool | None = None  # if it is only for farms with one, or only for those without
     has_tls: bool | None = None  # likewise
-    needs_six: bool = False  # five voters would not bear it
     is_long: bool = False  # it is played only when it is asked for by name
 
 
@@ -267,14 +266,10 @@ PLOTS = {
     "cut-coordinators-from-the-blobs": Plot(half_lost.cut_from_the_blobs, needs_root=True),
     "sicken-a-worker": Plot(half_lost.sicken_a_worker),
     "outlast-every-limit": Plot(half_lost.outlast_every_limit, needs_root=True, is_long=True),
-    "lose-a-zone-and-more": Plot(zones.lose_a_zone_and_then_another_store, needs_six=True),
-    "revert-as-two-are-lost": Plot(reverts.revert_as_two_are_lost, needs_root=True, needs_six=True),
-    "blackout-with-one-gone": Plot(
-        zones.cut_the_power_with_a_store_gone, needs_root=True, needs_six=True
-    ),
-    "an-old-machine-returns": Plot(
-        zones.bring_back_a_replaced_machine, needs_root=True, needs_six=True
-    ),
-    "split-in-halves": Plot(zones.split_in_halves, needs_root=True, needs_six=True),
+    "lose-a-zone-and-more": Plot(zones.lose_a_zone_and_then_another_store),
+    "revert-as-two-are-lost": Plot(reverts.revert_as_two_are_lost, needs_root=True),
+    "blackout-with-one-gone": Plot(zones.cut_the_power_with_a_store_gone, needs_root=True),
+    "an-old-machine-returns": Plot(zones.bring_back_a_replaced_machine, needs_root=True),
+    "split-in-halves": Plot(zones.split_in_halves, needs_root=True),
     "run-nights-in-a-row": Plot(nights.run_nights_in_a_row),
 }

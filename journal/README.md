@@ -500,6 +500,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A rotation that broke off left the coordinators a certificate that nothing verified](bugs/a-broken-rotation-left-a-strange-certificate.md)
 - [The stores were whole though every copy of a trace had vanished](bugs/whole-though-every-copy-had-vanished.md)
 - [The webhook was not told that a bug came back, if an earlier return had been split off](bugs/the-webhook-missed-a-return-after-a-split.md)
+- [Five voters lost writes to a short revert](bugs/five-voters-lost-writes-to-a-short-revert.md)
 - [Three sound stores wait for all five after a third fault has passed](bugs/three-stores-wait-after-a-third-fault.md)
 - [Three stores waited for all five, if two were lost just as an epoch began](bugs/three-stores-waited-after-a-loss-as-an-epoch-began.md)
 - [Three tests counted on winning a race of 5 ms](bugs/three-tests-counted-on-winning-a-race.md)

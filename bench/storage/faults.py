@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from bench.storage import load
-from bench.storage.rig import STORES, Rig, flip_bit, running_stores, until
+from bench.storage.rig import Rig, flip_bit, running_stores, until
 
 FAULTS = ("kill", "pause", "wipe", "old", "flip", "flip-live", "sources-die", "cold")
 
@@ -40,7 +40,7 @@ async def spoil(rig: Rig, how: str, victims: list[str], chance: random.Random) -
 
 async def inflict(rig: Rig, fault: str, victims: list[str], chance: random.Random) -> list[str]:
     """Returns with every store started again, and says which files it damaged."""
-    others = [name for name in STORES if name not in victims]
+    others = [name for name in rig.stores if name not in victims]
     how = chance.choice(["wipe", "old", "flip"]) if fault == "cold" else fault
     if how == "old":
         await asyncio.to_thread(rig.back_up, *victims)
@@ -67,20 +67,20 @@ async def inflict(rig: Rig, fault: str, victims: list[str], chance: random.Rando
         # So that the last writes are on the victims, and on just one other store.
         await rig.kill(*others[:2])
         await asyncio.sleep(chance.uniform(0, 12))
-        await rig.kill(*STORES)
+        await rig.kill(*rig.stores)
         damaged = [how, *await spoil(rig, how, victims, chance)]
     else:
         await rig.kill(*victims)
         damaged = await spoil(rig, how, victims, chance)
         await asyncio.sleep(chance.uniform(0, 10))
-    rig.start(*STORES)
+    rig.start(*rig.stores)
     return damaged
 
 
 async def choose_victims(rig: Rig, chance: random.Random) -> list[str]:
-    victims = chance.sample(STORES, 2)
+    victims = chance.sample(rig.stores, 2)
     # The first store is the one that starts epochs.
-    if (aim := chance.choice([await rig.leader(), STORES[0]])) not in victims:
+    if (aim := chance.choice([await rig.leader(), rig.stores[0]])) not in victims:
         victims[0] = aim
     return victims
 
@@ -96,7 +96,11 @@ async def run(folder: Path, seed: int, rounds: int, faults: list[str]) -> bool:
             await asyncio.sleep(0.1)
             longest_gap_s = max(longest_gap_s, time.monotonic() - history.last_append_at_s)
 
-    async with running_stores(folder) as rig, rig.client("a") as one, rig.client("b") as other:
+    async with (
+        running_stores(folder, voter_count=6) as rig,
+        rig.client("a") as one,
+        rig.client("b") as other,
+    ):
         tasks = [asyncio.create_task(watch_gaps())]
         for storage in (one, other):
             busy = [
@@ -116,7 +120,7 @@ async def run(folder: Path, seed: int, rounds: int, faults: list[str]) -> bool:
             ended_s = time.monotonic()
             await rig.wait_for(
                 lambda report: report.is_whole,
-                *STORES,
+                *rig.stores,
                 timeout_s=240,
             )
             await until(lambda: time.monotonic() - history.last_append_at_s < 0.5)

@@ -19,7 +19,7 @@ from chaos.stage import TWO_LOST_S, Stage, until
 def revert_beside_two_laggards(stage: Stage) -> None:
     """Reverts a store, and cuts off two stores that have the latest writes.
 
-    Of five stores, no other then has those writes. Of six, just one does.
+    Just one other store then has those writes.
     """
     reverted, *others = stage.shuffled_stores()
     laggards, holders = others[:2], others[-2:]

@@ -9,7 +9,9 @@ from msgspec import Meta, Struct
 from winnow.farm.teams import DEFAULT_TEAM, TeamName
 from winnow.trace.errors import BadInputError
 
-FEWEST_STORES = 5  # of a farm that survives the loss of any two
+FEWEST_STORES = 5  # of a farm whose data survives the loss of any two
+# How many voters must agree, of five as of six. Any two quorums then share two voters or more.
+QUORUM = 4
 COPIES = 3  # of each blob
 
 Right = Literal["read", "submit", "admin"]  # of a token. Each includes those before it
@@ -71,7 +73,7 @@ class Access(Struct, forbid_unknown_fields=True):
 
     @property
     def quorum(self) -> int:
-        return quorum_of(self.voter_count)
+        return QUORUM
 
     @property
     def crowded_host(self) -> str | None:
@@ -223,8 +225,7 @@ class AnyConfig(Struct, frozen=True):
 Config = TypeVar("Config", bound=Struct)
 
 
-def quorum_of(voter_count: int) -> int:
-    """How many voters must agree: three of five, or four of six."""
+def majority_of(voter_count: int) -> int:
     return voter_count // 2 + 1
 
 

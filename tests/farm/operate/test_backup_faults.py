@@ -52,6 +52,12 @@ async def rig(tmp_path: Path) -> AsyncIterator[Rig]:
         yield running
 
 
+@pytest.fixture
+async def six(tmp_path: Path) -> AsyncIterator[Rig]:
+    async with running_stores(tmp_path / "farm", voter_count=6) as running:
+        yield running
+
+
 async def winnow(rig: Rig, *arguments: object, status: int = 0) -> str:
     command = [WINNOW, *map(str, arguments), "--dir", str(rig.farm.folder)]
     done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
@@ -208,24 +214,24 @@ async def test_a_backup_names_an_acknowledged_trace_of_which_no_store_has_a_copy
 
 
 async def test_a_backup_is_not_called_complete_while_silent_stores_have_the_only_copies(
-    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    six: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """One disk is wiped under its running store, and two other stores do not answer.
 
     That is one bad disk. Nothing is lost, but the trace cannot be had just now.
     """
-    trace = (await submit(rig, a_trace(0), "key")).trace
-    wiped, *silent = by_preference(STORES, trace)[:3]
-    await until(lambda: holders(rig, trace) == {wiped, *silent})
-    await rig.whole(*STORES)
-    await rig.kill(*silent)
-    shutil.rmtree(rig.farm.folder_of(wiped) / "blobs")
-    async with rig.client() as storage:
+    trace = (await submit(six, a_trace(0), "key")).trace
+    await six.whole(*six.stores)
+    await until(lambda: len(holders(six, trace)) == 3)
+    wiped, *silent = sorted(holders(six, trace))
+    await six.kill(*silent)
+    shutil.rmtree(six.farm.folder_of(wiped) / "blobs")
+    async with six.client() as storage:
         await patiently(lambda: storage.ledger.read("job.*"))
 
     monkeypatch.setattr(backup, "PATIENCE_S", 5)
     with contextlib.suppress(UnavailableError):
-        transfer = await back_up(rig.farm.config().coordinator.access, tmp_path / "saved")
+        transfer = await back_up(six.farm.config().coordinator.access, tmp_path / "saved")
         assert transfer.missing == [trace]
 
 
@@ -616,15 +622,15 @@ async def test_a_restored_ledger_does_not_take_a_fresh_trace_for_an_old_one(
 async def test_a_ledger_that_lost_its_last_writes_takes_no_fresh_trace_for_an_old_one(
     rig: Rig,
 ) -> None:
-    """The trace was submitted again, and only three disks that are then lost know of that."""
+    """The trace was submitted again, and only four disks that are then lost know of that."""
     trace = (await submit(rig, a_trace(0), "first", minimize=False)).trace
     await rig.whole(*STORES)
-    await rig.kill("store4", "store5")
+    await rig.kill("store5")
     between_unix_s = time.time()
     await asyncio.sleep(1)  # a decree is dated in whole seconds
     await submit(rig, a_trace(0), "again", minimize=False)
-    await rig.kill(*STORES[:3])
-    for name in STORES[:3]:
+    await rig.kill(*STORES[:4])
+    for name in STORES[:4]:
         shutil.rmtree(rig.farm.folder_of(name) / "ledger")
     rig.start(*STORES)
     await rig.wait_for(lambda report: "waiting for an operator" in report.detail, *STORES)

@@ -138,7 +138,7 @@ def _advice(access: Access, voter_count: int, folder: Path | None) -> list[str]:
         elif access.voter_count < VOTERS:
             step = f"run `{configure} --six-voters`, and restart store6"
         advice.append(
-            "Only five stores vote, so one that is reverted as two are lost can lose writes."
+            "Only five stores vote, so the farm waits while two of them are lost."
             f" For a sixth, {step} (docs/operations.md, From five stores to six)."
         )
     if not any(store.zone for store in access.stores):

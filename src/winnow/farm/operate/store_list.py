@@ -65,7 +65,7 @@ def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: 
 
 def require_few_old_machines(members: Members) -> None:
     """Refuses a list that the stores would never admit (see storage/ledger/quorum.py)."""
-    if len(names := members.with_old_machines) > members.voter_count - members.quorum:
+    if len(names := members.with_old_machines) > members.voter_count - members.majority:
         raise BadInputError(
             f"the old machines of {', '.join(names)} are too many, since they could come back and"
             " go on without the last writes (erase one for good, with its store.json and its"

@@ -8,7 +8,7 @@ from bench.storage.rig import Rig, running_stores
 
 @pytest.fixture
 async def rig(tmp_path: Path) -> AsyncIterator[Rig]:
-    """A farm of five voters, on which three must agree."""
+    """A farm of five voters, which goes on with one of them lost."""
     async with running_stores(tmp_path, voter_count=5) as running:
         yield running
 

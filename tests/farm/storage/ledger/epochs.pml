@@ -23,6 +23,7 @@
  *   UNFIT       1 if stores may be left out of an epoch's start, for their disks
  *   SLOW_RETURNS 1 if anything may happen between a store's fresh write and its catching up
  *   SLOW_FENCES 1 if a store may answer a fence, and vote again before the others answer it
+ *   UPGRADE     1 if a majority acknowledges the writes of the first epoch, as in earlier releases
  *   GROWTH      1 if a sixth voter is added
  *   REPLACEMENT how many voters are replaced, at most 2. Their old machines run on, with any disks,
  *               and a new machine's disk counts as bad until it has caught up
@@ -40,7 +41,12 @@ mtype = { waiting, admitted, running, stuck, gone,  /* what a store is doing */
 /* List 0 has the first members, and the growth or each replacement makes the next list. */
 #define MACHINES (VOTERS + GROWTH + REPLACEMENT)
 #define VOTERS_IN(list) (VOTERS + GROWTH * (list))
-#define QUORUM_OF(list) (VOTERS_IN(list) / 2 + 1)
+#define MAJORITY_OF(list) (VOTERS_IN(list) / 2 + 1)
+#ifdef WITHOUT_THE_FOURTH_OF_FIVE
+#define QUORUM_OF(list) MAJORITY_OF(list)
+#else
+#define QUORUM_OF(list) 4
+#endif
 #define IS_LISTED(s, list) (store[s].lists >> (list) & 1)
 #define LISTS_BEFORE(list) ((1 << (list)) - 1)
 #define LISTS_FROM(list) (7 - LISTS_BEFORE(list))
@@ -146,7 +152,7 @@ inline begin_to_vote(it) {
 
 /* ---- A running epoch: leader.py and follower.py ---- */
 
-#define QUORUM QUORUM_OF(list_of[me.epoch])
+#define QUORUM (UPGRADE && me.epoch == 1 -> MAJORITY_OF(0) : QUORUM_OF(list_of[me.epoch]))
 #define IS_LEVEL(s) (store[s].state == running && store[s].epoch == me.epoch && \
                      store[s].ledger == me.ledger && !store[s].holds)
 /* Without reverts the leader knows what is decided, so it does not matter who holds that. */
@@ -190,13 +196,18 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 
 /* ---- Starting a new one: quorum.py and epochs.py ---- */
 
-/* The one rule: no quorum can be made of absent stores and of those whose disks may be bad. */
+/* The one rule: no majority can be made of absent stores and of those whose disks may be bad. */
 #ifdef WITHOUT_DOUBT
 #define SUSPECTS(doubted) 0
 #else
 #define SUSPECTS(doubted) MIN(2, doubted)
 #endif
-#define SUFFICE(list, heard, doubted) (VOTERS_IN(list) - (heard) + SUSPECTS(doubted) < QUORUM_OF(list))
+#ifdef WITHOUT_PROOF_FOR_A_MAJORITY
+#define HELD_BY(list) QUORUM_OF(list)
+#else
+#define HELD_BY(list) MAJORITY_OF(list)
+#endif
+#define SUFFICE(list, heard, doubted) (VOTERS_IN(list) - (heard) + SUSPECTS(doubted) < HELD_BY(list))
 
 #define TAKES_PART(s) store[s].takes_part
 #define TAKES_PART_OF_OLD(s) (store[s].takes_part && IS_LISTED(s, 0))
@@ -223,15 +234,15 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #else
 #define SUFFICE_FOR_THE_BEST true
 #endif
-/* A new list must be saved by a quorum of the former voters, and of those with no old machine. */
+/* A new list must be saved by a majority of the former voters, and of those with no old machine. */
 #define TAKES_PART_OF_FORMER(s) (store[s].takes_part && IS_LISTED(s, list_of[best_epoch]))
 #ifdef WITHOUT_COUNTING_OLD_MACHINES
 #define OUTNUMBER_THE_OLD true
 #else
-#define OUTNUMBER_THE_OLD (GROWTH || COUNT(TAKES_PART_OF_OLD) >= QUORUM_OF(0))
+#define OUTNUMBER_THE_OLD (GROWTH || COUNT(TAKES_PART_OF_OLD) >= MAJORITY_OF(0))
 #endif
 #define ADMIT_THE_LIST \
-    ((is_word || COUNT(TAKES_PART_OF_FORMER) >= QUORUM_OF(0)) && OUTNUMBER_THE_OLD)
+    ((is_word || COUNT(TAKES_PART_OF_FORMER) >= MAJORITY_OF(0)) && OUTNUMBER_THE_OLD)
 #define ARE_FORMER_VOTERS (COUNT(TAKES_PART_OF_FORMER) == COUNT(TAKES_PART))
 
 inline forget_the_answers() {

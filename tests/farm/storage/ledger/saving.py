@@ -25,3 +25,12 @@ async def assert_saved(rig: Rig, blob_id: str) -> None:
     assert await entries_of(rig) == ENTRIES
     async with rig.client("reader") as storage:
         assert await patiently(lambda: storage.blobs.get(blob_id)) == BLOB
+
+
+async def assert_saved_without(rig: Rig, blob_id: str, first: str, second: str) -> None:
+    """Kills two stores of a farm of five voters, whose ledger answers only until the second."""
+    await rig.kill(first)
+    assert await entries_of(rig) == ENTRIES
+    await rig.kill(second)
+    async with rig.client("reader") as storage:
+        assert await patiently(lambda: storage.blobs.get(blob_id)) == BLOB

@@ -1,4 +1,4 @@
-"""Two stores come back from a partition in which they took writes that were never committed."""
+"""Stores come back from a partition in which they took writes that were never committed."""
 
 import asyncio
 import shutil
@@ -10,6 +10,7 @@ import pytest
 
 from bench.storage.rig import until
 from tests.farm.storage.ledger.voters import Voters, running_voters
+from winnow.farm.config import QUORUM
 from winnow.farm.storage.ledger import leader
 
 pytestmark = pytest.mark.anyio
@@ -29,10 +30,13 @@ class Split:
 async def split(tmp_path: Path, request: pytest.FixtureRequest) -> AsyncIterator[Split]:
     async with running_voters(tmp_path, request.param) as farm:
         names = await farm.whole()
-        minority, majority = names[:2], names[2:]
+        minority, majority = names[:-QUORUM], names[-QUORUM:]
         await farm.write(names[0], SAVED[0])
         farm.cut_off(minority)
-        tries = (farm.try_to_write([minority[at % 2]], f"vain{at}") for at in range(OVERRULED))
+        tries = (
+            farm.try_to_write([minority[at % len(minority)]], f"vain{at}")
+            for at in range(OVERRULED)
+        )
         assert not any(await asyncio.gather(*tries))
         for entry in SAVED[1:]:
             await farm.write(majority[0], entry)
@@ -51,21 +55,21 @@ async def test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up(split
     for name in await split.farm.whole(*split.minority):
         head = split.farm.report(name).head
         assert head and head.version == len(SAVED)
-    await split.farm.kill(*split.majority[:2])
+    await split.farm.kill(*split.majority[: len(split.minority)])
     await assert_nothing_is_lost(split)
 
 
 async def test_two_stores_with_dead_ends_make_a_quorum_with_the_last_good_ones(
     split: Split,
 ) -> None:
-    await split.farm.kill(*split.majority[:2])
+    await split.farm.kill(*split.majority[: len(split.minority)])
     split.farm.cut_off([])
     await assert_nothing_is_lost(split)
 
 
 async def test_dead_ends_do_not_outlive_a_power_cut(split: Split) -> None:
     await split.farm.kill(*split.farm.names)
-    for name in split.majority[:2]:
+    for name in split.majority[: len(split.minority)]:
         shutil.rmtree(split.farm.folder / name)
     split.farm.cut_off([])
     await split.farm.start(*split.farm.names)
@@ -96,16 +100,16 @@ async def test_the_last_quorum_works_though_its_leader_is_cut_off_from_one_of_it
     async with running_voters(tmp_path, count) as farm:
         names = await farm.whole()
         farm.cuts = {frozenset(names[:2])}
-        await farm.kill(*names[-2:])
-        for name in names[:-2]:
+        await farm.kill(*names[QUORUM:])
+        for name in names[:QUORUM]:
             await farm.write(name, name, within_s=30)
-        await until(lambda: all(farm.report(name).is_serving for name in names[:-2]), 30)
+        await until(lambda: all(farm.report(name).is_serving for name in names[:QUORUM]), 30)
 
 
-async def test_a_store_of_five_returns_once_three_others_commit_and_no_sooner(
+async def test_a_store_returns_once_four_others_commit_and_no_sooner(
     tmp_path: Path,
 ) -> None:
-    async with running_voters(tmp_path, 5) as farm:
+    async with running_voters(tmp_path, 6) as farm:
         *_, returning, late, lost = await farm.whole()
         farm.cut_off([late])
         await farm.kill(returning, lost)

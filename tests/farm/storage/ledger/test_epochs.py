@@ -59,73 +59,75 @@ async def assert_all_wait_for(rig: Rig, absent: str, *names: str) -> None:
 
 @pytest.mark.parametrize("restored", [".", "ledger"])
 async def test_case_1_old_disks_wait_for_the_one_store_with_the_last_writes(
-    rig: Rig, restored: str
+    six: Rig, restored: str
 ) -> None:
     """Left to Raft, the four that lack the writes would elect a leader, and undo them."""
-    await rig.kill("store4", "store5")
-    rig.back_up("store1", "store2")
-    blob_id = await save_things(rig)
-    await rig.kill(*STORES)
-    rig.restore("store1", "store2", only=restored)
+    await six.kill("store4", "store5")
+    six.back_up("store1", "store2")
+    blob_id = await save_things(six)
+    await six.kill(*six.stores)
+    six.restore("store1", "store2", only=restored)
 
     stale = ("store1", "store2", "store4", "store5")
-    rig.start(*stale)
-    await assert_all_wait_for(rig, "store3", *stale)
+    six.start(*stale)
+    await assert_all_wait_for(six, "store3, store6", *stale)
 
-    rig.start("store3")
-    reports = await rig.whole(*STORES)
+    six.start("store3")
+    assert await entries_of(six) == ENTRIES
+    six.start("store6")
+    reports = await six.whole(*six.stores)
     assert len({report.head for report in reports.values()}) == 1
-    await rig.kill("store3", "store4")
-    await assert_saved(rig, blob_id)
+    await six.kill("store3", "store4")
+    await assert_saved(six, blob_id)
 
 
-async def test_case_1_a_server_whose_launcher_is_frozen_gets_nothing_acknowledged(rig: Rig) -> None:
-    blob_id = await save_things(rig)
-    await rig.kill("store4", "store5")
-    await entries_of(rig)
-    async with rig.client() as storage:
-        rig.signal_launchers(signal.SIGSTOP, "store1", "store2")
-        rig.back_up("store1", "store2")
+async def test_case_1_a_server_whose_launcher_is_frozen_gets_nothing_acknowledged(six: Rig) -> None:
+    blob_id = await save_things(six)
+    await six.kill("store4", "store5")
+    await entries_of(six)
+    async with six.client() as storage:
+        six.signal_launchers(signal.SIGSTOP, "store1", "store2")
+        six.back_up("store1", "store2")
         with pytest.raises((UnknownOutcomeError, UnavailableError)):
-            await storage.ledger.append("frozen", [b"on one disk only"], EMPTY)
-    await rig.kill(*STORES)
-    rig.restore("store1", "store2")
-    await rig.up()
-    await assert_saved(rig, blob_id)
+            await storage.ledger.append("frozen", [b"on two disks only"], EMPTY)
+    await six.kill(*six.stores)
+    six.restore("store1", "store2")
+    await six.up()
+    await assert_saved(six, blob_id)
 
 
-async def test_case_3_an_old_disk_and_those_who_had_been_down_make_no_quorum(rig: Rig) -> None:
-    async with rig.client("was-down") as storage:
+async def test_case_3_an_old_disk_and_those_who_had_been_down_make_no_quorum(six: Rig) -> None:
+    async with six.client("was-down") as storage:
         await storage.ledger.read("job")
         await asyncio.sleep(0.5)
-    await rig.kill("store4", "store5")
-    rig.back_up("store1")
-    blob_id = await save_things(rig)
-    await rig.kill("store1")
-    rig.signal(signal.SIGSTOP, "store2", "store3")
-    rig.restore("store1")
+    await six.kill("store4", "store5")
+    six.back_up("store1")
+    blob_id = await save_things(six)
+    await six.kill("store1")
+    six.signal(signal.SIGSTOP, "store2", "store3", "store6")
+    six.restore("store1")
 
-    async with rig.client("was-down") as storage:
-        rig.start("store1", "store4", "store5")
-        await assert_all_wait_for(rig, "store2, store3", "store1", "store4", "store5")
-        rig.signal(signal.SIGCONT, "store2", "store3")
+    async with six.client("was-down") as storage:
+        six.start("store1", "store4", "store5")
+        await assert_all_wait_for(six, "store2, store3, store6", "store1", "store4", "store5")
+        six.signal(signal.SIGCONT, "store2", "store3", "store6")
         assert (await patiently(lambda: storage.ledger.read("job"))).entries == ENTRIES
-    await assert_saved(rig, blob_id)
+    await assert_saved(six, blob_id)
 
 
-async def test_after_a_power_cut_three_stores_go_on_only_at_the_operator_s_word(rig: Rig) -> None:
-    blob_id = await save_things(rig)
-    await rig.kill(*STORES)
-    rig.start("store2", "store3", "store5")
-    await assert_all_wait_for(rig, "store1, store4", "store2", "store3", "store5")
-    await decree(rig.farm.config().store.access)
-    await assert_saved(rig, blob_id)
+async def test_after_a_power_cut_four_stores_go_on_only_at_the_operator_s_word(six: Rig) -> None:
+    blob_id = await save_things(six)
+    await six.kill(*six.stores)
+    six.start("store2", "store3", "store5", "store6")
+    await assert_all_wait_for(six, "store1, store4", "store2", "store3", "store5", "store6")
+    await decree(six.farm.config().store.access)
+    await assert_saved(six, blob_id)
 
     # The two that come late get a vote too, and the farm can lose any two again.
-    rig.start("store1", "store4")
-    await rig.whole(*STORES)
-    await rig.kill("store2", "store3")
-    await assert_saved(rig, blob_id)
+    six.start("store1", "store4")
+    await six.whole(*six.stores)
+    await six.kill("store2", "store3")
+    await assert_saved(six, blob_id)
 
 
 async def test_after_a_power_cut_five_of_six_go_on_by_themselves_with_two_old_disks(
@@ -161,30 +163,30 @@ async def test_the_word_needs_four_of_six_and_loses_nothing_if_three_are_sound(s
     assert await entries_of(six) == ENTRIES
 
 
-async def test_the_word_starts_three_stores_though_the_operator_reaches_two_more(rig: Rig) -> None:
-    """Those two are cut off from the three. They freeze as the epoch starts, to stand for that."""
-    access, cut_off = rig.farm.config().store.access, {"store1", "store4"}
-    blob_id = await save_things(rig)
+async def test_the_word_starts_four_stores_though_the_operator_reaches_two_more(six: Rig) -> None:
+    """Those two are cut off from the four. They freeze as the epoch starts, to stand for that."""
+    access, cut_off = six.farm.config().store.access, {"store1", "store4"}
+    blob_id = await save_things(six)
 
     class Operator(Caller):
         async def ask(self, store: StoreAddress, path: str, *rest: Any) -> Any:
             if path == "start":
-                rig.signal(signal.SIGSTOP, *cut_off)
+                six.signal(signal.SIGSTOP, *cut_off)
                 if store.name in cut_off:
                     return True
             answer = await super().ask(store, path, *rest)
             if isinstance(answer, Fenced):
-                side = cut_off if store.name in cut_off else set(STORES) - cut_off
+                side = cut_off if store.name in cut_off else set(six.stores) - cut_off
                 return structs.replace(answer, reaches=len(side))
             return answer
 
     async with contextlib.aclosing(Operator(access)) as caller:
         await start_epoch(caller, access.stores)
-    await assert_saved(rig, blob_id)
-    rig.signal(signal.SIGCONT, *cut_off)
-    await rig.whole(*STORES)
-    await rig.kill("store2", "store3")
-    await assert_saved(rig, blob_id)
+    await assert_saved(six, blob_id)
+    six.signal(signal.SIGCONT, *cut_off)
+    await six.whole(*six.stores)
+    await six.kill("store2", "store3")
+    await assert_saved(six, blob_id)
 
 
 async def test_the_word_gives_up_no_store_because_the_operators_own_machine_stood_still(
@@ -217,32 +219,34 @@ async def test_the_word_gives_up_no_store_because_the_operators_own_machine_stoo
     assert await entries_of(rig) == ENTRIES
 
 
-async def test_no_older_disk_overrides_the_word_and_what_it_held_is_preserved(rig: Rig) -> None:
-    access = rig.farm.config().store.access
-    await rig.kill("store4", "store5")
-    rig.back_up("store1")
-    await save_things(rig, "given-up")
-    await rig.kill("store1", "store2")
-    rig.signal(signal.SIGSTOP, "store3")
-    rig.restore("store1")
-    rig.start("store1", "store4", "store5")
-    await rig.wait_for(lambda report: "waiting for" in report.detail, "store1", "store4", "store5")
+async def test_no_older_disk_overrides_the_word_and_what_it_held_is_preserved(six: Rig) -> None:
+    access = six.farm.config().store.access
+    await six.kill("store4", "store5")
+    six.back_up("store1", "store6")
+    await save_things(six, "given-up")
+    await six.kill("store1", "store2", "store6")
+    six.signal(signal.SIGSTOP, "store3")
+    six.restore("store1", "store6")
+    six.start("store1", "store4", "store5", "store6")
+    await six.wait_for(
+        lambda report: "waiting for" in report.detail, "store1", "store4", "store5", "store6"
+    )
     await decree(access)
-    async with rig.client() as storage:
+    async with six.client() as storage:
         await patiently(lambda: storage.ledger.append("job", [b"since"], EMPTY, write_id="once"))
 
     # The one that was only paused leaves its old epoch. The other is there at a cold start.
-    rig.signal(signal.SIGCONT, "store3")
-    await rig.wait_for(
+    six.signal(signal.SIGCONT, "store3")
+    await six.wait_for(
         lambda report: report.head is not None and report.head.version == 1, "store3"
     )
-    await rig.kill(*STORES)
-    await rig.up()
-    assert (await entries_of(rig), await entries_of(rig, "given-up")) == ([b"since"], [])
+    await six.kill(*six.stores)
+    await six.up()
+    assert (await entries_of(six), await entries_of(six, "given-up")) == ([b"since"], [])
 
-    (preserved,) = rig.farm.folder_of("store2").glob("ledger/set-aside-*")
+    (preserved,) = six.farm.folder_of("store2").glob("ledger/set-aside-*")
     await restore(access, preserved, may_replace=True)
-    assert await entries_of(rig, "given-up") == ENTRIES
+    assert await entries_of(six, "given-up") == ENTRIES
 
 
 async def test_three_empty_disks_need_the_word_and_then_get_what_is_left(rig: Rig) -> None:

@@ -166,7 +166,7 @@ async def test_a_step_is_given_up_if_its_store_answers_and_knows_nothing_of_it(r
     access = rig.farm.config().store.access
     async with contextlib.aclosing(Forgotten(access)) as caller, asyncio.timeout(120):
         with pytest.raises(StoreError, match="store2"):
-            await start_epoch(caller, access.stores[:3])
+            await start_epoch(caller, access.stores[:4])
 
 
 async def test_a_blob_server_that_hangs_is_replaced(rig: Rig) -> None:

@@ -17,13 +17,11 @@ pytestmark = pytest.mark.anyio
 RESUMPTION_S = 30
 
 
-@pytest.mark.parametrize(
-    ("count", "step"), [(5, "reserve"), (5, "start"), (6, "fence"), (6, "adopt"), (6, "start")]
-)
+@pytest.mark.parametrize("step", ["fence", "reserve", "adopt", "start"])
 async def test_a_quorum_goes_on_if_the_store_that_replaces_a_lost_leader_is_lost_too(
-    tmp_path: Path, count: int, step: str
+    tmp_path: Path, step: str
 ) -> None:
-    async with running_voters(tmp_path, count) as farm:
+    async with running_voters(tmp_path, 6) as farm:
         deposed, successor, *others = await farm.whole()
         await farm.write(deposed, "before")
         is_lost = asyncio.Event()
@@ -40,11 +38,10 @@ async def test_a_quorum_goes_on_if_the_store_that_replaces_a_lost_leader_is_lost
         assert await farm.entries(others[0]) == ["before", "after"]
 
 
-@pytest.mark.parametrize("count", [5, 6])
 async def test_a_quorum_goes_on_if_two_are_lost_after_all_have_begun_the_epoch(
-    tmp_path: Path, count: int
+    tmp_path: Path,
 ) -> None:
-    async with running_voters(tmp_path, count) as farm:
+    async with running_voters(tmp_path, 6) as farm:
         await farm.write("store1", "before")
         await farm.kill(*farm.names)
         is_released = asyncio.Event()

@@ -14,19 +14,21 @@ from pathlib import Path
 import pytest
 
 MODEL = Path(__file__).with_name("epochs.pml")
-BOUNDS = ("WRITES", "BAD_DISKS", "TRIES", "WORDS", "REVERTS", "HANGS", "UNFIT", "LOST")
+BOUNDS = ("WRITES", "BAD_DISKS", "TRIES", "WORDS", "REVERTS", "HANGS", "UNFIT", "LOST", "UPGRADE")
 SWITCHES = ("SLOW_RETURNS", "SLOW_FENCES", "LATE_CRASHES", "GROWTH", "REPLACEMENT", "QUICK_TRIES")
 
 # Crashes are not limited unless CRASHES is given. The larger checks have them in this cheaper form.
 LATE_CRASHES = "CRASHES=0 LATE_CRASHES=1"
 RETURNS = "VOTERS=6 WRITES=2 BAD_DISKS=2 SLOW_RETURNS=1"
 NEW_EPOCHS = "VOTERS=6 WRITES=1 BAD_DISKS=2 TRIES=1"
-FIVE = "VOTERS=5 WRITES=1 BAD_DISKS=2 TRIES=1"
+FIVE = "VOTERS=5 UPGRADE=1 WRITES=1 BAD_DISKS=2 TRIES=1"
 UNFIT_STORES = "VOTERS=5 WRITES=1 BAD_DISKS=1 TRIES=1 UNFIT=1 SLOW_FENCES=1"
 WORDS = f"VOTERS=6 WRITES=1 BAD_DISKS=1 TRIES=1 WORDS=1 {LATE_CRASHES}"
 REVERTS = f"VOTERS=6 WRITES=2 REVERTS=1 TRIES=1 {LATE_CRASHES}"
-REVERTS_OF_FIVE = "VOTERS=5 WRITES=2 REVERTS=1 ONLY_SETTING_ASIDE"
-GROWTH = f"VOTERS=5 GROWTH=1 WRITES=1 BAD_DISKS=2 TRIES=1 {LATE_CRASHES}"
+REVERTS_OF_FIVE = f"VOTERS=5 WRITES=2 REVERTS=1 BAD_DISKS=1 TRIES=1 {LATE_CRASHES}"
+# With three acknowledgements a revert can undo a write, which must then be found on some disk.
+UNDONE_WRITES = "VOTERS=5 UPGRADE=1 WRITES=2 REVERTS=1 ONLY_SETTING_ASIDE"
+GROWTH = f"VOTERS=5 UPGRADE=1 GROWTH=1 WRITES=1 BAD_DISKS=2 TRIES=1 {LATE_CRASHES}"
 REPLACEMENT = f"VOTERS=6 REPLACEMENT=1 WRITES=1 BAD_DISKS=2 TRIES=1 {LATE_CRASHES}"
 TWO_REPLACEMENTS = f"VOTERS=6 REPLACEMENT=2 BAD_DISKS=2 TRIES=3 QUICK_TRIES=1 {LATE_CRASHES}"
 # Only an unfit store has saved a list without a copy of the ledger that names it too.
@@ -61,6 +63,7 @@ def check(settings: str, folder: Path) -> str:
     [
         *(RETURNS, NEW_EPOCHS, FIVE, WORDS, REVERTS, REVERTS_OF_FIVE, GROWTH, REPLACEMENT),
         *(TWO_REPLACEMENTS, UNFIT_STORES, AFTER_HANGS, AFTER_FAILED_STARTS, AFTER_WORDS),
+        UNDONE_WRITES,
     ],
 )
 def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Path) -> None:
@@ -81,7 +84,9 @@ def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Pa
         ("THE_TOKEN", UNFIT_STORES, A_LOSS),
         ("STOPPING_AT_THE_FENCE", NEW_EPOCHS, A_LOSS),
         ("RESERVING", "VOTERS=5 WRITES=1 TRIES=3 CRASHES=0", A_LOSS),
-        ("SETTING_ASIDE", REVERTS_OF_FIVE, A_LOSS),
+        ("SETTING_ASIDE", UNDONE_WRITES, A_LOSS),
+        ("THE_FOURTH_OF_FIVE", "VOTERS=5 WRITES=1 REVERTS=1", A_LOSS),
+        ("PROOF_FOR_A_MAJORITY", FIVE, A_LOSS),
         ("THE_OLD_QUORUM", GROWTH, A_LOSS),
         ("THE_RECORD_OF_MEMBERS", A_LIST_SAVED_ALONE, A_LOSS),
         ("IDENTITIES", REPLACEMENT.replace("VOTERS=6", "VOTERS=5"), A_LOSS),
@@ -98,7 +103,6 @@ def test_each_rule_is_needed(rule: str, settings: str, harm: str, tmp_path: Path
 @pytest.mark.parametrize(
     "settings",
     [
-        "VOTERS=5 WRITES=1 REVERTS=1",
         "VOTERS=6 WRITES=1 REVERTS=1 BAD_DISKS=1 TRIES=1 CRASHES=0",
         "VOTERS=6 WRITES=1 BAD_DISKS=3 TRIES=1 CRASHES=0",
     ],

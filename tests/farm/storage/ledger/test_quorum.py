@@ -40,7 +40,8 @@ def reports_of(states: str, voter_count: int | None = None) -> dict[str, Report]
         ("ssr--", "waiting for store4, store5"),
         ("ederr", "waiting for an operator"),
         ("ddddd", "waiting for an operator"),
-        *((states, None) for states in ("edrrr", "eeeee", "sss--", "ssse-")),
+        *((states, None) for states in ("edrrr", "eeeee", "ssss-", "ssse-")),
+        ("sss--", "waiting for store4, store5"),
         ("sss---", "waiting for store4, store5, store6"),
         ("ssrr--", "waiting for store5, store6"),
         ("eeeee-", "waiting for store6"),
@@ -66,7 +67,7 @@ def test_the_rule_allows_just_the_groups_that_meet_every_quorum_despite_two_bad_
         in_doubt = [at for at in heard if states[at] == "r"]
         is_safe = len(heard) >= members.quorum and all(
             heard.intersection(holders).difference(bad)
-            for holders in itertools.combinations(range(count), members.quorum)
+            for holders in itertools.combinations(range(count), members.majority)
             for bad in itertools.combinations(in_doubt, min(2, len(in_doubt)))
         )
         assert (obstacle(members, reports_of("".join(states))) is None) == is_safe

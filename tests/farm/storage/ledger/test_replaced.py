@@ -309,7 +309,7 @@ async def test_a_farm_of_five_gets_its_sixth_voter_with_no_restart_of_the_others
     reports = await voting(rig, *STORES, "store6")
     assert all(each.head and each.head.epoch.voter_count == 6 for each in reports.values())
 
-    # No old configuration takes it back to five, of which three would be enough.
+    # No old configuration takes it back to five, which would wait for store1.
     await rig.kill(*STORES, "store6")
     rig.reconfigure(voter_count=5)
     rig.start(*STORES[1:], "store6")

@@ -1,6 +1,7 @@
 """Stores that go back in time with their memory, or that only look as if they had."""
 
 import asyncio
+import shutil
 import signal
 from pathlib import Path
 
@@ -17,12 +18,13 @@ pytestmark = pytest.mark.anyio
 RESUMPTION_S = 30
 
 
+@pytest.mark.parametrize("count", [5, 6])
 @pytest.mark.parametrize("is_the_leader", [False, True])
-async def test_six_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost(
-    tmp_path: Path, is_the_leader: bool
+async def test_the_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost(
+    tmp_path: Path, count: int, is_the_leader: bool
 ) -> None:
-    """Of the four that are left, only one has the write."""
-    async with running_voters(tmp_path, 6) as farm:
+    """Of those that are left, only one has the write."""
+    async with running_voters(tmp_path, count) as farm:
         leader, follower, other, holder, *laggards = await farm.whole()
         reverted, lost = (leader, follower) if is_the_leader else (follower, leader)
         revert = farm.snapshot(reverted, is_noticed=False)
@@ -31,6 +33,9 @@ async def test_six_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_ot
         await farm.kill(lost, other)
         await revert()
         farm.cut_off([])
+        if count == 5:  # They wait for a fourth, which may have lost its disk.
+            shutil.rmtree(farm.folder / lost)
+            await farm.start(lost)
         await farm.write(reverted, "later", RESUMPTION_S)
         assert await farm.entries(holder) == ["forgotten", "later"]
 
@@ -59,13 +64,13 @@ async def test_a_reverted_leader_gets_no_rival_write_onto_the_disks_of_two_lagga
         assert (await farm.entries(leader, RESUMPTION_S))[0] == "forgotten"
 
 
-@pytest.mark.parametrize(("count", "reverted_count"), [(5, 1), (6, 2)])
+@pytest.mark.parametrize("reverted_count", [1, 2])
 async def test_stores_that_are_reverted_by_long_make_no_quorum_with_two_laggards(
-    tmp_path: Path, count: int, reverted_count: int
+    tmp_path: Path, reverted_count: int
 ) -> None:
-    async with running_voters(tmp_path, count) as farm:
+    async with running_voters(tmp_path, 6) as farm:
         names = await farm.whole()
-        reverted, laggards, holders = names[:reverted_count], names[-4:-2], names[-2:]
+        reverted, laggards, holders = names[:reverted_count], names[-2:], names[reverted_count:-2]
         reverts = [farm.snapshot(name, is_noticed=True) for name in reverted]
         farm.cut_off(laggards)
         await asyncio.gather(farm.write(names[0], "forgotten"), asyncio.sleep(LAPSE_S + 1))
@@ -102,11 +107,11 @@ async def test_three_sure_stores_go_on_with_a_fourth_though_two_of_them_have_nev
         assert await farm.entries(cut_off, RESUMPTION_S) == ["before"]
 
 
-async def test_three_of_five_go_on_if_one_restarted_during_a_cut_and_two_are_lost_as_it_heals(
+async def test_four_stores_go_on_if_one_restarted_during_a_cut_and_two_are_lost_as_it_heals(
     tmp_path: Path,
 ) -> None:
-    async with running_voters(tmp_path, 5) as farm:
-        leader, lost, cut_off, restarted, _ = await farm.whole()
+    async with running_voters(tmp_path, 6) as farm:
+        leader, lost, cut_off, restarted, *_ = await farm.whole()
         farm.cut_off([cut_off])
         await farm.kill(restarted)
         await farm.start(restarted)
@@ -166,8 +171,15 @@ async def test_four_stores_go_on_if_two_are_lost_just_as_a_paused_one_wakes(six:
     await until(lambda: blob_servers.isdisjoint(six.children("store3")))
 
 
-@pytest.mark.xfail(reason="a pause looks like a revert", raises=TimeoutError, strict=True)
-async def test_three_of_five_go_on_though_one_was_paused_after_two_were_lost(rig: Rig) -> None:
-    await rig.kill("store4", "store5")
+async def test_four_of_five_go_on_though_one_was_paused_after_one_was_lost(rig: Rig) -> None:
+    await rig.kill("store5")
     await pause(rig, "store3")
     await assert_writes_resume(rig, "after")
+
+
+async def test_three_of_five_acknowledge_nothing(tmp_path: Path) -> None:
+    """Or a revert of one of them, and the loss of the other two, would undo the write."""
+    async with running_voters(tmp_path, 5) as farm:
+        names = await farm.whole()
+        farm.cut_off(names[3:])
+        assert not await farm.try_to_write(names[:3], "on three disks")

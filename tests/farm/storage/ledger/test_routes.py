@@ -135,9 +135,9 @@ async def messages_pass(rig: Rig, one: str, other: str, account: str, within_s: 
 
 
 async def followers(rig: Rig) -> list[str]:
-    await rig.whole(*STORES)
+    await rig.whole(*rig.stores)
     leader = await rig.leader()
-    return [name for name in STORES if name != leader]
+    return [name for name in rig.stores if name != leader]
 
 
 async def assert_writes_resume(rig: Rig) -> None:
@@ -152,24 +152,24 @@ async def test_the_bus_joins_two_stores_again_after_handshakes_were_broken_off(r
 
 
 async def test_a_farm_that_is_whole_after_broken_handshakes_survives_the_loss_of_two_stores(
-    rig: Rig,
+    six: Rig,
 ) -> None:
-    one, other, *lost = await followers(rig)
-    await asyncio.to_thread(break_off_handshakes, rig, one, other, "system")
+    one, other, _, *lost = await followers(six)
+    await asyncio.to_thread(break_off_handshakes, six, one, other, "system")
     await asyncio.sleep(5)  # what the stores say is a few seconds old
-    await rig.whole(*STORES, timeout_s=HEALING_S)
-    await rig.kill(*lost)
+    await six.whole(*six.stores, timeout_s=HEALING_S)
+    await six.kill(*lost)
     await asyncio.sleep(3)  # until the others have missed them
-    await assert_writes_resume(rig)
+    await assert_writes_resume(six)
 
 
-async def test_stores_that_say_they_are_whole_can_lose_any_two(rig: Rig) -> None:
-    holder, peer, *lost = await followers(rig)
-    async with dead_route(rig, holder, peer, "system"):
-        await rig.whole(*STORES, timeout_s=60)
-        assert await messages_pass(rig, holder, peer, "system", 5)
-        await rig.kill(*lost)
-        await assert_writes_resume(rig)
+async def test_stores_that_say_they_are_whole_can_lose_any_two(six: Rig) -> None:
+    holder, peer, _, *lost = await followers(six)
+    async with dead_route(six, holder, peer, "system"):
+        await six.whole(*six.stores, timeout_s=60)
+        assert await messages_pass(six, holder, peer, "system", 5)
+        await six.kill(*lost)
+        await assert_writes_resume(six)
 
 
 async def test_stores_that_say_they_are_whole_carry_the_bus_between_all(rig: Rig) -> None:
@@ -181,16 +181,16 @@ async def test_stores_that_say_they_are_whole_carry_the_bus_between_all(rig: Rig
 
 
 @pytest.mark.parametrize("account", ACCOUNTS)
-async def test_the_last_three_stores_work_though_two_of_them_lack_a_route(
-    rig: Rig, account: str
+async def test_the_last_four_stores_work_though_two_of_them_lack_a_route(
+    six: Rig, account: str
 ) -> None:
-    peer, third, *lost = await followers(rig)
-    (leader,) = set(STORES) - {peer, third, *lost}
-    async with dead_route(rig, leader, peer, account), contextlib.AsyncExitStack() as stack:
-        await rig.kill(*lost)
-        await assert_writes_resume(rig)
+    peer, third, fourth, *lost = await followers(six)
+    (leader,) = set(six.stores) - {peer, third, fourth, *lost}
+    async with dead_route(six, leader, peer, account), contextlib.AsyncExitStack() as stack:
+        await six.kill(*lost)
+        await assert_writes_resume(six)
 
-        nodes = [await stack.enter_async_context(rig.client(f"node{at}")) for at in range(8)]
+        nodes = [await stack.enter_async_context(six.client(f"node{at}")) for at in range(8)]
         heard: list[bytes] = []
         for node in nodes:
             await node.bus.subscribe("roll", heard.append)

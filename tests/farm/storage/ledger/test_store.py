@@ -13,7 +13,13 @@ from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, flip_bit, patiently, until
 from chaos.machine import pids_of
-from tests.farm.storage.ledger.saving import ENTRIES, assert_saved, entries_of, save_things
+from tests.farm.storage.ledger.saving import (
+    ENTRIES,
+    assert_saved,
+    assert_saved_without,
+    entries_of,
+    save_things,
+)
 from winnow.farm.config import COPIES
 from winnow.farm.operate.configure import STORE_FILE
 from winnow.farm.storage.access.calls import LedgerCall, Read, Reply
@@ -30,40 +36,40 @@ from winnow.farm.tasks import stop
 pytestmark = pytest.mark.anyio
 
 
-async def test_a_wiped_store_waits_for_a_quorum_and_outlives_its_sources(rig: Rig) -> None:
-    await rig.kill("store4", "store5")
-    blob_id = await save_things(rig)
-    await rig.kill("store1")
-    rig.wipe("store1")
-    rig.start("store1")
-    await rig.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
-    assert not rig.server_pids("store1")
+async def test_a_wiped_store_waits_for_a_quorum_and_outlives_its_sources(six: Rig) -> None:
+    await six.kill("store4", "store5")
+    blob_id = await save_things(six)
+    await six.kill("store1")
+    six.wipe("store1")
+    six.start("store1")
+    await six.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    assert not six.server_pids("store1")
 
-    rig.start("store4", "store5")
-    await rig.whole(*STORES)
-    await rig.kill("store2", "store3")
-    await assert_saved(rig, blob_id)
+    six.start("store4", "store5")
+    await six.whole(*six.stores)
+    await six.kill("store2", "store3")
+    await assert_saved(six, blob_id)
 
 
-async def test_a_store_returns_to_a_running_epoch_only_through_three_others(rig: Rig) -> None:
-    rig.back_up("store1")
-    blob_id = await save_things(rig)
-    await rig.kill("store1")
-    rig.restore("store1")
-    rig.signal(signal.SIGSTOP, "store4", "store5")
-    await rig.wait_for(lambda report: not report.is_confirmed, "store2", "store3")
-    rig.start("store1")
-    await rig.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
-    assert not (await rig.reports())["store1"].is_sure
+async def test_a_store_returns_to_a_running_epoch_only_through_four_others(six: Rig) -> None:
+    six.back_up("store1")
+    blob_id = await save_things(six)
+    await six.kill("store1")
+    six.restore("store1")
+    six.signal(signal.SIGSTOP, "store4", "store5")
+    await six.wait_for(lambda report: not report.is_confirmed, "store2", "store3")
+    six.start("store1")
+    await six.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    assert not (await six.reports())["store1"].is_sure
 
-    rig.signal(signal.SIGCONT, "store4", "store5")
-    head = (await rig.whole(*STORES))["store1"].head
-    follower = max(set(STORES) - {await rig.leader()})
-    await rig.kill(follower)
-    rig.start(follower)
-    assert (await rig.whole(*STORES))[follower].head == head, "It needed a new epoch."
-    await rig.kill("store2")
-    await assert_saved(rig, blob_id)
+    six.signal(signal.SIGCONT, "store4", "store5")
+    head = (await six.whole(*six.stores))["store1"].head
+    follower = max(set(six.stores) - {await six.leader()})
+    await six.kill(follower)
+    six.start(follower)
+    assert (await six.whole(*six.stores))[follower].head == head, "It needed a new epoch."
+    await six.kill("store2")
+    await assert_saved(six, blob_id)
 
 
 async def test_a_disk_wiped_under_a_running_store_is_refilled(rig: Rig) -> None:
@@ -74,19 +80,19 @@ async def test_a_disk_wiped_under_a_running_store_is_refilled(rig: Rig) -> None:
     await until(lambda: any(rig.farm.folder_of(victim).glob(f"blobs/??/{blob_id}.0")))
 
 
-async def test_damage_under_two_running_stores_is_never_read_and_is_mended(rig: Rig) -> None:
-    await save_things(rig)
-    await rig.whole(*STORES)
-    victims = [await rig.leader()]
-    victims += [name for name in STORES if name not in victims][:1]
+async def test_damage_under_two_running_stores_is_never_read_and_is_mended(six: Rig) -> None:
+    await save_things(six)
+    await six.whole(*six.stores)
+    victims = [await six.leader()]
+    victims += [name for name in six.stores if name not in victims][:1]
     for name in victims:
-        await until(lambda name=name: rig.holds(name, ENTRIES[-1]))  # type: ignore[misc]
-        rig.corrupt(name, ENTRIES[-1])
-    while not all(rig.holds(name, ENTRIES[-1]) for name in victims):
-        assert await entries_of(rig) == ENTRIES
-    await rig.whole(*STORES)
-    await rig.kill(*[name for name in STORES if name not in victims][:2])
-    assert await entries_of(rig) == ENTRIES
+        await until(lambda name=name: six.holds(name, ENTRIES[-1]))  # type: ignore[misc]
+        six.corrupt(name, ENTRIES[-1])
+    while not all(six.holds(name, ENTRIES[-1]) for name in victims):
+        assert await entries_of(six) == ENTRIES
+    await six.whole(*six.stores)
+    await six.kill(*[name for name in six.stores if name not in victims][:2])
+    assert await entries_of(six) == ENTRIES
 
 
 async def test_a_store_that_restarts_with_a_damaged_blob_is_whole_only_once_that_is_mended(
@@ -100,8 +106,7 @@ async def test_a_store_that_restarts_with_a_damaged_blob_is_whole_only_once_that
     flip_bit(path, path.stat().st_size - 1)
     rig.start(victim)
     await rig.whole(*STORES)
-    await rig.kill(*others)
-    await assert_saved(rig, blob_id)
+    await assert_saved_without(rig, blob_id, *others)
 
 
 async def test_a_blob_that_is_lost_is_reported_until_it_is_put_again(rig: Rig) -> None:
@@ -118,14 +123,14 @@ async def test_a_blob_that_is_lost_is_reported_until_it_is_put_again(rig: Rig) -
     await assert_saved(rig, blob_id)
 
 
-async def test_a_damaged_copy_is_never_the_most_advanced(rig: Rig) -> None:
-    await rig.kill("store4", "store5")
-    blob_id = await save_things(rig)
-    await rig.kill(*STORES)
+async def test_a_damaged_copy_is_never_the_most_advanced(six: Rig) -> None:
+    await six.kill("store4", "store5")
+    blob_id = await save_things(six)
+    await six.kill(*six.stores)
     for name in ("store1", "store2"):
-        rig.corrupt(name, ENTRIES[3])
-    await rig.up()
-    await assert_saved(rig, blob_id)
+        six.corrupt(name, ENTRIES[3])
+    await six.up()
+    await assert_saved(six, blob_id)
 
 
 async def test_a_verdict_damaged_everywhere_is_never_read_as_no_verdict_yet(rig: Rig) -> None:
@@ -154,15 +159,15 @@ async def test_a_leader_that_wakes_up_deposed_gives_no_stale_read(rig: Rig) -> N
             assert len(reply.answers[0].found) == len(ENTRIES)
 
 
-async def test_a_child_that_is_killed_alone_is_started_again(rig: Rig) -> None:
-    blob_id = await save_things(rig)
-    killed = rig.children("store2")
+async def test_a_child_that_is_killed_alone_is_started_again(six: Rig) -> None:
+    blob_id = await save_things(six)
+    killed = six.children("store2")
     for pid in killed:
         os.kill(pid, signal.SIGKILL)
-    await until(lambda: len(set(rig.children("store2")) - set(killed)) == 2)
-    await rig.whole(*STORES)
-    await rig.kill("store1", "store3")
-    await assert_saved(rig, blob_id)
+    await until(lambda: len(set(six.children("store2")) - set(killed)) == 2)
+    await six.whole(*six.stores)
+    await six.kill("store1", "store3")
+    await assert_saved(six, blob_id)
 
 
 async def test_a_sixth_store_holds_blobs_and_no_ledger(rig: Rig) -> None:
@@ -170,8 +175,7 @@ async def test_a_sixth_store_holds_blobs_and_no_ledger(rig: Rig) -> None:
     await rig.add_store()
     await rig.whole(*STORES, "store6")
     assert not rig.server_pids("store6")
-    await rig.kill("store1", "store2")
-    await assert_saved(rig, blob_id)
+    await assert_saved_without(rig, blob_id, "store1", "store2")
 
 
 async def test_without_a_quorum_a_write_is_unknown_or_refused_and_its_id_settles_it(

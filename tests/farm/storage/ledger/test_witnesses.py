@@ -193,20 +193,3 @@ def test_four_of_six_meet_if_one_restarted_during_a_cut_and_two_are_lost_as_it_h
     farm.run(30, (*LAGGARDS, *HOLDERS, "store6"), ["store3"])
     farm.run(10, THE_FOUR)
     assert farm.are_in_touch(*THE_FOUR)
-
-
-@pytest.mark.xfail(reason="it looks exactly like a short delay", raises=AssertionError, strict=True)
-def test_one_of_five_voters_that_went_back_by_two_seconds_makes_no_quorum_with_laggards() -> None:
-    farm = Farm()
-    snapshot, _ = farm.snapshot("store3")
-    farm.run(2, LAGGARDS, ("store3", *HOLDERS))
-    farm.stores["store3"] = snapshot
-    assert not farm.makes_a_quorum_with_the_laggards()
-
-
-@pytest.mark.xfail(reason="drift could hide a revert", raises=AssertionError, strict=True)
-def test_three_of_five_meet_again_after_one_was_cut_off_for_two_minutes() -> None:
-    farm = Farm()
-    farm.run(120, LAGGARDS, ["store3"])
-    farm.run(10, THE_THREE)
-    assert farm.are_in_touch(*THE_THREE)

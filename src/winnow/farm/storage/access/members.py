@@ -20,7 +20,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, structs
 
-from winnow.farm.config import Access, StoreAddress, quorum_of
+from winnow.farm.config import QUORUM, Access, StoreAddress, majority_of
 from winnow.farm.service import write_private
 
 
@@ -41,7 +41,11 @@ class Members(Struct, frozen=True):
 
     @property
     def quorum(self) -> int:
-        return quorum_of(self.voter_count)
+        return QUORUM
+
+    @property
+    def majority(self) -> int:
+        return majority_of(self.voter_count)
 
     @property
     def voters_identities(self) -> tuple[str, ...]:

@@ -1,24 +1,25 @@
 """The one rule that says which stores may go on without the others. It does no I/O.
 
-An acknowledged write is on a quorum of disks: four of six, or three of five. Some stores may start
-a new epoch if every quorum includes one of them whose disk is sound. A store is *sure* if it has
-run without a break since it caught up. Any other is *in doubt*, and two of those may have bad
-disks. So the rule is
+A write is acknowledged by a quorum of four voters. On five voters, a ledger may also end in writes
+that an earlier release acknowledged by three, and nothing marks those. So all that is known of a
+write is that it is on a majority of the disks. A quorum may start a new epoch if every majority
+includes one of them whose disk is sound. A store is *sure* if it has run without a break since it
+caught up. Any other is *in doubt*, and two of those may have bad disks. So the rule is
 
-    absent stores + the stores in doubt, but two at most  <  the quorum
+    absent stores + the stores in doubt, but two at most  <  a majority
 
     stores that answer    of six voters                 of five voters
             6             go on
             5             go on                         go on
             4             go on if three are sure       go on if three are sure
-            3             wait                          go on if three are sure
+            3             wait                          wait
 
 Two quorums of six share two stores. So there, four that are sure have each write twice, and one of
 them may have forgotten it without knowing, as a VM does that is reverted with its memory.
 
 A replaced machine may come back with any disk, and knows nothing of its successor. Nor does a voter
 that was away. Three such machines and two bad disks could go on under an old list. So a new list is
-*admitted* only once it is saved by a quorum of voters of which no old machine can come back. That
+*admitted* only once it is saved by a majority of voters of which no old machine can come back. That
 leaves at most two places in any earlier list that are filled by a machine that knows no better.
 Until then, epochs keep their former voters, and a new machine has no vote.
 """
@@ -27,7 +28,7 @@ import collections
 import statistics
 from collections.abc import Collection, Mapping
 
-from winnow.farm.config import quorum_of
+from winnow.farm.config import majority_of
 from winnow.farm.storage.access.calls import Epoch, Head, Report
 from winnow.farm.storage.access.members import Members
 
@@ -64,7 +65,7 @@ def obstacle(members: Members, reports: Mapping[str, Report]) -> str | None:
     heads = {name: report.head for name, report in reports.items() if not report.is_unread}
     sure, best = sure_among(reports), most_advanced(heads)
     voters = [store.name for store in members.voters]
-    # If a sixth voter is being added, the last writes were acknowledged by three of the first five.
+    # If a sixth voter is being added, the last writes were acknowledged by the first five alone.
     best_head = heads[best] if best else None
     former_count = best_head.epoch.voter_count if best_head else len(voters)
     if reason := _lack_of_proof(voters, heads, sure) or _lack_of_proof(
@@ -93,20 +94,20 @@ def why_not_admitted(
 ) -> str | None:
     """Why the named stores may not change the voters from `former` to those of `members`.
 
-    Unless an operator orders the change, a quorum of the former voters must take part in it too.
+    Unless an operator orders the change, a majority of the former voters must take part in it too.
     """
     if former == members.voters_identities:
         return None
     absent = [store for store in members.voters if store.name not in names]
     present = sum(members.named(name).identity in former for name in names)
-    if former and not is_decreed and present < (quorum := quorum_of(len(former))):
+    if former and not is_decreed and present < (needed := majority_of(len(former))):
         awaited = ", ".join(store.name for store in absent if store.identity in former)
         return (
-            f"{quorum} of the former stores must admit the new ones:"
+            f"{needed} of the former stores must admit the new ones:"
             f" waiting for {awaited or 'an operator'}"
         )
     doubled = members.with_old_machines
-    if len({*names} - {*doubled}) < members.quorum:
+    if len({*names} - {*doubled}) < members.majority:
         awaited = "".join(f"{store.name}, or for " for store in absent if store.name not in doubled)
         return (
             f"the old machines of {', '.join(doubled)} could come back and go on without the last"
@@ -118,14 +119,14 @@ def why_not_admitted(
 def _lack_of_proof(
     voters: list[str], heads: Mapping[str, Head | None], sure: set[str]
 ) -> str | None:
-    """Why a write that a quorum of these voters acknowledged may be on none of these disks."""
+    """Why a write that a majority of these voters acknowledged may be on none of these disks."""
     absent = [name for name in voters if name not in heads]
     in_doubt = [name for name in voters if name in heads and name not in sure]
     bad = [name for name in in_doubt if heads[name] in (None, Head())]
     is_new_farm = not absent and all(head and not head.version for head in heads.values())
     # If more disks are plainly bad than the farm bears, there is no telling how many others are.
     suspects = len(in_doubt) if len(bad) > BAD_DISKS else min(len(in_doubt), BAD_DISKS)
-    if is_new_farm or len(absent) + suspects < quorum_of(len(voters)):
+    if is_new_farm or len(absent) + suspects < majority_of(len(voters)):
         return None
     if absent:
         return (

@@ -19,8 +19,8 @@ Two stores count as in touch only once each has answered a recent greeting of th
 is a stranger to the other. So a store that has gone back has read the evidence before anyone relies
 on it.
 
-Six voters need none of this to bear one revert of any length (see quorum.py). It lets them bear two
-long ones at once, or one beside a bad disk, and it is all the protection that five voters have.
+The voters need none of this to bear one revert of any length (see quorum.py). It lets them bear two
+long ones at once, or one beside a bad disk.
 """
 
 from msgspec import Struct
