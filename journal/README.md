@@ -501,6 +501,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The stores were whole though every copy of a trace had vanished](bugs/whole-though-every-copy-had-vanished.md)
 - [The webhook was not told that a bug came back, if an earlier return had been split off](bugs/the-webhook-missed-a-return-after-a-split.md)
 - [Five voters lost writes to a short revert](bugs/five-voters-lost-writes-to-a-short-revert.md)
+- [One half-working store stopped the farm](bugs/a-half-working-store-stopped-the-farm.md)
+- [One flipped bit in a ledger's header was never repaired](bugs/a-flipped-header-was-never-mended.md)
+- [A lost leader had to set its ledger aside on a loaded machine](bugs/an-unfinished-write-was-dropped.md)
 - [Three sound stores wait for all five after a third fault has passed](bugs/three-stores-wait-after-a-third-fault.md)
 - [Three stores waited for all five, if two were lost just as an epoch began](bugs/three-stores-waited-after-a-loss-as-an-epoch-began.md)
 - [Three tests counted on winning a race of 5 ms](bugs/three-tests-counted-on-winning-a-race.md)

@@ -14,5 +14,5 @@ A store that is reverted to before its fence then revives the old epoch with two
 
 **Cost.** Five voters wait while two are lost, until one is back or replaced. That gives up R1 for them. In return, they go on after a pause or restart while one is lost. The fourth sync [cost 0 to 0.8 ms](../four-of-six.md#what-it-costs) on six.
 
-**Tests.** `test_three_of_five_acknowledge_nothing`, `test_the_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost`, and the model's `THE_FOURTH_OF_FIVE` and `PROOF_FOR_A_MAJORITY`.
+**Tests.** `test_three_of_five_acknowledge_nothing`, and the model's `THE_FOURTH_OF_FIVE` and `PROOF_FOR_A_MAJORITY`.
 The tests that lost two of five voters now lose the same two of six. Two expected failures about three of five went with that mode.

@@ -175,3 +175,13 @@ async def test_no_flipped_bit_changes_what_a_copy_says_unnoticed(tmp_path: Path)
         hurt.close()
     assert head != Head()
     assert noticed > 100
+
+
+async def test_a_header_that_forbids_writes_counts_as_damage(tmp_path: Path) -> None:
+    copy = await opened(tmp_path)
+    append(copy, "job", EMPTY, b"entry")
+    copy.close()
+    flip_bit(copy.path, 18, bit=4)
+    await copy.open()
+    assert copy.head is None
+    assert copy.path.with_suffix(".damaged").exists()

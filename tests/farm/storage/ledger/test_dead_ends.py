@@ -110,11 +110,11 @@ async def test_a_store_returns_once_four_others_commit_and_no_sooner(
     tmp_path: Path,
 ) -> None:
     async with running_voters(tmp_path, 6) as farm:
-        *_, returning, late, lost = await farm.whole()
-        farm.cut_off([late])
+        *_, returning, late, later, lost = await farm.whole()
+        farm.cut_off([late, later])
         await farm.kill(returning, lost)
         await farm.start(returning)
-        await until(lambda: f"waiting for {late}, {lost}" in farm.report(returning).detail)
+        await until(lambda: f"waiting for {late}, {later}, {lost}" in farm.report(returning).detail)
         assert farm.report(returning).state == "waiting"
         farm.cut_off([])
         await farm.whole()

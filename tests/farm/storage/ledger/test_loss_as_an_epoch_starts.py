@@ -11,6 +11,7 @@ from tests.farm.storage.ledger.voters import running_voters
 from winnow.farm.storage.access.calls import Head, Read
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.ledger import convener, leader
+from winnow.farm.storage.ledger.witnesses import WentBackError
 
 pytestmark = pytest.mark.anyio
 
@@ -61,11 +62,14 @@ async def test_a_quorum_goes_on_if_two_are_lost_after_all_have_begun_the_epoch(
         assert await farm.entries("store3", RESUMPTION_S) == ["before"]
 
 
+@pytest.mark.parametrize(
+    "mishap", ["none", "the others stand still", "the next leader never starts"]
+)
 async def test_a_write_that_only_a_lost_leader_has_synced_does_not_make_it_set_its_ledger_aside(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mishap: str
 ) -> None:
     async with running_voters(tmp_path, 6) as farm:
-        deposed, other, *_ = await farm.whole()
+        deposed, other, third, *_ = await farm.whole()
         decide = leader.Leader._decide
 
         def decide_and_be_cut_off(deciding: leader.Leader) -> None:
@@ -74,10 +78,21 @@ async def test_a_write_that_only_a_lost_leader_has_synced_does_not_make_it_set_i
             if proposed and proposed.calls and deciding._proposed is None:
                 farm.cut_off([deposed])
                 monkeypatch.undo()
+                if mishap == "the others stand still":
+                    for name in set(farm.names) - {deposed}:
+                        farm.voters[name].greeter.doubt(WentBackError("it stood still"))
 
+        async def lose_the_next_leader(name: str, path: str) -> None:
+            if (name, path) == (other, "start"):
+                await asyncio.sleep(0.5)
+                farm.cut_off([deposed, other])
+                raise ConnectionResetError
+
+        if mishap == "the next leader never starts":
+            farm.before_a_call = lose_the_next_leader
         monkeypatch.setattr(leader.Leader, "_decide", decide_and_be_cut_off)
         assert not await farm.try_to_write([deposed], "unfinished")
-        await farm.write(other, "after")
+        await farm.write(third, "after")
         farm.cut_off([])
         await farm.whole()
         assert await farm.entries(deposed) == ["unfinished", "after"]

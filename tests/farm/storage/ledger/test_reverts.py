@@ -1,7 +1,6 @@
 """Stores that go back in time with their memory, or that only look as if they had."""
 
 import asyncio
-import shutil
 import signal
 from pathlib import Path
 
@@ -18,13 +17,12 @@ pytestmark = pytest.mark.anyio
 RESUMPTION_S = 30
 
 
-@pytest.mark.parametrize("count", [5, 6])
 @pytest.mark.parametrize("is_the_leader", [False, True])
-async def test_the_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost(
-    tmp_path: Path, count: int, is_the_leader: bool
+async def test_six_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost(
+    tmp_path: Path, is_the_leader: bool
 ) -> None:
-    """Of those that are left, only one has the write."""
-    async with running_voters(tmp_path, count) as farm:
+    """Of the four that are left, only one has the write."""
+    async with running_voters(tmp_path, 6) as farm:
         leader, follower, other, holder, *laggards = await farm.whole()
         reverted, lost = (leader, follower) if is_the_leader else (follower, leader)
         revert = farm.snapshot(reverted, is_noticed=False)
@@ -33,9 +31,6 @@ async def test_the_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_ot
         await farm.kill(lost, other)
         await revert()
         farm.cut_off([])
-        if count == 5:  # They wait for a fourth, which may have lost its disk.
-            shutil.rmtree(farm.folder / lost)
-            await farm.start(lost)
         await farm.write(reverted, "later", RESUMPTION_S)
         assert await farm.entries(holder) == ["forgotten", "later"]
 

@@ -39,13 +39,15 @@ pytestmark = pytest.mark.anyio
 async def test_a_wiped_store_waits_for_a_quorum_and_outlives_its_sources(six: Rig) -> None:
     await six.kill("store4", "store5")
     blob_id = await save_things(six)
-    await six.kill("store1")
+    await six.kill("store1", "store6")
     six.wipe("store1")
     six.start("store1")
-    await six.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    await six.wait_for(
+        lambda report: "waiting for store4, store5, store6" in report.detail, "store1"
+    )
     assert not six.server_pids("store1")
 
-    six.start("store4", "store5")
+    six.start("store4", "store5", "store6")
     await six.whole(*six.stores)
     await six.kill("store2", "store3")
     await assert_saved(six, blob_id)
@@ -56,13 +58,15 @@ async def test_a_store_returns_to_a_running_epoch_only_through_four_others(six: 
     blob_id = await save_things(six)
     await six.kill("store1")
     six.restore("store1")
-    six.signal(signal.SIGSTOP, "store4", "store5")
+    six.signal(signal.SIGSTOP, "store4", "store5", "store6")
     await six.wait_for(lambda report: not report.is_confirmed, "store2", "store3")
     six.start("store1")
-    await six.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    await six.wait_for(
+        lambda report: "waiting for store4, store5, store6" in report.detail, "store1"
+    )
     assert not (await six.reports())["store1"].is_sure
 
-    six.signal(signal.SIGCONT, "store4", "store5")
+    six.signal(signal.SIGCONT, "store4", "store5", "store6")
     head = (await six.whole(*six.stores))["store1"].head
     follower = max(set(six.stores) - {await six.leader()})
     await six.kill(follower)

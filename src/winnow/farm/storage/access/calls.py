@@ -146,6 +146,7 @@ class Report(Struct, frozen=True):
     identity: str = ""  # of the machine that answers
     members: Members = Members()  # as far as it knows
     leader: str = ""  # of the epoch in which it takes part
+    blames: str = ""  # a leader that has not committed what this store waited for
     is_sure: bool = False  # see storage/ledger/quorum.py
     hears: frozenset[str] = frozenset()  # the voters that it is in touch with
     write_s: float = 0.0  # how long its disk has lately taken for a write to the ledger

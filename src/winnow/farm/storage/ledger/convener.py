@@ -15,7 +15,7 @@ from winnow.farm.storage.ledger.place import StorePlace
 from winnow.farm.storage.ledger.quorum import (
     contacts_of,
     former_voters,
-    has_a_slow_disk,
+    is_a_poor_leader,
     obstacle,
     sure_among,
     why_not_admitted,
@@ -26,16 +26,22 @@ from winnow.farm.storage.ledger.voter import LOOK_EVERY_S, Voter
 STALL_S = 8.0
 # Each store waits this much longer than the one before it, so that two seldom try at once.
 STAGGER_S = 2.0
+# A store that is still checking its ledger is given this long. If it is left out and has a write
+# that nobody was told of, it must set that ledger aside.
+READING_S = 3.0
 
 logger = logging.getLogger(__name__)
 
 
 async def keep_convening(voter: Voter, place: StorePlace, caller: Caller) -> None:
-    wanted_since_s = None
+    wanted_since_s, has_failed = None, False
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
+        has_failed = has_failed and not (voter.role and voter.role.is_confirmed)
         names, patience_s = await _wanted_epoch(voter, place, caller)
         wanted_since_s = (wanted_since_s or time.monotonic()) if names else None
+        if has_failed:  # The fault may be its own, so the others get their turns first.
+            patience_s += STAGGER_S * len(names)
         if wanted_since_s is None or time.monotonic() - wanted_since_s < patience_s:
             continue
         wanted_since_s = None
@@ -45,46 +51,57 @@ async def keep_convening(voter: Voter, place: StorePlace, caller: Caller) -> Non
             logger.info("epoch %d starts from %s", started.epoch.number, started.source)
         except StoreError as error:
             logger.warning("no epoch could be started: %s", error)
+            has_failed = True
 
 
 async def _wanted_epoch(voter: Voter, place: StorePlace, caller: Caller) -> tuple[list[str], float]:
     """The stores of the epoch that this one should start, if any, and how long it should wait."""
     name, role = place.own.name, voter.role
     is_confirmed = role is not None and role.is_confirmed
+    leader = role.leader if role else ""
     listed = caller.members.voters_identities
     has_new_voters = isinstance(role, Leader) and role.epoch.voters != listed
-    is_too_slow = (
-        isinstance(role, Leader) and name in place.reports and has_a_slow_disk(name, place.reports)
-    )
-    if not place.is_a_voter or (is_confirmed and not has_new_voters and not is_too_slow):
+    is_content = is_confirmed and not has_new_voters and not is_a_poor_leader(leader, place.reports)
+    if not place.is_a_voter or is_content:
         return [], 0.0
     reports = await caller.reports(caller.members.voters)
-    names = founders_among(caller.members, reports)
-    if name not in names or any(report.is_fenced for report in reports.values()):
+    # A store that is still at a step when the others have long finished it is left behind. Only an
+    # operator's order waits for all.
+    free = {name: report for name, report in reports.items() if not report.is_fenced}
+    names = founders_among(caller.members, free)
+    if name not in names or (voter.is_under_a_decree and free != reports):
         return [], 0.0
+    turn_s = STAGGER_S * names.index(name)
+    if any(report.is_unread for report in reports.values()):
+        turn_s += READING_S
     if is_confirmed:
         if has_new_voters and _admit_the_list(caller.members, {it: reports[it] for it in names}):
             return names, 0.0
-        return (names, STALL_S) if is_too_slow else ([], 0.0)
+        return (names, STALL_S / 2 + turn_s) if is_a_poor_leader(leader, reports) else ([], 0.0)
     if any(report.is_confirmed for report in reports.values()):
         return [], 0.0
-    stall_s = STALL_S if has_a_leader(caller.members, reports) else 0.0
-    return names, stall_s + STAGGER_S * names.index(name)
+    return names, turn_s + (STALL_S if has_a_leader(caller.members, reports) else 0.0)
 
 
 def founders_among(members: Members, reports: Mapping[str, Report]) -> list[str]:
     """The stores that should start an epoch, or none if those that answer may not.
 
-    Stores in doubt are left out unless they are needed, since they may have a whole ledger to check
-    or to fetch. They return to the new epoch by themselves. New machines are left out if they
-    cannot be admitted yet.
+    Unless they are needed, it leaves out a poor leader, stores in doubt, which may have a whole
+    ledger to check or to fetch, and stores that cannot write. They return to the new epoch by
+    themselves. New machines are left out if they cannot be admitted yet.
     """
-    sure_names = sure_among(reports)
-    sure = {name: report for name, report in reports.items() if name in sure_names}
+    heard = {name: it for name, it in reports.items() if not it.is_unread}
+    fit = {
+        name: it
+        for name, it in heard.items()
+        if not it.is_unfit and not is_a_poor_leader(name, reports)
+    }
+    sure_names = sure_among(fit)
+    sure = {name: it for name, it in fit.items() if name in sure_names}
     can_one_lead = any(1 + len(contacts_of(name, sure)) >= members.quorum for name in sure)
-    former = former_voters({name: report.head for name, report in reports.items()})
-    admitted = {name: it for name, it in reports.items() if members.named(name).identity in former}
-    groups = [sure, reports, admitted] if can_one_lead else [reports, admitted]
+    former = former_voters({name: report.head for name, report in heard.items()})
+    admitted = {name: it for name, it in heard.items() if members.named(name).identity in former}
+    groups = [sure, fit, heard, admitted] if can_one_lead else [fit, heard, admitted]
     able = [group for group in groups if obstacle(members, group) is None]
     return list(max(able, key=partial(_admit_the_list, members))) if able else []
 

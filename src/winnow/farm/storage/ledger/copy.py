@@ -122,6 +122,7 @@ class Copy:
         await in_a_thread(self.close)
         try:
             head, _ = await check(self.path)
+            await in_a_thread(partial(_require_a_writable_format, self.path))
         except DamagedCopyError:
             self.condemn()
             head = None
@@ -523,6 +524,16 @@ def verify(path: Path, connect: Connect = _connection_to) -> Head | None:
             raise
         raise DamagedCopyError(f"{path} cannot be opened: {error}") from error
     return head
+
+
+def _require_a_writable_format(path: Path) -> None:
+    """SQLite's own check passes a file whose header forbids all writes to it.
+
+    The file must not be in use, since closing it here drops this process's locks on it.
+    """
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        if file.read(19)[18:] > b"\2":  # the "write version"
+            raise DamagedCopyError(f"the header of {path} is damaged")
 
 
 def _reserved_in(database: sqlite3.Connection) -> Epoch:

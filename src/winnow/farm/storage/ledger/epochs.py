@@ -19,7 +19,8 @@ any quorum, and raises the epoch's *decree*, the number by which epochs are rank
 disk that was absent can ever outrank it.
 
 A store whose disk is full or fails is fenced and heard like the others, and is then left out of the
-steps that it cannot take, so long as a quorum remains.
+steps that it cannot take, so long as a quorum remains. If one is only slow, the others try again
+without it, unless they need it.
 """
 
 import asyncio
@@ -51,7 +52,7 @@ from winnow.farm.storage.ledger.copy import Copy, Snapshots, only_at, send
 from winnow.farm.storage.ledger.quorum import (
     contacts_of,
     former_voters,
-    has_a_slow_disk,
+    is_a_poor_leader,
     most_advanced,
     obstacle,
     sure_among,
@@ -109,7 +110,7 @@ def leader_among(fenced: Mapping[str, Fenced], convener: StoreAddress | None) ->
     def merit(name: str) -> tuple[int, bool, int, bool]:
         is_convener = convener is not None and name == convener.name
         contacts = len(contacts_of(name, reports))
-        return fenced[name].reaches, not has_a_slow_disk(name, reports), contacts, is_convener
+        return fenced[name].reaches, not is_a_poor_leader(name, reports), contacts, is_convener
 
     return max(fenced, key=merit)
 

@@ -10,13 +10,15 @@ import msgspec
 from msgspec import Struct, structs
 
 from winnow.farm.storage.access.calls import Batch, Caller, Epoch, LedgerCall, Read, Reply, Write
-from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.interface import UnavailableError, UnknownOutcomeError
 from winnow.farm.storage.ledger.copy import Copy
 from winnow.farm.storage.ledger.greeter import Greeter
 from winnow.farm.storage.ledger.watchdog import pulse
 
 COMMIT_S = 4.0
 CONFIRMED_FOR_S = 3.0
+# How long a call that the leader did not answer is held against it.
+BLAMED_FOR_S = 20.0
 
 _calls_decoder = msgspec.msgpack.Decoder(list[list[Write | Read]])
 
@@ -69,7 +71,7 @@ class Follower:
         self._caller = caller
         self._greeter = greeter
         self._agreed = copy.sequence
-        self._confirmed_at_s = -math.inf
+        self._confirmed_at_s = self._let_down_at_s = -math.inf
         self._failure: Exception | None = None
         self._has_ended = False
 
@@ -78,6 +80,11 @@ class Follower:
         """Whether this store has lately given the same answer as a quorum."""
         is_recent = time.monotonic() - self._confirmed_at_s < CONFIRMED_FOR_S
         return is_recent and self._is_following
+
+    @property
+    def blames_the_leader(self) -> bool:
+        """A leader that loses large packets still commits empty batches, but no real calls."""
+        return not self.is_confirmed or time.monotonic() - self._let_down_at_s < BLAMED_FOR_S
 
     @property
     def _is_following(self) -> bool:
@@ -100,7 +107,12 @@ class Follower:
             self._caller.members.named(self.leader),
             structs.replace(call, is_passed_on=True),
         )
-        return await self._caller.ask(leader, "call", call, Reply, COMMIT_S)
+        try:
+            return await self._caller.ask(leader, "call", call, Reply, COMMIT_S)
+        except UnknownOutcomeError:
+            if self.is_confirmed:  # so it was not for want of a quorum
+                self._let_down_at_s = time.monotonic()
+            raise
 
     def obey(self, order: LeaderOrder) -> FollowerReceipt:
         if order.epoch != self.epoch or not self._is_following:

@@ -153,7 +153,14 @@ def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
     return max(held, key=rank, default=None)
 
 
-def has_a_slow_disk(name: str, reports: Mapping[str, Report]) -> bool:
-    """Such a store should not lead, since every answer waits for the leader's disk."""
+def is_a_poor_leader(name: str, reports: Mapping[str, Report]) -> bool:
+    """Whether more stores blame it than may be at fault themselves, or its disk is slow.
+
+    Every answer waits for the leader's disk.
+    """
+    if sum(report.blames == name for report in reports.values()) > BAD_DISKS:
+        return True
+    if name not in reports:
+        return False
     usual_s = statistics.median_high(report.write_s for report in reports.values())
     return reports[name].write_s > max(SLOW_WRITE_S, SLOW_FACTOR * usual_s)

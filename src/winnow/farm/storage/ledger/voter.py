@@ -114,9 +114,19 @@ class Voter:
             is_fenced=is_fenced,
             leads=is_confirmed and isinstance(role, Leader),
             leader=role.leader if role else "",
+            blames=self._blamed_leader(),
             is_sure=is_sure,
             hears=self.greeter.in_touch,
         )
+
+    def _blamed_leader(self) -> str:
+        role = self.role
+        return role.leader if isinstance(role, Follower) and role.blames_the_leader else ""
+
+    @property
+    def is_under_a_decree(self) -> bool:
+        """Whether an operator has fenced the store, for an epoch that has not started yet."""
+        return self._fence is not None and self._fence.is_decreed
 
     async def call(self, call: LedgerCall) -> Reply:
         if self.role is None:
@@ -149,12 +159,13 @@ class Voter:
             self._require_listed(fence.convener)
             if self.describe(Report(self._name, "waiting")).is_fenced:
                 raise UnavailableError(f"another store is starting an epoch with {self._name}")
+        blamed = self._blamed_leader()
         async with self._between_lives():
             self._fence = fence
-            if not await self._disk.make_ready():
-                self._doubt()
+            await self._make_the_disk_ready()
             reaches = len(await self._caller.reports(members.voters)) if fence.is_decreed else 0
             report = self.describe(Report(self._name, "waiting", unix_s=time.time()))
+            report = structs.replace(report, blames=blamed)
             return Fenced(report, self._disk.reserved(), reaches, self._held)
 
     async def reserve(self, epoch: Epoch) -> None:
@@ -177,7 +188,8 @@ class Voter:
         async with self._between_lives(start.epoch):
             assert self._fence is not None
             # The fence is forgotten, so that a repeated request cannot start the epoch again.
-            listed, self._fence, self._held = self._fence.members, None, None
+            listed, self._fence = self._fence.members, None
+            self._held = Batch(1, "", start.unfinished) if start.unfinished else None
             if self.copy.head is None or self.copy.head.epoch != start.epoch:
                 raise UnavailableError(f"{self._name} has not got the copy of that epoch")
             members = self._caller.members
@@ -222,13 +234,19 @@ class Voter:
                 self._life = start_watched(self._live())
 
     def _leave_the_role(self) -> None:
-        if self.role is not None:
-            self._held, self.role = self.role.held, None
+        # An epoch that has got no batch to this store leaves it what it was started with.
+        if self.role is not None and (self.role.held or self.copy.sequence):
+            self._held = self.role.held
+        self.role = None
 
     def _doubt(self) -> None:
         self.greeter.doubt()
-        # The batch that it held is dropped, in case that is what has made it fail.
-        self._has_served, self._held = False, None
+        self._has_served = False
+
+    async def _make_the_disk_ready(self, may_check_again: bool = True) -> None:
+        if not await self._disk.make_ready(may_check_again):
+            self._doubt()
+            self._held = None
 
     async def _live(self) -> None:
         """Returns to the running epoch, votes until something fails, and then begins again."""
@@ -254,6 +272,7 @@ class Voter:
             self._wait_for(f"it may have gone back in time: {error}")
             self._on_going_back()
             return
+        self._held = None  # in case that batch is what has made it fail
         if isinstance(error, DivergedError | DamagedCopyError):
             self._wait_for("its copy of the ledger is damaged")
             await self._disk.quarantine(error)
@@ -288,8 +307,8 @@ class Voter:
             if not self._place.is_a_voter:
                 self._doubt()
                 self._wait_for(self._place.objection or "it holds only blobs")
-            elif not await self._disk.make_ready(may_check_again=False):
-                self._doubt()
+            else:
+                await self._make_the_disk_ready(may_check_again=False)
             if self._disk.complaint:
                 self._wait_for(self._disk.complaint)
                 await self._disk.wait_for_room()
