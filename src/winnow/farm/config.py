@@ -167,6 +167,9 @@ class CoordinatorConfig(Struct, forbid_unknown_fields=True):
     trust_one_machine: bool = False
     # `--rotate-secrets` changes this. A token that was made by command under another value is void.
     rotation: str = ""
+    # `winnow up` keeps this on while its workers lack a sandbox that nobody has chosen to do
+    # without. Only the operator's token in this file may then change anything.
+    serves_only_its_owner: bool = False
 
     def __post_init__(self) -> None:
         if len({token.secret for token in self.tokens}) < len(self.tokens):

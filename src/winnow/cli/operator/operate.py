@@ -65,6 +65,8 @@ def up(
     kept = farm.config().store.bucket
     if bucket and (not kept or bucket != kept.url or bucket_endpoint not in (None, kept.endpoint)):
         raise BadInputError(f"the farm in {folder} keeps its blobs elsewhere: choose a new folder")
+    if farm.settle_sandbox():
+        note("No sandbox works here, so the farm takes work only with the token below.")
     wanted = farm.plan(workers)
     names = {node.name for node in wanted}
     farm.retire([node for node in farm.nodes() if node.name not in names])

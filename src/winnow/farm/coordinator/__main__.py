@@ -82,6 +82,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             config.access.password,
             config.rotation,
             config.access,
+            config.serves_only_its_owner,
         )
         settings = uvicorn.Config(
             app,

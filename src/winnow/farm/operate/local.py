@@ -12,6 +12,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -24,6 +25,7 @@ from winnow.farm.config import BucketConfig
 from winnow.farm.operate import configure, ports
 from winnow.farm.operate.configure import Farm
 from winnow.farm.service import write_private
+from winnow.farm.worker.sandbox import sandbox_for
 from winnow.trace.errors import BadInputError
 
 Role = Literal["store", "coordinator", "worker"]
@@ -153,6 +155,32 @@ class LocalFarm:
             if bucket:
                 farm.use_bucket(bucket)
             farm.save(self.config_folder)
+
+    def settle_sandbox(self) -> bool:
+        """Makes sure that nobody else's controller runs here without a sandbox, unless the operator
+        has chosen that. Returns whether the farm must therefore serve only its owner.
+
+        A farm whose sandbox has once worked may have been shared, so it never falls back again.
+        """
+        with self._locked(), tempfile.TemporaryDirectory() as scratch:
+            farm, warning = self.config(), ""
+            before = farm.worker.sandbox, farm.coordinator.serves_only_its_owner
+            if farm.worker.sandbox == "if-possible":
+                worker_file = self.config_folder / configure.WORKER_FILE
+                warning = sandbox_for(farm.worker, worker_file, Path(scratch)).warning
+                if not warning:
+                    farm.worker.sandbox = "auto"
+            if warning and not farm.is_all_on_loopback:
+                raise BadInputError(
+                    f"{warning}. So this farm may listen only on loopback (allow user namespaces, "
+                    f"or choose a `sandbox` in {worker_file})"
+                )
+            if farm.coordinator.serves_only_its_owner != bool(warning):
+                farm.coordinator.serves_only_its_owner = bool(warning)
+                self._stop([node for node in self.nodes() if node.role != "store"])
+            if (farm.worker.sandbox, bool(warning)) != before:
+                farm.save(self.config_folder)
+            return bool(warning)
 
     def folder_of(self, name: str) -> Path:
         return self.folder / "nodes" / name

@@ -39,6 +39,8 @@ async def make_token(farm: Farm, admin: Admin, own: Own, new: NewToken) -> Token
         raise ApiError("not-allowed", "workers see all teams' work, so only an operator adds any")
     if not own.sees(token.team):
         raise ApiError("not-allowed", f"{admin.name!r} may only make tokens of {admin.team}")
+    if token.right != "read":
+        farm.require_open_to_others()
     return _info(await farm.tokens.make(token, admin.name))
 
 

@@ -31,13 +31,14 @@ def make_app(
     cookie_secret: str,
     rotation: str = "",
     access: Access | None = None,
+    serves_only_its_owner: bool = False,
 ) -> FastAPI:
     # FastAPI's own pages of documentation are switched off, since they load scripts from elsewhere.
     app = FastAPI(
         docs_url=None, redoc_url=None, default_response_class=Response, redirect_slashes=False
     )
     app.state.context = Context(
-        coordinator, tokens, max_trace_bytes, cookie_secret, rotation, access
+        coordinator, tokens, max_trace_bytes, cookie_secret, rotation, access, serves_only_its_owner
     )
     app.get("/health", responses=gives(Ready))(health)
     for module in (ingest, reading, bugs, admin, metrics, pages, session):

@@ -49,7 +49,9 @@ class Context:
         cookie_secret: str,
         rotation: str,
         access: Access | None,
+        serves_only_its_owner: bool = False,
     ):
+        self._serves_only_its_owner = serves_only_its_owner
         self.access = access  # this coordinator's, from which a joining machine's is made
         self.coordinator = coordinator
         self.storage = coordinator.storage
@@ -78,7 +80,19 @@ class Context:
         holder = await self._look_up_freshly(look_up, request, to_change)
         if holder and holder.right == "join" and request.scope["path"] not in _PATHS_OF_JOINING:
             raise ApiError("not-allowed", f"the token {holder.name!r} only lets machines join")
+        if holder and to_change and (holder.made_by or not holder.is_operator):
+            self.require_open_to_others()
         return holder
+
+    def require_open_to_others(self) -> None:
+        """Whoever may submit to workers with no sandbox can run any program on their machine."""
+        if self._serves_only_its_owner:
+            raise ApiError(
+                "not-allowed",
+                "this farm's workers have no sandbox, so it takes work only with the token that "
+                "`winnow up` prints (to share it, allow user namespaces, or choose a `sandbox` in "
+                "config/worker.json, and run `winnow up` again)",
+            )
 
     async def _look_up_freshly(
         self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
