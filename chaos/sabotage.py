@@ -311,7 +311,7 @@ SABOTAGES = {
         (
             Edit(
                 "farm/frontend/api/common.py",
-                "holder is not None or not tokens.was_read_within(math.inf)",
+                "not tokens.was_read_within(oldest_s if holder else math.inf)",
                 "holder is not None and to_change",
             ),
         ),
