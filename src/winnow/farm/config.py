@@ -35,6 +35,7 @@ class StoreAddress(Section, frozen=True):
     incarnation: int = 0
     key: str = ""
     is_a_replacement: bool = False  # of another machine, which may come back
+    zone_revision: int = 0  # rises whenever `zone` is changed, so that nodes can tell the later one
 
     @property
     def identity(self) -> str:

@@ -11,6 +11,7 @@ from winnow.cli.output import (
     example,
     finish,
 )
+from winnow.farm.config import COPIES
 from winnow.trace.errors import BadInputError
 
 if TYPE_CHECKING:
@@ -270,12 +271,23 @@ def _after_a_change(before: "Access", farm: "Farm") -> list[str]:
     promoted = after.voters[before.voter_count :]
     new = [each for each in after.stores if each.identity not in old_zones or each in promoted]
     steps = [_to_start("store", store.name, store.host) for store in new]
-    if any(old_zones.get(store.identity, store.zone) != store.zone for store in after.stores):
-        steps.append("For the zones, restart every node in turn with its new file, stores first.")
-    elif new:
+    if not new and any(old_zones[store.identity] != store.zone for store in after.stores):
+        steps.append("For the zones, restart any one store with its new file.")
+    if steps:
         steps.append("The other nodes need no restart. Give them their new files for their next.")
     elif after.sole != before.sole:
         steps.append("Tell the stores with `winnow stores --config store.json`, from the new file.")
+    replaced = [each for each in new if each.is_a_replacement and not after.has_bucket]
+    if any(store.identity not in after.sole for store in replaced):
+        steps.append(
+            "Leave each old machine running until `winnow stores` exits with 0. It hands over its"
+            " traces meanwhile."
+        )
+    if sum(store.identity in after.sole for store in replaced) >= COPIES:
+        steps.append(
+            "A trace that was only on the erased machines is lost, unless a backup has it. If one"
+            " of them still has its disk, leave it running until `winnow stores` exits with 0."
+        )
     steps += [
         f"Once the old machine of {store.name} is erased for good, say so: --erased {store.name}"
         for store in new

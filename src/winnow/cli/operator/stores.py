@@ -100,8 +100,8 @@ def stores(
     lines += [f"{'Given up' if give_up else 'LOST'}: no store has blob {blob}" for blob in lost]
     if lost and not give_up:
         lines.append(
-            "Put them back from a backup (docs/operations.md, How the stores are)."
-            " If none has them, run this with --give-up."
+            "Put them back from a backup (docs/operations.md, How the stores are), or start any"
+            " replaced machine that still has its disk. If none has them, run this with --give-up."
         )
     if give_up and not is_each_whole:
         lines.append("Nothing was given up, since not every store is whole.")

@@ -96,7 +96,8 @@ class Gatekeeper:
                         await asyncio.sleep(RETRY_S)
                     untried = [each for each in voters if each not in failed]
                     # Its own store comes first, since that is not among any that are frozen.
-                    source = self._store if self._store in untried else random.choice(untried)
+                    own = self.members().named(self._store.name)
+                    source = own if own in untried else random.choice(untried)
                     continue
                 failed.clear()
                 if reply.answers[0].found != known:
@@ -111,7 +112,7 @@ class Gatekeeper:
 
         Only voters have such a server. It may be restarted, so this connects again and again.
         """
-        while self._store not in self.members().voters:
+        while not self.members().lists(self._store):
             await asyncio.sleep(READ_EVERY_S)
         while True:
             with contextlib.suppress(*CONNECTION_ERRORS):

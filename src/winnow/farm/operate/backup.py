@@ -37,7 +37,7 @@ from winnow.farm.operate.named_blobs import NamedBlobs
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
 from winnow.farm.storage.access import restores
-from winnow.farm.storage.access.calls import Caller, Head, LedgerCall, Reply
+from winnow.farm.storage.access.calls import Caller, Head, LedgerCall, Reply, as_in_use
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import (
     DamagedError,
@@ -92,6 +92,7 @@ async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
             f"{journal} is the journal of a store's own ledger, and a restore would apply it to"
             " this backup (choose another folder)"
         )
+    access = await as_in_use(access)
     with _scratch_in(folder) as scratch, contextlib.closing(Copy(scratch / LEDGER_FILE)) as draft:
         try:
             await draft.open()
@@ -301,6 +302,7 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         await asyncio.to_thread(named.read_ledger, backup.path)
         if named.newest_format > RECORD_FORMAT:
             raise BadInputError(f"a newer Winnow wrote {source}: upgrade this farm first")
+        access = await as_in_use(access)
         if not may_replace:
             await patiently(partial(_require_unused, access))
         base = restores.draw_base()

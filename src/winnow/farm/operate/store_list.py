@@ -92,14 +92,19 @@ def with_zones(stores: Stores, zones: Mapping[str, str]) -> Stores:
     if strangers := zones.keys() - {name for each in stores for name in (each.name, each.host)}:
         raise BadInputError(f"--zones names {min(strangers)}, which is none of the stores")
     stores = tuple(
-        structs.replace(each, zone=zones.get(each.host) or zones.get(each.name) or each.zone)
-        for each in stores
+        _in_zone(each, zones.get(each.host) or zones.get(each.name) or each.zone) for each in stores
     )
     if 0 < len(without := [each.host for each in stores if not each.zone]) < len(stores):
         raise BadInputError(
             f"{without[0]} has no zone, though other stores have (add --zones {without[0]}=ZONE)"
         )
     return stores
+
+
+def _in_zone(store: StoreAddress, zone: str) -> StoreAddress:
+    if zone == store.zone:
+        return store
+    return structs.replace(store, zone=zone, zone_revision=store.zone_revision + 1)
 
 
 def _free_ports(stores: Stores, host: str, first_port: int) -> tuple[int, int, int, int]:

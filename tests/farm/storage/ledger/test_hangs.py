@@ -23,6 +23,7 @@ from winnow.farm.operate.configure import STORE_FILE
 from winnow.farm.storage.access.bus import dial, hang_up
 from winnow.farm.storage.access.calls import Caller
 from winnow.farm.storage.access.interface import StoreError
+from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.ledger import blob_supervisor
 from winnow.farm.storage.ledger.epochs import decree, start_epoch
 from winnow.farm.tasks import stop
@@ -191,6 +192,7 @@ async def test_a_blob_server_that_hangs_before_its_first_answer_is_replaced(
     monkeypatch.setattr(sys, "executable", str(hanging))
     monkeypatch.setattr(blob_supervisor, "STUCK_S", 1)
     supervisor = blob_supervisor.BlobSupervisor(Mock(), tmp_path, "store1", tmp_path)
+    supervisor.members = Members
     running = asyncio.create_task(supervisor.keep_running(lambda: True))
     try:
         await until(lambda: count_lines(tmp_path / "starts") > 1, 30)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
@@ -144,6 +145,7 @@ class Report(Struct, frozen=True):
     is_unfit: bool = False  # it cannot write its copy, so it has no vote
     is_unread: bool = False  # it has not been able to read it, though the copy may be sound
     identity: str = ""  # of the machine that answers
+    process: str = ""  # random; tells it from another machine that runs with the same file
     members: Members = Members()  # as far as it knows
     leader: str = ""  # of the epoch in which it takes part
     blames: str = ""  # a leader that has not committed what this store waited for
@@ -200,6 +202,7 @@ class Caller:
         # These two follow what the stores report, so they may be ahead of the configuration.
         self.access = access
         self.members = Members.of(access)
+        self.is_a_store = False  # no other caller's list is sent to the stores
         trust = ssl.create_default_context(cadata=access.authority) if access.authority else True
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=trust),
@@ -243,13 +246,14 @@ class Caller:
                 return msgspec.msgpack.decode(await self._exchange(store, path, data), type=kind)
 
     async def report(self, store: StoreAddress) -> Report | None:
-        """Asks a store how it is, and exchanges lists of the farm's stores with it.
+        """Asks a store how it is, and learns its list of the farm's stores.
 
         Gives None if it does not answer, or if the machine that answers has been replaced. A store
         of another protocol is reported as waiting, with that as the reason.
         """
+        told = self.members if self.is_a_store else Members(sole=self.members.sole)
         try:
-            report = await self.ask(store, "report", self.members, Report, REPORT_S)
+            report = await self.ask(store, "report", told, Report, REPORT_S)
         except StoreError:
             return None
         if report.protocol != PROTOCOL:
@@ -309,6 +313,25 @@ class Caller:
                 kinds = {status: kind for kind, status in STATUS_OF.items()}
                 raise kinds.get(response.status, UnknownOutcomeError)(await response.text())
             yield response
+
+
+async def members_in_use(access: Access) -> Members:
+    """The list that the running stores go by, without what only this file has.
+
+    It is empty if none of them answers. A machine that the file lists too keeps its address.
+    """
+    async with contextlib.aclosing(Caller(access)) as caller:
+        lists = [report.members for report in (await caller.reports(access.voters)).values()]
+    theirs = functools.reduce(Members.merged_with, lists, Members())
+    ours = {store.identity: store for store in caller.members.stores}
+    stores = tuple(ours.get(store.identity, store) for store in theirs.stores)
+    return msgspec.structs.replace(theirs, stores=stores)
+
+
+async def as_in_use(access: Access) -> Access:
+    """Leaves out the file's changes to the stores, if no store has been started with them yet."""
+    members = await members_in_use(access)
+    return members.applied_to(access) if members.stores else access
 
 
 async def _until_held_up() -> None:

@@ -1,13 +1,14 @@
 """Which machines are a farm's stores, and how every node comes to know that.
 
 A configuration file may be out of date, so nodes tell each other what they know. Two lists are
-merged by taking the later incarnation of each store, and the higher number of voters:
+merged by taking the later incarnation and zone of each store, and the higher number of voters:
 
     a coordinator's file   store2 is incarnation 0 at host a   five voters
     a store's report       store2 is incarnation 1 at host b   six voters
     merged                 store2 is incarnation 1 at host b   six voters
 
 So knowledge only grows, in whatever order it arrives, and an old file or disk takes nothing back.
+Stores take lists only from each other, so a change begins when one is started with the new file.
 The stores commit a new list by starting an epoch with it (see storage/ledger/epochs.py).
 """
 
@@ -75,12 +76,29 @@ class Members(Struct, frozen=True):
             ours = stores.setdefault(theirs.name, theirs)
             if (theirs.incarnation, theirs.key) > (ours.incarnation, ours.key):
                 stores[theirs.name] = theirs
+            elif theirs.identity == ours.identity:
+                revision, zone = max((it.zone_revision, it.zone) for it in (ours, theirs))
+                stores[ours.name] = structs.replace(ours, zone=zone, zone_revision=revision)
         voter_count = (
             self.voter_count if self.voter_count > other.voter_count else other.voter_count
         )
         identities = (store.identity for store in stores.values())
         sole = tuple(each for each in identities if each in self.sole or each in other.sole)
         return Members(tuple(stores.values()), voter_count, sole)
+
+    def deferring_to(self, farm: "Members") -> "Members":
+        """Where both have issued one incarnation of a store to different machines, takes `farm`'s.
+
+        That comes of running `winnow configure` on an old copy of the configuration.
+        """
+        theirs = {(store.name, store.incarnation): store for store in farm.stores}
+        stores = (
+            ours
+            if farm.includes(ours.identity)
+            else theirs.get((ours.name, ours.incarnation), ours)
+            for ours in self.stores
+        )
+        return structs.replace(self, stores=tuple(stores))
 
     def applied_to(self, access: Access) -> Access:
         return structs.replace(access, **structs.asdict(self))

@@ -8,6 +8,7 @@ never take one back. Start reading at `client.py`.
     client.py     saves on three stores, and reads from any
     hedging.py    asks further stores in place of those that fail or lag
     membership.py counts only the copies on the farm's present stores
+    handover.py   has a replaced machine give its copies to those stores
     server.py     one store's blob server
     folder.py     keeps its copies on its own disk, and saves small ones together (groups.py)
     watching.py   notices when someone else removes them

@@ -281,17 +281,22 @@ class StoredBlobs:
         return key
 
     async def _save(self, key: Key, source: bytes | Path, manifest: Manifest) -> bool:
-        """Uploads a file to as many stores as must have a copy.
+        size_bytes = len(first_line(manifest)) + manifest.size_bytes
+        return await self.save_sealed(key, partial(seal, source, manifest), size_bytes)
+
+    async def save_sealed(
+        self, key: Key, sealed: Callable[[], AsyncIterable[bytes]], size_bytes: int
+    ) -> bool:
+        """Uploads a file, in the form in which a store keeps it, to as many as must have a copy.
 
         Returns False if a file with this key was deleted before. The caller must then save it under
         the next generation number.
         """
-        size_bytes = len(first_line(manifest)) + manifest.size_bytes
 
         async def save_on(store: RemoteStore) -> bool:
             try:
-                async with asyncio.timeout(SILENCE_S + manifest.size_bytes / SLOWEST_BYTES_PER_S):
-                    await store.save(key, seal(source, manifest), size_bytes)
+                async with asyncio.timeout(SILENCE_S + size_bytes / SLOWEST_BYTES_PER_S):
+                    await store.save(key, sealed(), size_bytes)
             except TimeoutError:
                 raise CallFailedError(store.name, "it does not take the bytes") from None
             except CallFailedError as failure:
@@ -300,7 +305,7 @@ class StoredBlobs:
                 raise
             return True
 
-        hedge_s = HEDGE_S + manifest.size_bytes / USUAL_BYTES_PER_S
+        hedge_s = HEDGE_S + size_bytes / USUAL_BYTES_PER_S
         try:
             return all(await self._on_enough(key.blob_id, save_on, hedge_s))
         except UnavailableError as error:

@@ -18,6 +18,10 @@ from winnow.farm.storage.access.members import Members, saved_members
 from winnow.farm.storage.blobs.hedging import Answer, TooFewAnswersError, first_answers
 from winnow.farm.storage.blobs.remote import KnownStores, RemoteStore
 
+# The launcher's list of the stores, for a blob server that it starts. The configuration file may
+# have been changed since the launcher read it, and that must not take effect by accident.
+MEMBERS_VARIABLE = "WINNOW_STORE_MEMBERS"
+
 
 async def on_the_present_stores(
     stores: Sequence[RemoteStore], work: Callable[[], Awaitable[Answer]]

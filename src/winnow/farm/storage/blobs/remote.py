@@ -101,6 +101,7 @@ class Stock(Struct, frozen=True):
     greedy: tuple[str, ...] = ()  # the workers' machines that have all but used up their quotas
     # A folder or a file that it cannot use, or why it cannot write to the bucket, with the error.
     fault: str = ""
+    awaits_a_handover: bool = False  # from the machine that it has replaced (see handover.py)
 
 
 class RemoteStore:
@@ -200,6 +201,10 @@ class RemoteStore:
         async with self._call("GET", "members") as response:
             await response.read()
 
+    async def announce_a_handover(self) -> None:
+        async with self._call("POST", "handover", timeout=aiohttp.ClientTimeout(STOCK_S)):
+            pass
+
     async def echo(self) -> None:
         """Sends some bytes to the store and back, as a transfer would, but touches no disk."""
         timeout = aiohttp.ClientTimeout(STOCK_S)
@@ -295,8 +300,8 @@ class KnownStores(list[RemoteStore]):
 @functools.lru_cache(maxsize=1)
 def hash_of(members: Members) -> str:
     """It leaves the addresses out, since two nodes may reach one store by different ones."""
-    identities = " ".join(store.identity for store in members.stores)
-    return digest(f"{members.voter_count} {identities}".encode())[:16]
+    stores = [(store.identity, store.zone, store.zone_revision) for store in members.stores]
+    return digest(f"{members.voter_count} {stores}".encode())[:16]
 
 
 @contextlib.asynccontextmanager

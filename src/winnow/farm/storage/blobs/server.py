@@ -11,6 +11,8 @@ import contextlib
 import errno
 import hmac
 import logging
+import os
+import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 from http import HTTPStatus
@@ -33,7 +35,8 @@ from winnow.farm.storage.access.interface import (
 )
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.folder import BlobFolder, WasDeletedError
-from winnow.farm.storage.blobs.membership import following_the_launcher
+from winnow.farm.storage.blobs.handover import WORD_LASTS_S
+from winnow.farm.storage.blobs.membership import MEMBERS_VARIABLE, following_the_launcher
 from winnow.farm.storage.blobs.remote import (
     ECHO_BYTES,
     IDENTITY_HEADER,
@@ -96,6 +99,12 @@ class BlobServer:
         self._saves = Slots(SAVES_AT_ONCE)
         self._reads = Slots(READS_AT_ONCE)
         self._quotas = quotas or DiskQuotas()
+        has_an_old_machine = self.members().named(name).is_a_replacement and config.bucket is None
+        self._handover_until_s = time.monotonic() + WORD_LASTS_S if has_an_old_machine else 0.0
+
+    @property
+    def _awaits_a_handover(self) -> bool:
+        return time.monotonic() < self._handover_until_s
 
     def application(self) -> web.Application:
         application = web.Application(middlewares=[self._guard])
@@ -111,6 +120,7 @@ class BlobServer:
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
                 web.get("/{store}/stock", self._stock),
                 web.get("/{store}/members", self._list_members),
+                web.post("/{store}/handover", self._note_a_handover),
                 web.post("/{store}/echo", self._echo),
                 web.post("/{store}/rehearsal", self._rehearse),
             ]
@@ -133,6 +143,8 @@ class BlobServer:
         try:
             return await handler(request)
         except tuple(_STATUS_OF) as error:
+            if isinstance(error, NoSuchBlobError) and self._awaits_a_handover:
+                raise web.HTTPServiceUnavailable(text="its old machine may have a copy") from None
             status = next(status for kind, status in _STATUS_OF.items() if isinstance(error, kind))
             return web.Response(status=status, text=str(error))
 
@@ -142,6 +154,10 @@ class BlobServer:
 
     async def _list_members(self, _: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(self.members()))
+
+    async def _note_a_handover(self, _: web.Request) -> web.Response:
+        self._handover_until_s = time.monotonic() + WORD_LASTS_S
+        return web.Response()
 
     def _machine_of(self, request: web.Request) -> str | None:
         """Checks the request's password, and gives the worker's machine that it belongs to.
@@ -248,6 +264,7 @@ class BlobServer:
 
     async def _list(self, request: web.Request) -> web.Response:
         is_checked = self.repairer is None or self.repairer.is_checked
+        is_checked &= not self._awaits_a_handover
         listing = await self._copies.listing(request.match_info["prefix"])
         listing = msgspec.structs.replace(listing, is_checked=is_checked)
         return web.Response(body=msgspec.json.encode(listing))
@@ -281,6 +298,7 @@ class BlobServer:
         stock = msgspec.structs.replace(
             await self._copies.stock("revisions" in request.query),
             is_jammed=self._saves.is_jammed(SILENCE_S),
+            awaits_a_handover=self._awaits_a_handover,
             greedy=self._quotas.used_up(0.9),
         )
         if self.repairer is not None:
@@ -324,6 +342,8 @@ async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     """Serves blobs until it is cancelled. `folder` is the store's own."""
     config = load_config(config_path, StoreConfig)
+    if listed := os.environ.get(MEMBERS_VARIABLE):
+        config.access = msgspec.json.decode(listed, type=Members).applied_to(config.access)
     (address,) = (store for store in config.access.stores if store.name == name)
     host, port = config.listen or address.host, address.blob_port
     gatekeeper, quotas = Gatekeeper(config.access, address), DiskQuotas(folder / "quotas")

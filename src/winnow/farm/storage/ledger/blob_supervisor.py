@@ -1,18 +1,26 @@
 """Keeps a store's blob server running, and polls its health.
 
 That server holds traces and other files. It runs whether or not the store is taking part in the
-replicated log, but not on a machine that was replaced, where nobody would look for an upload.
+replicated log, but not on a machine that was replaced, where nobody would look for an upload. Such
+a machine hands its copies over to the present stores instead.
 """
 
 import asyncio
 import contextlib
 import logging
+import os
 import sys
 from asyncio.subprocess import Process
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
 from winnow.farm.config import Access
+from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.blobs.folder import BlobFolder
+from winnow.farm.storage.blobs.handover import hand_over
+from winnow.farm.storage.blobs.membership import MEMBERS_VARIABLE
 from winnow.farm.storage.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.storage.ledger.watchdog import STUCK_S, child, work_of
 
@@ -27,7 +35,9 @@ class BlobSupervisor:
     """Starts a store's blob server, and starts it again when it exits or hangs."""
 
     def __init__(self, access: Access, config_path: Path, name: str, folder: Path) -> None:
+        self.members: Callable[[], Members] = lambda: Members.of(access)
         self._access = access
+        self._folder = folder
         self._name = name
         self._command = [sys.executable, "-m", "winnow.farm.storage.blobs", "--name", name]
         self._command += ["--config", str(config_path), "--dir", str(folder)]
@@ -45,6 +55,8 @@ class BlobSupervisor:
             return self.stock.fault
         if self.stock.fault:
             return f"it cannot use {self.stock.fault} in blobs/: check its file system"
+        if self.stock.awaits_a_handover:
+            return "its old machine may still be handing over blobs (see that machine's log)"
         if lost := self.stock.lost:
             return f"LOST: every copy of {lost:,} of its blobs is damaged or gone (see its log)"
         if self.stock.lacking is None:
@@ -63,15 +75,27 @@ class BlobSupervisor:
             return ""
         return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
 
-    async def keep_running(self, may_run: Callable[[], bool]) -> None:
+    async def keep_running(
+        self, may_run: Callable[[], bool], is_replaced: Callable[[], bool] = lambda: False
+    ) -> None:
         while True:
-            self.stock = None
+            self.stock, has_copies = None, not self._access.has_bucket
             while not may_run():
+                if has_copies and is_replaced():
+                    await self._hand_over()
+                    has_copies = False
                 await asyncio.sleep(ASK_EVERY_S / 10)
-            async with child(self._command) as self._process:
+            environment = os.environ | {
+                MEMBERS_VARIABLE: msgspec.json.encode(self.members()).decode()
+            }
+            async with child(self._command, environment=environment) as self._process:
                 await self._outlast(self._process, may_run)
             logger.warning("the blob server ended with status %s", self._process.returncode)
             await asyncio.sleep(RESTART_S)
+
+    async def _hand_over(self) -> None:
+        async with remote_stores(self.members().applied_to(self._access)) as stores:
+            await hand_over(self._name, BlobFolder(self._folder / "blobs", 0), stores)
 
     def restart(self) -> None:
         """Ends the blob server, so that its successor takes stock of the disk afresh."""

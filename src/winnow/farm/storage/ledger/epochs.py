@@ -156,7 +156,7 @@ async def start_epoch(
     is always safe to try again.
     """
     members = caller.members
-    if len(stores) < members.quorum or not set(stores) <= set(members.voters):
+    if len(stores) < members.quorum or not all(map(members.lists, stores)):
         raise UnavailableError(
             f"only {len(stores)} stores answer and can write, and an epoch needs {members.quorum}:"
             " start others, with empty disks if need be"

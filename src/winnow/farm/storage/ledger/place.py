@@ -6,30 +6,52 @@ an answer to a call that names the machine's identity, and nobody makes such a c
 
 import asyncio
 import contextlib
+import secrets
 from pathlib import Path
 
-from winnow.farm.config import StoreAddress, host_and_port
-from winnow.farm.storage.access.calls import Caller, Report
-from winnow.farm.storage.access.members import save_members, saved_members
+from winnow.farm.config import Access, StoreAddress, host_and_port
+from winnow.farm.storage.access.calls import Caller, Report, members_in_use
+from winnow.farm.storage.access.members import Members, save_members, saved_members
+from winnow.trace.errors import BadInputError
 
 ASK_EVERY_S = 1.0
+
+
+async def members_to_start_with(access: Access, name: str, folder: Path) -> Members:
+    """The file's list of stores, less any machine that would oust one which nobody has replaced.
+
+    Raises BadInputError if the named store is such a machine.
+    """
+    listed, farm = Members.of(access), saved_members(folder, access.farm_id)
+    if not all(farm.includes(store.identity) for store in listed.stores):
+        farm = farm.merged_with(await members_in_use(access))
+    members = listed.deferring_to(farm)
+    if (rightful := members.named(name)) != listed.named(name):
+        raise BadInputError(
+            f"the farm has another {name} already, at {rightful.host}, so this file was made from"
+            " an old copy of the configuration (repeat `winnow configure` in the current folder)"
+        )
+    return members
 
 
 class StorePlace:
     def __init__(self, own: StoreAddress, caller: Caller, folder: Path) -> None:
         self.own = own
+        self.process = secrets.token_hex(8)
         self.has_asked = False
         self.reports: dict[str, Report] = {}  # the voters' last
         self._caller = caller
         self._folder = folder
         self._saving = asyncio.Lock()
+        self._is_a_double = False  # the address that it is listed at leads to another machine
+        caller.is_a_store = True
         caller.learn(saved_members(folder, caller.access.farm_id))
 
     @property
     def objection(self) -> str:
         """Why this machine must stay out, or "" if it need not."""
         listed = self._caller.members.named(self.own.name)
-        if listed.identity == self.own.identity:
+        if listed.identity == self.own.identity and not self._is_a_double:
             return ""
         return (
             f"another machine has its place: incarnation {listed.incarnation} of {listed.name} is"
@@ -39,10 +61,15 @@ class StorePlace:
 
     @property
     def is_a_voter(self) -> bool:
-        return self.own in self._caller.members.voters
+        return self._caller.members.lists(self.own) and not self._is_a_double
 
     def may_serve(self) -> bool:
         return self.has_asked and not self.objection
+
+    async def check_its_address(self) -> None:
+        """An old machine that is given its successor's file has that one's identity too."""
+        if (report := await self._caller.report(self.own)) and report.process:
+            self._is_a_double = report.process != self.process
 
     async def run(self) -> None:
         """Keeps asking the voters for their reports, by which both sides learn the later list."""
@@ -52,7 +79,7 @@ class StorePlace:
             with contextlib.suppress(OSError):
                 await self.save()
             self.has_asked = True
-            await asyncio.sleep(ASK_EVERY_S)
+            await asyncio.gather(asyncio.sleep(ASK_EVERY_S), self.check_its_address())
 
     async def save(self) -> None:
         def write_if_changed() -> None:

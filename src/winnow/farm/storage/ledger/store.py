@@ -44,7 +44,7 @@ from winnow.farm.storage.ledger.disk import Disk, free_bytes
 from winnow.farm.storage.ledger.epochs import Fence, Start
 from winnow.farm.storage.ledger.follower import LeaderOrder
 from winnow.farm.storage.ledger.greeter import Hello
-from winnow.farm.storage.ledger.place import StorePlace
+from winnow.farm.storage.ledger.place import StorePlace, members_to_start_with
 from winnow.farm.storage.ledger.voter import Voter
 from winnow.farm.storage.ledger.watchdog import Watchdog
 from winnow.farm.tasks import keep_running
@@ -70,10 +70,13 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     # This check also keeps a second launcher from running on the same store.
     require_free(host, address)
     os.umask(0o077)
+    members = await members_to_start_with(config.access, name, folder)
+    config.access = members.applied_to(config.access)
     async with contextlib.AsyncExitStack() as stack:
         caller = await stack.enter_async_context(contextlib.aclosing(Caller(config.access)))
         place = StorePlace(address, caller, folder)
         blobs = BlobSupervisor(config.access, config_path, name, folder)
+        blobs.members = lambda: caller.members
         # The blob server of a store that has gone back in time has gone back with it.
         voter = Voter(place, Disk(folder, config.access.farm_id), caller, blobs.restart)
         bus = BusServer(config, place, caller, voter.greeter)
@@ -92,6 +95,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
                 unix_s=time.time(),
                 protocol=PROTOCOL,
                 identity=address.identity,
+                process=place.process,
                 members=caller.members,
             )
             return voter.describe(own) if place.is_a_voter or place.objection else own
@@ -102,12 +106,13 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         stack.push_async_callback(runner.cleanup)
         tls = tls_context(config.identity)
         await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
+        await place.check_its_address()
         await keep_running(
             place.run(),
             voter.run(),
             keep_convening(voter, place, caller),
             bus.run(),
-            blobs.keep_running(place.may_serve),
+            blobs.keep_running(place.may_serve, lambda: bool(place.objection)),
             blobs.keep_asking(),
         )
 

@@ -1,0 +1,111 @@
+"""A change of the stores loses no blob, and none begins by accident."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from bench.storage.rig import Rig, patiently, until
+from tests.farm.storage.ledger.test_replaced import OldMachine, give_a_new_host
+from winnow.farm.operate.backup import back_up
+from winnow.farm.operate.configure import LOOPBACK
+from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.blobs.client import connect_blobs
+from winnow.farm.storage.blobs.placement import homes_of
+from winnow.trace.hashing import blob_id
+
+pytestmark = pytest.mark.anyio
+
+THREE = ("store7", "store8", "store9")
+
+
+async def test_three_replaced_machines_hand_over_the_only_copies_of_a_trace(six: Rig) -> None:
+    config = six.farm.config()
+    config.add_stores([LOOPBACK] * 3)
+    config.save(six.farm.config_folder)
+    zones = {store.name: store.zone for store in config.store.access.stores}
+    traces = (b"trace %d" % number for number in range(1000))
+    trace = next(it for it in traces if {*homes_of(blob_id(it), zones, zones)} == {*THREE})
+    old_machines = [OldMachine(six, name) for name in THREE]
+    with contextlib.ExitStack() as running:
+        for old in old_machines:
+            running.enter_context(old.running())
+        await six.whole(*six.stores)
+        async with six.client() as storage:
+            name = await patiently(lambda: storage.blobs.put(trace))
+        await until(lambda: not any(six.farm.folder.glob(f"nodes/*/blobs/*/{name}.0")))
+        for store in THREE:
+            give_a_new_host(six, store)
+        six.start(*THREE)
+        await six.whole(*six.stores)
+    async with six.client() as storage:
+        assert await patiently(lambda: storage.blobs.get(name)) == trace
+
+
+async def test_a_new_file_replaces_no_store_until_a_store_is_started_with_it(
+    six: Rig, tmp_path: Path
+) -> None:
+    await six.whole(*six.stores)
+    before = six.farm.config().coordinator.access
+    await six.kill("store6")
+    async with six.client() as storage:
+        await patiently(lambda: storage.blobs.put(b"a trace"))
+    for name in ("store1", "store2"):
+        give_a_new_host(six, name)
+
+    assert (await back_up(six.farm.config().coordinator.access, tmp_path / "saved")).blobs == 1
+    (blob_server,) = {*six.children("store3")} - {*six.server_pids("store3")}
+    os.kill(blob_server, signal.SIGKILL)
+    await six.wait_for(lambda report: not report.takes_blobs, "store3")
+    reports = await six.wait_for(lambda report: report.takes_blobs, "store3")
+    assert {report.members for report in reports.values()} == {Members.of(before)}
+    async with connect_blobs(before) as blobs:
+        await patiently(lambda: blobs.listing("0"))
+        assert blobs.members == Members.of(before)
+
+
+async def test_a_store_that_is_added_in_an_old_copy_of_the_configuration_ousts_none(
+    six: Rig,
+) -> None:
+    old_copy = six.farm.config()
+    await six.add_store()
+    current = six.farm.config()
+    old_copy.add_stores(["127.0.0.2"])
+    old_copy.save(six.farm.config_folder)
+    rival = OldMachine(six, "store7")
+    current.save(six.farm.config_folder)
+    with rival.running():
+        await rival.says("the farm has another store7 already")
+    reports = await six.whole(*six.stores)
+    assert {report.members for report in reports.values()} == {Members.of(current.store.access)}
+
+
+async def test_a_second_machine_with_a_stores_own_file_stays_out(six: Rig) -> None:
+    config = six.farm.config()
+    config.store.listen = "127.0.0.2"
+    config.save(six.farm.config_folder)
+    double = OldMachine(six, "store2")
+    with double.running():
+        await until(lambda: double.has_taken_part() or "has its place" in double.log.read_text())
+        await asyncio.sleep(2)
+    assert not double.has_taken_part()
+
+
+async def test_new_zones_reach_every_node_once_one_store_is_started_with_them(six: Rig) -> None:
+    config = six.farm.config()
+    outdated = config.coordinator.access
+    config.set_zones({"store2": "a", "store4": "b"})
+    config.save(six.farm.config_folder)
+    wanted = Members.of(config.store.access)
+    await six.stop("store6")
+    six.start("store6")
+    await six.wait_for(lambda report: report.is_whole and report.members == wanted, *six.stores)
+    async with connect_blobs(outdated) as blobs:
+        await patiently(lambda: blobs.put(b"a trace"))
+        assert blobs.members == wanted
+    # The two whose zones have changed must still be able to start an epoch.
+    await six.kill(*sorted({await six.leader(), "store6"}))
+    await six.leader()
