@@ -24,4 +24,4 @@ Three ways to treat a slow lister were thought through and not built. To leave i
 That gain is the separate task's: frozen stores fail the first question of a pass, so they are never asked to list or read. What is left is that question's 3 s, once or twice, and the 2 s between passes.
 The other two changes have no figures. `tests/farm/storage/blobs/test_slow_stores.py` lets a store hang for ever in each call.
 
-**What is left.** A store that is slow to confirm delays the freeing of room. A blob's only holder, if it trickles, keeps the pass until that one blob has come.
+**What is left.** A store that is slow to confirm delays the freeing of room. A blob's only holder, if it trickled, [kept the pass too](a-trickling-holder-held-up-repair.md).

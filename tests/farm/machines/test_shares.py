@@ -242,11 +242,17 @@ async def test_a_store_whose_own_slots_are_stuck_is_not_whole(
     assert "can take no trace" in supervisor.complaint()
 
 
-@pytest.mark.parametrize(("full", "is_whole"), [(3, True), (4, False)])
-def test_a_farm_that_has_no_room_for_a_trace_is_not_whole(full: int, is_whole: bool) -> None:
+@pytest.mark.parametrize(
+    ("full", "free_bytes", "is_whole"), [(2, 0, True), (3, 0, False), (3, 1, True), (4, 1, False)]
+)
+def test_a_farm_that_has_no_room_for_a_trace_is_not_whole(
+    full: int, free_bytes: int, is_whole: bool
+) -> None:
     access = new_farm().store.access
     reports = {
-        each.name: Report(each.name, "serving", "", int(number >= full), 1, is_whole=True)
+        each.name: Report(
+            each.name, "serving", "", free_bytes if number < full else 2, 2, is_whole=True
+        )
         for number, each in enumerate(access.stores)
     }
     assert all_whole(access, reports) is is_whole

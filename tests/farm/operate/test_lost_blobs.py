@@ -1,11 +1,13 @@
 """`winnow stores` misses any blob that the ledger names, though no store knows that it had it."""
 
+import contextlib
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
 import pytest
 
+from bench.storage.blob_rig import S3Server
 from bench.storage.rig import STORES, Rig, patiently, running_stores
 from tests.farm.operate.test_backup_faults import a_trace, copies_of, submit, winnow
 from tests.farm.records.test_earlier_farms import farm_of
@@ -14,8 +16,10 @@ from winnow.farm.operate import lost_blobs, named_blobs
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.storage.access.interface import EMPTY, UnavailableError
-from winnow.trace.hashing import blob_id
+from winnow.farm.storage.access.interface import EMPTY, DamagedError, UnavailableError
+from winnow.farm.storage.blobs.bucket import BlobBucket
+from winnow.farm.storage.blobs.sealed import first_line
+from winnow.trace.hashing import blob_id, manifest_of
 
 pytestmark = pytest.mark.anyio
 
@@ -36,11 +40,8 @@ async def remove_while_stopped(rig: Rig, *blobs: str) -> None:
     await rig.whole(*STORES)
 
 
-async def test_results_logs_and_builds_that_vanished_while_their_stores_were_stopped_are_lost(
-    rig: Rig, tmp_path: Path
-) -> None:
-    """The saved farm has kept only a night's book, and an archived history that names more logs."""
-    farm, access = await farm_of("422eb5c"), rig.farm.config().store.access
+async def fill_as_saved(rig: Rig) -> None:
+    farm = await farm_of("422eb5c")
     kept, versions = farm.storage.contents.blobs, dict[str, int]()
     async with rig.client() as storage:
         for data in kept.values():
@@ -48,6 +49,15 @@ async def test_results_logs_and_builds_that_vanished_while_their_stores_were_sto
         for each in farm.storage.contents.appends:
             write = (each.log, each.entries, versions.get(each.log, EMPTY), f"id{each.version}")
             versions[each.log] = await patiently(partial(storage.ledger.append, *write))
+
+
+async def test_results_logs_and_builds_that_vanished_while_their_stores_were_stopped_are_lost(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The saved farm has kept only a night's book, and an archived history that names more logs."""
+    farm, access = await farm_of("422eb5c"), rig.farm.config().store.access
+    kept = farm.storage.contents.blobs
+    await fill_as_saved(rig)
     named: set[str | None] = set()
     for job in farm.catalog.jobs():
         named |= {job.trace, job.result, job.explanation}
@@ -195,3 +205,45 @@ async def test_a_blob_stays_given_up_while_the_farm_has_only_a_damaged_copy(
     assert not (await back_up(access, tmp_path / "next")).damaged
     damaged.unlink()
     assert await find_lost_blobs(access) == []
+
+
+async def test_a_backup_is_made_after_a_power_cut_from_which_a_store_does_not_return(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async with running_stores(tmp_path / "farm", voter_count=6) as six:
+        trace = (await submit(six, a_trace(0), "key")).trace
+        await six.kill(*six.stores)
+        six.start(*STORES)
+        await six.wait_for(lambda report: report.is_confirmed and report.takes_blobs, *STORES)
+        monkeypatch.setattr("winnow.farm.operate.backup.PATIENCE_S", 8)
+        transfer = await back_up(six.farm.config().store.access, tmp_path / "saved")
+    assert not (transfer.missing or transfer.is_fully_listed)
+    assert (tmp_path / "saved" / "blobs" / trace[:2] / trace).read_bytes() == a_trace(0)
+
+
+async def test_a_restore_names_what_is_missing_from_an_archive_that_only_the_farm_has(
+    rig: Rig, tmp_path: Path
+) -> None:
+    await fill_as_saved(rig)
+    access = rig.farm.config().store.access
+    missing = (await back_up(access, tmp_path / "saved")).missing
+    assert (await restore(access, tmp_path / "saved" / "ledger.sqlite", True)).missing == missing
+
+
+async def test_an_object_in_a_bucket_is_lost_from_a_failed_check_until_it_is_saved_again(
+    tmp_path: Path,
+) -> None:
+    with contextlib.closing(S3Server(tmp_path / "s3")) as server:
+        await server.start()
+        farm = Rig(tmp_path / "farm").farm
+        (config := farm.config()).use_bucket(server.bucket)
+        config.save(farm.config_folder)
+        async with running_stores(farm.folder) as rig, rig.client("reader") as storage:
+            trace = (await submit(rig, a_trace(0), "key")).trace
+            damaged = first_line(manifest_of(a_trace(0))) + a_trace(0)[::-1]
+            await BlobBucket(server.bucket)._store.put_async(f"{trace}.0", damaged)
+            with pytest.raises(DamagedError):
+                await storage.blobs.get(trace)
+            assert await find_lost_blobs(config.store.access) == [trace]
+            await storage.blobs.put(a_trace(0))
+            assert await find_lost_blobs(config.store.access) == []

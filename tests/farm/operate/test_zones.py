@@ -102,3 +102,21 @@ def test_a_mistaken_change_of_the_stores_is_explained_and_changes_nothing(
     before.save(tmp_path)
     assert complaint in configure(tmp_path, option, status=2)
     assert load_farm(tmp_path) == before
+
+
+@pytest.mark.parametrize("has_bucket", [False, True])
+def test_a_zones_loss_is_not_survived_if_a_voter_outside_it_is_short_of_room(
+    has_bucket: bool,
+) -> None:
+    access = replace(new_farm().store.access, has_bucket=has_bucket)
+    reports = whole_reports(access)
+    reports["store1"] = replace(reports["store1"], reserve_bytes=3)
+    assert zones_at_risk(access, reports) == "bc"
+
+
+def test_a_zones_loss_is_not_survived_if_no_other_can_save_to_the_bucket() -> None:
+    access = replace(new_farm().store.access, has_bucket=True)
+    reports = whole_reports(access)
+    for store in access.stores:
+        reports[store.name] = replace(reports[store.name], is_whole=store.zone == "a")
+    assert zones_at_risk(access, reports) == "a"

@@ -264,6 +264,8 @@ def _tell_of(done: str, transfer: "Transfer") -> NoReturn:
         f"{done} the ledger at version {transfer.version:,}, and {counted(transfer.blobs, 'blob')}"
         f" ({transfer.copied_bytes / 1e6:,.1f} MB copied)."
     ]
+    if not transfer.is_fully_listed:
+        lines += ["The stores are not whole, so it may lack blobs that the ledger does not name."]
     if transfer.damaged:
         lines += ["These are damaged, and were left out:", *(f"  {n}" for n in transfer.damaged)]
     if transfer.missing:

@@ -33,7 +33,7 @@ from msgspec import Struct
 
 from winnow.farm.config import Access
 from winnow.farm.operate import revocations
-from winnow.farm.operate.named_blobs import NamedBlobs
+from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
 from winnow.farm.storage.access import restores
@@ -82,6 +82,8 @@ class Transfer(Struct):
     copied_bytes: int = 0
     damaged: list[str] = []  # blobs of which there was no good copy to take
     missing: list[str] = []  # blobs that the ledger names, and of which there was no copy at all
+    # Whether the stores could show that they listed every blob that the ledger does not name.
+    is_fully_listed: bool = True
 
 
 async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
@@ -163,6 +165,12 @@ class _Backup:
         self._copied_bytes = 0
 
     async def fetch_blobs(self) -> Transfer:
+        try:
+            await patiently(partial(self._blobs.listing, "00"))
+        except UnavailableError:
+            # After a power cut no store counts as checked until all have answered, and one may be
+            # gone for good. That is when a backup is wanted most.
+            self._blobs.trusts_unchecked_stores = True
         await self._fetch_named()
         await self._fetch_all(await patiently(self._list_blobs))
         known_gone: set[str] = set()
@@ -180,6 +188,7 @@ class _Backup:
             self._copied_bytes,
             damaged=_still_wanted(self._damaged, self._named),
             missing=_still_wanted(self._named.all() - self._held - self._damaged, self._named),
+            is_fully_listed=not self._blobs.trusts_unchecked_stores,
         )
 
     async def fetch_ledger(self) -> None:
@@ -348,6 +357,10 @@ async def _put_back(
         if path.name in named.archives:
             named.read_archive(path)
 
+    async def read_on_the_farm(archive: str) -> None:
+        with contextlib.suppress(StoreError):  # it is reported like any other blob
+            named.take_archive(archive, blobs_in_archive(await blobs.get(archive)))
+
     async def look_on_the_farm(blob_id: str) -> None:
         try:
             await blobs.size_bytes(blob_id)
@@ -359,6 +372,7 @@ async def _put_back(
     paths = {each.name: each for each in source.glob("blobs/*/*") if is_blob_id(each.name)}
     # The archives go first, since they name more blobs.
     await for_each(map(paths.__getitem__, paths.keys() & named.archives), put)
+    await for_each(named.archives - restored, read_on_the_farm)
     others = paths.keys() - restored - unsound - named.deleted()
     await for_each(map(paths.__getitem__, others), put)
     await for_each(named.all() - restored, look_on_the_farm)

@@ -49,6 +49,7 @@ class _Search:
         self._storage = storage
         self._cache = cache
         self._named = NamedBlobs()
+        self._suspects: set[str] = set()  # listed as damaged, so only reading all of one can tell
         self._read_up_to = dict.fromkeys((*NAMING_LOGS, GIVEN_UP_LOG), EMPTY)
 
     async def find(self, most: int | None) -> list[str]:
@@ -90,13 +91,15 @@ class _Search:
         self._named.take_archive(archive, blobs)
 
     async def _unlisted(self) -> dict[str, int]:
-        """The blobs that are in no store's listing, each with the version that last named it."""
+        """The blobs that no store lists as sound, each with the version that last named it."""
         by_prefix, unlisted = collections.defaultdict(set), {}
         for blob in self._named.all():
             by_prefix[blob[0]].add(blob)
         for prefix, blobs in sorted(by_prefix.items()):
             listing = await patiently(partial(self._storage.blobs.listing, prefix))
-            for blob in sorted(blobs - {name.partition(".")[0] for name in listing.copies}):
+            self._suspects |= {name.partition(".")[0] for name in listing.damaged}
+            sound = {name.partition(".")[0] for name in listing.copies - listing.damaged}
+            for blob in sorted(blobs - sound):
                 if not self._named.is_given_up(blob):
                     unlisted[blob] = self._named.named_at(blob)
         return unlisted
@@ -108,6 +111,9 @@ class _Search:
         async def look_for(blob: str) -> None:
             try:
                 await self._storage.blobs.size_bytes(blob)
+                if blob in self._suspects:
+                    async for _ in self._storage.blobs.stream(blob):
+                        pass
             except (NoSuchBlobError, DamagedError):
                 absent.append(blob)
 

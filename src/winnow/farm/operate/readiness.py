@@ -9,10 +9,11 @@ from collections.abc import Mapping, Sequence
 
 import httpx
 
-from winnow.farm.config import COPIES, Access
+from winnow.farm.config import Access
 from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.storage.access.calls import OTHER_RELEASE, Caller, Report
 from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.access.monitor import lack_of_room
 
 READY_S = 60.0
 # The stores check the ledger as they start, and the coordinators read it. They get time for that
@@ -53,9 +54,8 @@ def as_reported(access: Access, reports: Mapping[str, Report]) -> Access:
 def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
     """Whether every store serves and lacks nothing, and a trace can go to three machines."""
     is_each_whole = sum(report.is_whole for report in reports.values()) == len(access.stores)
-    with_room = sum(not report.nearly_full for report in reports.values())
-    is_spread = with_room >= COPIES and access.crowded_host is None
-    return is_each_whole and (access.has_bucket or is_spread)
+    is_spread = access.has_bucket or access.crowded_host is None
+    return is_each_whole and is_spread and lack_of_room(access, reports) is None
 
 
 def awaiting_a_restart(access: Access, reports: Mapping[str, Report]) -> list[str] | None:

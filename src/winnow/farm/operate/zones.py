@@ -3,8 +3,9 @@
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from winnow.farm.config import COPIES, Access
+from winnow.farm.config import Access
 from winnow.farm.storage.access.calls import Report
+from winnow.farm.storage.access.monitor import lack_of_room
 
 
 def voters_first(zones: Sequence[str], voter_count: int) -> list[int]:
@@ -38,10 +39,11 @@ def _risk_of_losing(zone: str, access: Access, reports: Mapping[str, Report]) ->
     voters = sum(store in outside for store in access.voters)
     if voters < access.quorum:
         return f"the other zones have {voters} of the {access.quorum} voters that must serve"
+    if reason := lack_of_room(access, {report.name: report for report in outside.values()}):
+        return f"the other zones would refuse new work, since {reason}"
     if access.has_bucket:
-        return ""
-    if sum(not report.nearly_full for report in outside.values()) < COPIES:
-        return f"fewer than {COPIES} stores in the other zones have room"
+        can_save = any(report.is_whole for report in outside.values())
+        return "" if can_save else "no store in the other zones can save to the bucket"
     zones = {store.name: store.zone for store in access.stores}
     for report in outside.values():
         if any(zones.get(each.name) != each.zone for each in report.members.stores):

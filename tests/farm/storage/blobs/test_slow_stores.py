@@ -104,3 +104,16 @@ async def test_a_holder_that_hangs_over_a_copy_is_left_for_another(
         await repair.Repairer("own", own.folder, [own, slow, third]).repair_once()
     assert slow.has_hung
     assert own.path_of(large).exists() and own.path_of(b"small").exists()
+
+
+async def test_a_store_that_trickles_the_only_copies_of_some_blobs_holds_up_no_other(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(repair, "FETCH_FOR_S", 1.0)
+    own, third = Hanging("own", tmp_path), Hanging("third", tmp_path)
+    slow = Hanging("slow", tmp_path, *(bytes(CHUNK_BYTES) + data for data in TRACES[:8]))
+    slow.hangs_in = "read"
+    async with repairing(own, slow, third):
+        await until(lambda: slow.has_hung, 30)
+        third.keep(b"later")
+        await until(own.path_of(b"later").exists, 30)

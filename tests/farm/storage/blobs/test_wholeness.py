@@ -13,8 +13,9 @@ import pytest
 
 from bench.storage.blob_rig import STORES, BlobRig, blob_servers, stocks_of
 from bench.storage.rig import flip_bit, until
-from winnow.farm.storage.access.interface import DamagedError
+from winnow.farm.storage.access.interface import DamagedError, UnavailableError
 from winnow.farm.storage.blobs import repair
+from winnow.farm.storage.blobs.client import StoredBlobs
 from winnow.farm.storage.blobs.folder import FOLDERS, BlobFolder
 from winnow.farm.storage.blobs.remote import (
     CallFailedError,
@@ -296,3 +297,61 @@ async def test_a_tombstone_that_a_put_did_not_meet_does_not_delete_what_was_ackn
         await until(lambda: rig.copies(KEY.blob_id).keys() >= {*ORDER[:3]})
         async with rig.client() as blobs:
             assert await blobs.get(KEY.blob_id) == b"trace"
+
+
+async def test_a_copy_that_was_put_aside_for_a_passing_error_is_taken_back(tmp_path: Path) -> None:
+    own = Peer("own", tmp_path, b"trace")
+    await own.folder._put_aside(KEY, OSError(errno.EIO, "it passes"))
+    await own.folder.scrub(KEY.blob_id[:2])
+    assert await own.listing(KEY.blob_id[0]) == Listing(frozenset({str(KEY)}))
+
+
+async def test_a_lost_blob_is_pieced_together_once_its_parts_can_be_read_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def stream_sealed(*_: object) -> AsyncIterator[bytes]:
+        if has_errors:
+            raise DamagedError
+        yield first_line(manifest_of(b"trace")) + b"trace"
+
+    monkeypatch.setattr(StoredBlobs, "stream_sealed", stream_sealed)
+    monkeypatch.setattr(repair, "PASS_EVERY_S", 0.1)
+    monkeypatch.setattr(repair, "SCRUB_EVERY_S", 2.0)
+    own, has_errors = Peer("own", tmp_path, b"trace"), True
+    flip_bit(own.folder._path(KEY), 0)
+    async with repairing(own) as repairer:
+        await until(lambda: any(repairer.lost.values()), 30)
+        has_errors = False
+        await until(lambda: not any(repairer.lost.values()), 30)
+    await own.folder.confirm(KEY)
+
+
+async def test_stores_that_cannot_make_a_file_are_not_whole_and_refuse_new_work(
+    tmp_path: Path,
+) -> None:
+    """A file in the place of a folder fails in the same call as a disk that is out of inodes."""
+    obstacles = [tmp_path / name / "blobs" / "arriving" for name in STORES[:3]]
+    for path in obstacles:
+        path.parent.mkdir(parents=True)
+        path.touch()
+    async with blob_servers(tmp_path) as rig, rig.client() as blobs:
+        await until_it_says(rig, "it can take no trace", *STORES[:3])
+        with pytest.raises(UnavailableError, match="cannot make a file"):
+            await blobs.require_room()
+        for path in obstacles:
+            path.unlink()
+        await until_it_says(rig, "", *STORES)
+
+
+async def test_a_copy_can_be_deleted_on_a_disk_that_is_out_of_inodes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def create(path: Path) -> object:
+        if not path.exists():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return path.open("wb")
+
+    own = Peer("own", tmp_path, b"trace")
+    monkeypatch.setattr("winnow.farm.storage.blobs.folder._create", create)
+    await own.folder.delete(KEY)
+    assert await own.listing(KEY.blob_id[0]) == Listing(tombstones=frozenset({str(KEY)}))

@@ -13,10 +13,11 @@ import contextlib
 import logging
 import time
 import zlib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from winnow.farm.config import COPIES
+from winnow.farm.config import COPIES, Access
 from winnow.farm.storage.access.calls import Caller, Head, Report, Write
 from winnow.farm.storage.access.clock import FarmClock
 from winnow.farm.storage.access.interface import Health, StoreHealth, UnavailableError
@@ -116,21 +117,7 @@ class StoreMonitor:
         )
 
     def lack_of_room(self) -> str | None:
-        """Why new work must be refused for want of disk space, or None if there is room."""
-        access, reports = self._caller.access, self.reports()
-        voters = [reports[store.name] for store in access.voters if store.name in reports]
-        # The ledger may grow into half of the reserve, while other stores take the blobs.
-        needs = [(voters, 0.5, access.quorum)]
-        if not access.has_bucket:
-            needs.append(([*reports.values()], 1, COPIES))
-        for stores, share, least in needs:
-            full = [each for each in stores if each.free_bytes < each.reserve_bytes * share]
-            if full and len(stores) - len(full) < least:
-                return (
-                    f"the disk of {full[0].name} is nearly full ({full[0].free_bytes // 2**20} MiB"
-                    " free): make room, or set a retention"
-                )
-        return None
+        return lack_of_room(self._caller.access, self.reports())
 
     def _lack_of_blob_servers(self) -> str | None:
         count = sum(report.takes_blobs for report in self.reports().values())
@@ -195,6 +182,23 @@ class StoreMonitor:
     def _save(self, text: str) -> None:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         self._path.write_text(f"{text} {zlib.crc32(text.encode())}\n")
+
+
+def lack_of_room(access: Access, reports: Mapping[str, Report]) -> str | None:
+    """Why new work must be refused for want of disk space, or None if there is room."""
+    voters = [reports[store.name] for store in access.voters if store.name in reports]
+    # The ledger may grow into half of the reserve, while other stores take the blobs.
+    needs = [(voters, 0.5, access.quorum)]
+    if not access.has_bucket:
+        needs.append(([*reports.values()], 1, COPIES))
+    for stores, share, least in needs:
+        full = [each for each in stores if each.free_bytes < each.reserve_bytes * share]
+        if full and len(stores) - len(full) < least:
+            return (
+                f"the disk of {full[0].name} is nearly full ({full[0].free_bytes // 2**20} MiB"
+                " free): make room, or set a retention"
+            )
+    return None
 
 
 _GONE_BACK = (

@@ -46,6 +46,9 @@ TRY_WRITING_EVERY_S = 15.0
 TRY_AGAIN_S = 1.0
 TRY_AGAIN_BYTES_PER_S = 1e6
 
+# An empty file with this suffix tells every store that an object has once failed its check.
+_DAMAGED = ".damaged"
+
 Answer = TypeVar("Answer")
 
 
@@ -142,6 +145,8 @@ class BlobBucket:
                     return
                 except WrongBytesError as error:
                     damage = error
+                    with contextlib.suppress(BaseError):
+                        await self._store.put_async(name + _DAMAGED, b"", use_multipart=False)
         if damage is None:
             raise NoSuchBlobError("the bucket does not have it")
         raise DamagedError(f"the bucket's copy is damaged: {damage}") from damage
@@ -157,7 +162,9 @@ class BlobBucket:
     async def listing(self, prefix: str) -> Listing:
         with _outages():
             names = await self._sizes_from(prefix)
-        return Listing(frozenset(filter(Key.parse, names)))
+        copies = frozenset(filter(Key.parse, names))
+        damaged = frozenset(name for name in copies if name + _DAMAGED in names)
+        return Listing(copies - damaged, damaged=damaged)
 
     async def stock(self, revisions: bool) -> Stock:
         with _outages():

@@ -91,6 +91,8 @@ class StoredBlobs:
         self._counting = on_the_present_stores if copies == 1 else vouched_for
         # Gives the farm's time, where that is known. No tombstone is dated later.
         self.unix_s: Callable[[], float] = lambda: math.inf
+        # Whether a listing may rest on stores that cannot show that they have lost no copy.
+        self.trusts_unchecked_stores = False
         # The largest upload and download that got no answer, until as much has got through.
         self._stalled_up_bytes = self._stalled_down_bytes = 0
 
@@ -225,6 +227,8 @@ class StoredBlobs:
 
         async def ask(store: RemoteStore) -> None:
             stock = await store.stock()
+            if stock.write_error:
+                raise CallFailedError(store.name, f"it cannot make a file ({stock.write_error})")
             if not stock.has_room:
                 free = f"{stock.free_bytes // 2**20} MiB free"
                 reason = f"its disk is nearly full ({free}): make room, or set a retention"
@@ -385,7 +389,10 @@ class StoredBlobs:
         return [*filter(None, map(Key.parse, listing.copies))]
 
     async def listing(self, prefix: str) -> Listing:
-        """The stores' listings as one, whose copies are all those that have no tombstone."""
+        """The stores' listings as one, whose copies are all those that have no tombstone.
+
+        Those of them of which no store has a sound copy are in `damaged` too.
+        """
         return await on_the_present_stores(self._stores, partial(self._listing, prefix))
 
     async def _listing(self, prefix: str) -> Listing:
@@ -399,7 +406,8 @@ class StoredBlobs:
             )
             listings = [answer for answer in answers if isinstance(answer, Listing)]
             # With no more than two stores silent or refilling, one of the others has each blob.
-            doubtful = len(self._stores) - sum(listing.is_checked for listing in listings)
+            checked = [each for each in listings if each.is_checked or self.trusts_unchecked_stores]
+            doubtful = len(self._stores) - len(checked)
             if len(listings) >= everyone or doubtful < COPIES:
                 break
         else:
@@ -408,7 +416,8 @@ class StoredBlobs:
             )
         copies = set[str]().union(*(listing.copies | listing.damaged for listing in listings))
         tombstones = frozenset[str]().union(*(listing.tombstones for listing in listings))
-        return Listing(frozenset(copies - tombstones), tombstones)
+        damaged = copies.difference(tombstones, *(listing.copies for listing in listings))
+        return Listing(frozenset(copies - tombstones), tombstones, frozenset(damaged))
 
 
 @contextlib.asynccontextmanager

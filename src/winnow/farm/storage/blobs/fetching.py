@@ -29,6 +29,12 @@ class Fetcher:
         self._folder = folder
         self._stores = stores
         self._slots = asyncio.Semaphore(FETCHES_AT_ONCE)
+        self._under_way: dict[Key, tuple[float, Sequence[RemoteStore]]] = {}
+
+    def awaited_since(self, time_s: float) -> set[str]:
+        """The holders of the files whose fetches began before then, and have not ended."""
+        late = (holders for began_s, holders in self._under_way.values() if began_s < time_s)
+        return {store.name for holders in late for store in holders}
 
     async def fetch(self, lacking: Mapping[Key, list[str]], until_s: float) -> set[Key]:
         """Fetches each file from the stores that are listed with it, and gives those that it got.
@@ -86,6 +92,10 @@ class Fetcher:
                     sealed = StoredBlobs(holders, COPIES).stream_sealed(
                         key.blob_id, len(holders) - 1
                     )
-                    await self._folder.save(key, sealed)
+                    self._under_way[key] = time.monotonic(), holders
+                    try:
+                        await self._folder.save(key, sealed)
+                    finally:
+                        del self._under_way[key]
                     return {key}
         return set()

@@ -63,6 +63,7 @@ BLOBS_SHARE_OF_RESERVE = 0.5
 # Tombstones are removed after this time. A disk that has been away for longer keeps its deleted
 # copies, which only wastes room.
 TOMBSTONE_S = 90 * 86400
+TRY_WRITING_EVERY_S = 3.0
 TICK_NS = 10**9
 # Copies up to this size are saved in groups, and a store that refills gets them in batches.
 SMALL_BYTES = 2**18
@@ -92,6 +93,7 @@ class BlobFolder:
         # The error of each folder that could not be checked, and of each bad copy that could not
         # be put aside, by its name. Threads read this, so it is replaced and never changed.
         self.unusable: Mapping[str, str] = {}
+        self._write_error = ""  # of the latest trial
         self._leaving: set[Key] = set()
         self._small_saves = GroupCommit(self._save_together)
         # For each folder whose own name has been synced, its `outside_changes` at that time.
@@ -107,6 +109,23 @@ class BlobFolder:
         """Adds to `losses` if anyone but this store has added or removed a file. It blocks."""
         for folder in self._folders.values():
             folder.look()
+
+    async def keep_trying_to_write(self) -> None:
+        """A disk with free bytes may still be read-only or out of inodes, which `stock` tells."""
+
+        def try_writing() -> None:
+            with contextlib.ExitStack() as drafts:
+                descriptor = self._open_draft(drafts).fileno()
+                os.write(descriptor, b"trial")
+                os.fsync(descriptor)
+
+        while True:
+            try:
+                await asyncio.to_thread(try_writing)
+                self._write_error = ""
+            except OSError as error:
+                self._write_error = error.strerror or str(error)
+            await asyncio.sleep(TRY_WRITING_EVERY_S)
 
     async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
         """Writes and syncs a copy. Any copy that was there is replaced, since it may be damaged."""
@@ -197,7 +216,8 @@ class BlobFolder:
 
     async def scrub(self, prefix: str) -> float:
         """Checks every stored file in one folder against its hash, and renames those that are
-        damaged. If the check cannot be finished, the whole folder is unusable until one is.
+        damaged, or are sound again. If the check cannot be finished, the whole folder is unusable
+        until one is.
 
         Returns the seconds that this cost, by which the caller paces itself. That is the time that
         passed if it had to read the disk, and otherwise only its CPU time. On a busy machine most
@@ -206,7 +226,9 @@ class BlobFolder:
 
         def find_suspects() -> tuple[list[Key], float]:
             began_s, cpu_s, blocks = time.monotonic(), time.thread_time(), _blocks_read()
-            keys = [*filter(None, map(Key.parse, self._names(prefix)))]
+            names = self._names(prefix)
+            self.take_back_the_sound(_marked(names, _DAMAGED))
+            keys = [*filter(None, map(Key.parse, names))]
             suspects = [key for key in keys if not is_sound(key.blob_id, self._path(key))]
             if keys:
                 # A process may have been killed after renaming a copy and before syncing this.
@@ -227,6 +249,13 @@ class BlobFolder:
             return time.monotonic() - began_s
         self._trust(name for name in doubted - {*map(str, suspects)} if name.startswith(prefix))
         return cost_s
+
+    def take_back_the_sound(self, damaged: Iterable[str]) -> None:
+        """A copy may have been put aside for a read error that has passed. It blocks."""
+        for key in filter(None, map(Key.parse, damaged)):
+            if is_sound(key.blob_id, self._path(key, _DAMAGED)):
+                with self._changing(key), contextlib.suppress(OSError):
+                    self._path(key, _DAMAGED).rename(self._path(key))
 
     async def delete(self, key: Key, unix_s: float = math.inf, heir: int | None = None) -> None:
         """`unix_s` is the farm's time. A later date could delete copies that are yet to come."""
@@ -321,10 +350,10 @@ class BlobFolder:
     async def stock(self, revisions: bool) -> Stock:
         def take_stock() -> Stock:
             free_bytes = self.free_bytes()
-            has_room = free_bytes >= self._reserve_bytes
+            has_room = free_bytes >= self._reserve_bytes and not self._write_error
             fault = min((f"{name} ({why})" for name, why in self.unusable.items()), default="")
             listed = self._revisions() if revisions else {}
-            return Stock(free_bytes, has_room, listed, fault=fault)
+            return Stock(free_bytes, has_room, listed, fault=fault, write_error=self._write_error)
 
         return await asyncio.to_thread(take_stock)
 
@@ -378,8 +407,11 @@ class BlobFolder:
                     tombstone.parent.mkdir(exist_ok=True)
                     Path(stream.name).rename(tombstone)
             except OSError:
-                # A full disk must still be able to delete, and an empty file takes no room.
+                # A full disk must still be able to delete, and an empty file takes no room. It is
+                # made of the copy, since there may be no inode for another file.
                 with self._changing(key):
+                    with contextlib.suppress(FileNotFoundError):
+                        self._path(key).rename(tombstone)
                     _create(tombstone).close()
         sync_folder(tombstone.parent)
         self.drop(key)

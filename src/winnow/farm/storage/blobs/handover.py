@@ -58,6 +58,7 @@ async def _upload_the_scarce(prefix: str, folder: BlobFolder, stores: KnownStore
     """Gives the reasons for which some of the copies under this prefix could not be uploaded."""
     listings = (await Lister().ask(stores, prefix)).values()
     holders = Counter(name for listing in listings for name in listing.copies)
+    await asyncio.to_thread(folder.take_back_the_sound, (await folder.listing(prefix)).damaged)
     own = await folder.listing(prefix)
     wanted = own.copies.difference(*(listing.tombstones for listing in listings))
     scarce = sorted((name for name in wanted if holders[name] < COPIES), key=holders.__getitem__)

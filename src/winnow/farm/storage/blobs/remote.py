@@ -102,6 +102,11 @@ class Stock(Struct, frozen=True):
     # A folder or a file that it cannot use, or why it cannot write to the bucket, with the error.
     fault: str = ""
     awaits_a_handover: bool = False  # from the machine that it has replaced (see handover.py)
+    write_error: str = ""  # why it cannot make a file on its disk
+
+    @property
+    def takes_uploads(self) -> bool:
+        return not (self.is_jammed or self.write_error)
 
 
 class RemoteStore:

@@ -6,7 +6,8 @@ that it lacks. No other store can hold that up:
     one that is silent                 is left out of the pass
     one that is slow to list           is waited for, since it may have a blob's only copy, but
                                        meanwhile what the others list is fetched
-    one that is slow to give a copy    is passed over for another holder (fetching.py)
+    one that is slow to give a copy    is passed over for another holder (fetching.py). If there is
+                                       none, it is treated like one that is slow to list
     one that is slow to confirm        delays only the removal of spare copies (removal.py)
 """
 
@@ -64,7 +65,8 @@ class Repairer:
         # damage. It may have held any of them in place of a slow store, and lost it. None until all
         # the stores have answered.
         self.scarce: set[Key] | None = None
-        self._beyond_repair: set[Key] = set()
+        # When each blob that could not be pieced together is tried again. Read errors may pass.
+        self._beyond_repair: dict[Key, float] = {}
         # By prefix: how many of its copies are damaged or gone, and cannot be mended by anybody.
         self.lost: dict[str, int] = {}
         # By prefix: the names from `take_roll`, in one string each, which takes half of the room.
@@ -170,10 +172,13 @@ class Repairer:
             logger.info("fetched %d of the %d blobs that it lacked", len(fetched), lacked)
 
     async def _fetch_past_slow_stores(self) -> None:
-        """While a pass waits for a slow store's listings, fetches what the other stores list."""
+        """While a pass waits for a slow store, fetches what the other stores list."""
+        fetcher = Fetcher(self._folder, self._stores)  # the pass may be using all its own slots
         while True:
             await asyncio.sleep(PASS_EVERY_S)
-            if not (slow := self._lister.slow_stores()) or self._own in slow:
+            slow = self._lister.slow_stores()
+            slow |= self._fetcher.awaited_since(time.monotonic() - FETCH_FOR_S)
+            if not slow or self._own in slow:
                 continue
             stocks = await self._ask_all()
             takers, zones = self._takers(stocks), self._zones()
@@ -184,7 +189,7 @@ class Repairer:
                 if self._own not in prompt:
                     break
                 plan = await asyncio.to_thread(plan_repair, self._own, listings, takers, zones)
-                await self._fetcher.fetch(plan.lacking, time.monotonic() + FETCH_FOR_S)
+                await fetcher.fetch(plan.lacking, time.monotonic() + FETCH_FOR_S)
 
     def _zones(self) -> dict[str, str]:
         return {name: store.zone for name, store in self._stores.items()}
@@ -235,15 +240,17 @@ class Repairer:
         if self.scarce == set():
             # blobs that are scarce because of other stores need no further comparing here
             plan.scarce.clear()
-        self.lost[prefix] = len(plan.broken & self._beyond_repair) + len(gone)
-        plan.broken -= self._beyond_repair
+        hopeless = plan.broken & self._beyond_repair.keys()
+        self.lost[prefix] = len(hopeless) + len(gone)
+        plan.broken -= {key for key in hopeless if time.monotonic() < self._beyond_repair[key]}
         if plan.deleted or plan.surplus:
             self.remover.plans[prefix] = plan
         else:
             self.remover.plans.pop(prefix, None)
         if plan != RepairPlan():
             return plan
-        self._settled[prefix] = (revisions, takers, zones)
+        if not hopeless:
+            self._settled[prefix] = (revisions, takers, zones)
         return None
 
     async def scrub(self) -> None:
@@ -291,10 +298,14 @@ class Repairer:
     async def _piece_together(self, key: Key) -> None:
         """Mends a blob that is damaged on every store, by taking each chunk where it is good."""
         blobs = StoredBlobs([*self._stores.values()], COPIES)
+        began_s = time.monotonic()
         try:
             await self._folder.save(key, blobs.stream_sealed(key.blob_id))
+            self._beyond_repair.pop(key, None)
         except DamagedError:
-            logger.error("%s is lost: a part of it is damaged in every copy", key)
-            self._beyond_repair.add(key)
+            if key not in self._beyond_repair:
+                logger.error("%s is lost: a part of it is damaged in every copy", key)
+            rest_s = max(SCRUB_EVERY_S, (time.monotonic() - began_s) / SCRUB_SHARE)
+            self._beyond_repair[key] = time.monotonic() + rest_s
         except (StoreError, WasDeletedError, OSError) as error:
             logger.warning("%s cannot be pieced together yet: %s", key, error)

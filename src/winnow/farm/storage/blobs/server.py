@@ -353,13 +353,13 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             copies = BlobFolder(folder / "blobs", config.reserve_bytes)
             server = BlobServer(config, name, copies, gatekeeper, quotas)
             server.repairer = Repairer(name, copies, stores)
-            upkeep = server.repairer.keep_whole
+            upkeep = [server.repairer.keep_whole, copies.keep_trying_to_write]
         else:
             from winnow.farm.storage.blobs.bucket import BlobBucket  # its library takes 16 MB
 
             bucket = BlobBucket(config.bucket)
             server = BlobServer(config, name, bucket, gatekeeper, quotas)
-            upkeep = partial(bucket.keep_trying_to_write, name)
+            upkeep = [partial(bucket.keep_trying_to_write, name)]
         members = following_the_launcher(stores, folder, config.access.farm_id)
         server.members = gatekeeper.members = members
         runner = web.AppRunner(
@@ -376,4 +376,4 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         except OSError as error:
             raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
         logger.info("%s serves blobs at %s:%d", name, host, port)
-        await keep_running(gatekeeper.run(), quotas.keep_saving(), upkeep())
+        await keep_running(gatekeeper.run(), quotas.keep_saving(), *(duty() for duty in upkeep))

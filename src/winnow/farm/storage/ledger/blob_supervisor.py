@@ -51,6 +51,8 @@ class BlobSupervisor:
             return self._silence
         if self.stock.is_jammed:
             return "it can take no trace, since the uploads that it has begun do not end"
+        if error := self.stock.write_error:
+            return f"it can take no trace, since it cannot make a file in blobs/ ({error})"
         if self._access.has_bucket:
             return self.stock.fault
         if self.stock.fault:

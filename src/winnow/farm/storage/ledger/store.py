@@ -91,7 +91,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
                 config.reserve_bytes,
                 in_touch=True,
                 is_whole=not complaint,
-                takes_blobs=blobs.stock is not None and not blobs.stock.is_jammed,
+                takes_blobs=blobs.stock is not None and blobs.stock.takes_uploads,
                 unix_s=time.time(),
                 protocol=PROTOCOL,
                 identity=address.identity,
