@@ -1,11 +1,11 @@
 # Two stores on each of three machines were accepted
 
-**Found by** an independent check at 8c64a323.
+**How it showed.** Half of the traces were on only two machines, and `winnow stores` exited with 0.
 
-**How it showed.** Half of the traces were on only two machines.
+**Found by** an independent check of the stores at 8c64a323.
 
-**Cause.** The check gave up if the voters had under five hosts.
+**Cause.** The check gave up if the voters had under five hosts. It also refused each move of a store that left two others on one machine.
 
-**Fix.** It applies from three hosts on. A farm on two hosts still passes it.
+**Fix.** A new farm is either all on one machine, or has one for each store. An existing farm on three hosts or more is not whole while two stores share one, and its stores can be moved apart one by one.
 
-**Test.** In `tests/farm/operate/test_slips.py`.
+**Test.** In `tests/farm/operate/test_slips.py`, `test_a_new_farm_on_several_machines_has_one_store_on_each` and the test after it.

@@ -41,6 +41,11 @@ class StoreAddress(Section, frozen=True):
     def identity(self) -> str:
         return f"{self.name}/{self.incarnation}/{self.key}"
 
+    @property
+    def machine(self) -> str:
+        """Its host, in a form that can be compared."""
+        return self.host.lower().rstrip(".")
+
 
 class Identity(Section, frozen=True):
     """A server's TLS certificate and its private key, both as PEM."""
@@ -82,7 +87,7 @@ class Access(Struct, forbid_unknown_fields=True):
 
         Copies are placed by store, so that machine would hold two of some blobs' three.
         """
-        hosts = [store.host.lower().rstrip(".") for store in self.stores]
+        hosts = [store.machine for store in self.stores]
         if len({*hosts[: self.voter_count]}) < COPIES:
             return None
         return next((host for host in hosts if hosts.count(host) > 1), None)

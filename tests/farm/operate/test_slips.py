@@ -20,9 +20,23 @@ def test_three_stores_that_may_share_a_trace_are_not_replaced_at_once(tmp_path: 
     configure(tmp_path, *three[:2])
 
 
-def test_two_stores_on_each_of_three_machines_are_refused() -> None:
+@pytest.mark.parametrize("hosts", ["aabbcc", "aaabbb", "aabcde"])
+def test_a_new_farm_on_several_machines_has_one_store_on_each(hosts: str) -> None:
     with pytest.raises(BadInputError, match="has a store already"):
-        new_farm([*"aabbcc"])
+        new_farm([*hosts])
+
+
+def test_stores_that_share_a_machine_can_be_moved_apart_one_by_one() -> None:
+    farm = new_farm([*"aaaaaa"])
+    for number, host in enumerate("bcdef", 2):
+        farm.replace_store(f"store{number}", host)
+    assert [store.host for store in farm.store.access.stores] == [*"abcdef"]
+
+
+def test_a_repeated_replacement_does_not_shut_out_the_new_machine(tmp_path: Path) -> None:
+    new_farm([*"abcdef"]).save(tmp_path)
+    configure(tmp_path, "--replace-store=store2=g")
+    assert "already" in configure(tmp_path, "--replace-store=store2=g", status=2)
 
 
 def test_a_backup_removes_only_the_drafts_that_winnow_made(tmp_path: Path) -> None:

@@ -286,7 +286,7 @@ def _after_a_change(before: "Access", farm: "Farm") -> list[str]:
     if sum(store.identity in after.sole for store in replaced) >= COPIES:
         steps.append(
             "A trace that was only on the erased machines is lost, unless a backup has it. If one"
-            " of them still has its disk, leave it running until `winnow stores` exits with 0."
+            " of them is in fact still running, leave it so until `winnow stores` exits with 0."
         )
     steps += [
         f"Once the old machine of {store.name} is erased for good, say so: --erased {store.name}"

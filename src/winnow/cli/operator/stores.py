@@ -191,8 +191,10 @@ def _run(work: Coroutine[Any, Any, Result]) -> Result:
 
 
 def _go_on(access: Access) -> NoReturn:
+    from winnow.farm.storage.access.calls import as_in_use
     from winnow.farm.storage.ledger.epochs import decree
 
+    access = _run(as_in_use(access))
     started = _run(decree(access))
     absent = [store.name for store in access.voters if store.name not in started.heads]
     text = f"Epoch {started.epoch.number} has started, from the ledger of {started.source}."

@@ -3,7 +3,7 @@
 import collections
 import ipaddress
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -201,7 +201,9 @@ class Farm(Struct):
         return min(store.client_port for store in self.store.access.stores)
 
     def _use_stores(self, stores: store_list.Stores) -> None:
-        _require_a_machine_each(structs.replace(self.store.access, stores=stores))
+        if structs.replace(self.store.access, stores=stores).crowded_host is not None:
+            # Stores that share a machine already are let be, so that they can be moved one by one.
+            _require_a_machine_each({*stores} - {*self.store.access.stores}, stores)
         self._tell_every_role(stores=stores)
         if (authority := self.store.access.authority) and self.authority_key is not None:
             self.issue_certificates(Authority(authority, self.authority_key))
@@ -248,7 +250,8 @@ def new_farm(
         config.CoordinatorConfig(Access(farm_id, stores, "coordinator", ""), coordinators, tokens),
         config.WorkerConfig(Access(farm_id, stores, "worker", "")),
     )
-    _require_a_machine_each(farm.store.access)
+    if len({store.machine for store in stores}) > 1:
+        _require_a_machine_each(stores, stores)
     if len(stores) >= store_list.VOTERS:
         farm.use_six_voters()
     farm.renew_passwords()
@@ -268,8 +271,9 @@ def load_farm(folder: Path) -> Farm:
     )
 
 
-def _require_a_machine_each(access: Access) -> None:
-    if (host := access.crowded_host) is not None:
+def _require_a_machine_each(new: Iterable[config.StoreAddress], stores: store_list.Stores) -> None:
+    counts = collections.Counter(store.machine for store in stores)
+    if host := min((store.machine for store in new if counts[store.machine] > 1), default=None):
         raise BadInputError(
             f"{host} has a store already. With a second, it would hold two of the three copies of"
             " some traces (name another machine, or give that store a larger disk)"

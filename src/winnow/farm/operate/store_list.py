@@ -54,6 +54,11 @@ def find(stores: Stores, name: str) -> StoreAddress:
 def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: int) -> Stores:
     """Gives the store of this name, or on this host, a new identity and perhaps another host."""
     old = new = find(stores, name)
+    if host == old.host and old.is_a_replacement:
+        raise BadInputError(
+            f"{old.name} has been moved to {host} already (to replace it once more, by a machine of"
+            f" the same name, leave out ={host})"
+        )
     if host is not None and host != old.host:
         hosts = {store.host.lower() for store in stores}
         if host.lower() in hosts and len(hosts) == len(stores):

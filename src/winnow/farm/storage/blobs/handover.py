@@ -56,7 +56,8 @@ async def _keep_telling(name: str, stores: KnownStores) -> None:
 
 async def _upload_the_scarce(prefix: str, folder: BlobFolder, stores: KnownStores) -> list[str]:
     """Gives the reasons for which some of the copies under this prefix could not be uploaded."""
-    listings = (await Lister().ask(stores, prefix)).values()
+    answering = [store for store in stores if not store.is_distrusted]
+    listings = (await Lister().ask(answering, prefix)).values()
     holders = Counter(name for listing in listings for name in listing.copies)
     await asyncio.to_thread(folder.take_back_the_sound, (await folder.listing(prefix)).damaged)
     own = await folder.listing(prefix)
