@@ -160,3 +160,21 @@ else:
     target = replace(patched(router(), "HABITS = ", f"{meet}HABITS = "), replicas=2)
     lines = {"do": "partition", "replica": 0}, SETTLE, {"do": "heal", "replica": 0}
     assert "cannot stop TCP" in verdict_of(run(tmp_path, target, *lines))
+
+
+@pytest.mark.xfail(reason="journal/bugs/a-blocked-signal-hides-a-full-disk.md", strict=True)
+def test_a_process_that_blocks_all_signals_may_exit_on_a_full_disk(tmp_path: Path) -> None:
+    blocks = "signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())"
+    target = patched(router("exits-on-a-full-disk"), "HABITS = ", f"{blocks}; HABITS = ")
+    full, free = ({"do": kind, "replica": 0} for kind in ("disk-full", "disk-free"))
+    assert verdict_of(run(tmp_path, target, full, LINK_DOWN, SETTLE, free)) == "clean"
+
+
+def test_a_controller_is_not_blamed_while_the_timekeeper_slows_it_down(tmp_path: Path) -> None:
+    # Each call is stopped for the timekeeper, and they go on for twice `grace`.
+    works = """until_s = time.monotonic() + 2 * (not dead_ports)
+                while time.monotonic() < until_s: os.stat(JOURNAL), os.times()
+                """
+    target = patched(router(), AT_NEWS_OF_A_PORT, works + AT_NEWS_OF_A_PORT)
+    target = replace(target, check=replace(target.check, grace_s=1))
+    assert not run(tmp_path, target, LINK_DOWN).summary.violation

@@ -22,6 +22,7 @@ _BUSY_STATES = b"RD"
 # The timekeeper stops a thread for a moment at many system calls. A traced process that has been
 # sent SIGSTOP shows the same state, but its CPU clock stands still.
 _BUSY_STATES_AFTER_WORK = b"RDt"
+_LONGEST_TRACING_STOP_NS = 20_000_000  # two looks can fall within one such stop
 _STAT_BYTES = 512
 _THREAD_COUNT_FIELD = 17  # of /proc/PID/stat, counted from the state
 _CPU_FIELDS = slice(11, 15)
@@ -45,7 +46,7 @@ class _Thread:
             self._children = os.open(f"{folder}/children", os.O_RDONLY)
 
     def is_runnable(self, has_run: bool) -> bool:
-        """`has_run` says that its process tree has used some CPU since the last look."""
+        """`has_run` says that its process tree has lately used some CPU."""
         stat = os.pread(self._stat, _STAT_BYTES, 0)
         return stat[stat.rindex(b")") + 2] in (_BUSY_STATES_AFTER_WORK if has_run else _BUSY_STATES)
 
@@ -78,7 +79,7 @@ class IdleProbe:
         self._counts: dict[int, int] = {}  # how many threads each process has
         self._cpu_when_whole_ns = -1
         self._restless: deque[int] = deque(maxlen=_RESTLESS_THREADS)
-        self._last_look_ns = self.cpu_at_last_look_ns = 0
+        self._last_look_ns = self.cpu_at_last_look_ns = self._ran_at_ns = 0
         self._census_due_ns = self._heard_at_census = 0
         self._look_again()
 
@@ -116,7 +117,9 @@ class IdleProbe:
 
     def _is_idle(self) -> bool:
         before_ns = self._cpu_ns()
-        has_run, self.cpu_at_last_look_ns = before_ns != self.cpu_at_last_look_ns, before_ns
+        if before_ns != self.cpu_at_last_look_ns:
+            self.cpu_at_last_look_ns, self._ran_at_ns = before_ns, time.monotonic_ns()
+        has_run = time.monotonic_ns() - self._ran_at_ns < _LONGEST_TRACING_STOP_NS
         if any(thread.is_runnable(has_run) for thread in self._threads.values()):
             return False
         # Only a process that has run can have made a thread or a child.

@@ -19,6 +19,7 @@ class _Look(NamedTuple):
     now_s: float
     lagged_s: float
     used_cpu_s: float  # by Winnow and the controller
+    timekeepers_cpu_s: float
 
 
 class _CommandWatch:
@@ -75,7 +76,7 @@ class GraceClock:
         self._commands = _CommandWatch(testbed)
         self._commands_wait_s = 0.0
         self._last_look: _Look | None = None
-        # When other programs, or a pause of the machine, last took most of the time between looks.
+        # When other programs, a pause of the machine or tracing last took much of the time.
         self.upset_at_s = -inf
         # When a run that has been too much for its cores, so that Winnow lagged, last crowded them.
         self.cramped_at_s = -inf
@@ -121,13 +122,15 @@ class GraceClock:
         self._note_upset(wait_s, pids)
 
     def _note_upset(self, wait_s: float, pids: list[int]) -> None:
-        look = _Look(self._testbed.now_s, self._stalls().lagged_s, used_cpu_s(pids))
+        cpu_s = used_cpu_s(pids), used_cpu_s(self._testbed.clock.pids)
+        look = _Look(self._testbed.now_s, self._stalls().lagged_s, *cpu_s)
         before, self._last_look = self._last_look, look
         if before is None:
             return
-        passed_s, lagged_s, used_s = map(operator.sub, look, before)
+        passed_s, lagged_s, used_s, traced_s = map(operator.sub, look, before)
         # As much of the wait as the run itself has used may have been for its own processes.
-        if wait_s + lagged_s - used_s > passed_s / 2:
+        # And while the timekeeper works, a thread stands still that would run on without Winnow.
+        if wait_s + lagged_s - used_s > passed_s / 2 or traced_s > passed_s / 4:
             self.upset_at_s = self._looked_s - self._starved_s
         if self._testbed.poller.stalls.lagged_s and wait_s + lagged_s > passed_s / 3:
             self.cramped_at_s = self._looked_s - self._starved_s

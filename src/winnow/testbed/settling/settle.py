@@ -350,7 +350,8 @@ class _ViolationAge:
             # Winnow and the replicas of a large network may take the cores from each other. That
             # excuses only a violation which keeps changing, or an endless loop would excuse any.
             return elapsed_s - max(clock.upset_at_s, clock.cramped_at_s) >= fair_s
-        is_content = idle_s >= _KEEPS_UP_IDLE_SHARE * fair_s
+        has_rested = idle_s >= _KEEPS_UP_IDLE_SHARE * fair_s
+        is_content = has_rested and not self._testbed.spin_watch.may_have_looped  # that seems idle
         return is_content or elapsed_s - clock.upset_at_s >= fair_s
 
 
