@@ -5,6 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from winnow.fuzz.campaign import fuzz
+from winnow.fuzz.drawing import usable_weights
+from winnow.fuzz.fuzzer import Fuzzer
 from winnow.trace.events import Caught, Input
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target_file import load_target
@@ -39,6 +41,18 @@ def test_a_controller_that_trusts_tcp_is_caught_once_messages_are_dropped() -> N
     target = replace(TRUSTING, fuzz_weights={})
     summary = fuzz(target, generate("ring:6"), seed=1, events=100_000, out=None)
     assert summary.violation and summary.violation.after_input == summary.inputs - 1
+
+
+def test_the_faults_that_end_a_run_count_as_tried() -> None:
+    only_kills = dict.fromkeys(usable_weights(TRUSTING, ring := generate("ring:4")), 0.0)
+    target = replace(
+        TRUSTING,
+        fuzz_weights=only_kills | {"run": 1},
+        fuzz_commands=(("sh", "-c", "kill -9 {pid}"),),
+    )
+    summary = fuzz(target, ring, 1, 10**5, None, fuzzer=(fuzzer := Fuzzer(1, ring, target)))
+    assert summary.violation
+    assert any(each.startswith("run ") for each in fuzzer.learned.situations)
 
 
 def test_a_run_can_be_ended_between_bursts(tmp_path: Path) -> None:

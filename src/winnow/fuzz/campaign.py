@@ -55,7 +55,11 @@ def fuzz(
             if not testbed.recording.has_room:
                 testbed.recording.warn("the run was ended early, since its trace has no more room")
                 return
-            yield from fuzzer.next_burst()
+            try:
+                yield from fuzzer.next_burst()
+            except GeneratorExit:  # this burst has ended the run
+                fuzzer.note_last_burst(testbed.recording.take_news())
+                raise
 
     seeds = _seeds_for(target, seed)
     options = replace(options, stands_alone=options.stands_alone and events > 0)

@@ -92,6 +92,10 @@ class Fuzzer:
         learned.bursts_with = dict.fromkeys(self.steering.recipes_met(), 1)
         self._add(learned)
 
+    def note_last_burst(self, seen: Sequence[Record]) -> None:
+        """Counts what the burst that ended a run has covered. Its reactions were cut short."""
+        self._add(Knowledge(situations=self._reader.read(seen, self._position).situations))
+
     def learn_of_failure(self, diagnosis: Diagnosis | None) -> None:
         """Notes how the run has failed, so that later runs make the same mistake less often."""
         self._add(learn_from_failure(self._knowledge, diagnosis))

@@ -10,12 +10,14 @@ means the same in every run and on every topology, and workers can share what th
 """
 
 import re
+from collections.abc import Iterator
+from itertools import islice
 
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of, full_type_of
 from winnow.trace.events import Message, StateChange
 from winnow.trace.scenarios.lines import Direction, Selector
-from winnow.trace.scenarios.shapes import body_of, is_of_the_transport, is_text, name_in, words_of
+from winnow.trace.scenarios.shapes import body_of, is_of_the_transport, is_text, name_in
 from winnow.trace.targets.processes import PEER_PORT
 
 Sign = str
@@ -27,6 +29,11 @@ _JSON_VALUE = re.compile(rb'[:\[]\s*"(%s)\d?"(?!\s*:)' % _WORD)
 _ANY_WORD = re.compile(rb"(?<!\w)%s(?!\w)" % _WORD)
 # Further into a binary message, four letters in a row are more often chance than a name.
 _BINARY_HEAD_BYTES = 48
+_LETTERS = re.compile(rb"[A-Za-z][a-z_]{3,23}|[A-Z][A-Z_]{3,23}")
+_HEX_LETTERS, _VOWEL = b"abcdefABCDEF", re.compile(rb"(?i)[aeiou]")
+# A short name begins the message, or follows a small length or one of these marks.
+_BEFORE_A_NAME = bytes(range(32)) + b' "./:'
+_LONGEST_BY_CHANCE = 5
 
 
 def sign_of(record: Message | StateChange) -> Sign | None:
@@ -82,7 +89,21 @@ def _peer_sign(message: Message) -> Sign | None:
 
 def _first_words(body: bytes) -> list[bytes]:
     if not is_text(body):
-        return words_of(body[:_BINARY_HEAD_BYTES])[0][:1]
+        return list(islice(_names_in_binary(body), 1))
     # The second value tells what a log entry or a request is about.
     values = list(dict.fromkeys(_JSON_VALUE.findall(body)))
     return values[:2] or _ANY_WORD.findall(body)[:1]
+
+
+def _names_in_binary(body: bytes) -> Iterator[bytes]:
+    """The whole words that begin in its head, without pieces of hexadecimal ids or random bytes."""
+    for found in _LETTERS.finditer(body, 0, 2 * _BINARY_HEAD_BYTES):
+        word, at = found[0], found.start()
+        is_set_off = at == 0 or body[at - 1] in _BEFORE_A_NAME or len(word) > _LONGEST_BY_CHANCE
+        if (
+            at < _BINARY_HEAD_BYTES
+            and is_set_off
+            and word.strip(_HEX_LETTERS)
+            and _VOWEL.search(word)
+        ):
+            yield word

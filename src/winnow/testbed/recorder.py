@@ -2,7 +2,7 @@
 a scenario file, or from the fuzzer, which chooses them as the run goes on.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -83,11 +83,14 @@ def _record(
             raise SkippedTooSoonError
         if not run.is_over:
             player, opening = Player(run, gate, names), header.opening or SETTLE
-            cues = _cues(lines(run.testbed) if callable(lines) else lines)
+            source = lines(run.testbed) if callable(lines) else lines
+            cues = _cues(source)
             if opening.repeat or opening.variant:
                 player.play_rounds(list(cues), opening.repeat or 1, opening.variant)
             else:
                 player.play(cues)
+            if isinstance(source, Generator):
+                source.close()  # now, while it can still read the last records
         # A fuzzer that has begun has learned from the run, and cannot start again.
         if run.testbed.clock.has_misled and may_begin_anew and isinstance(lines, list):
             raise SkippedTooSoonError
