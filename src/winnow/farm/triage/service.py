@@ -84,6 +84,7 @@ class Triage:
         self._catalog = catalog
         self._log = _Log(ledger, catalog)
         self.packed = self._log.packed
+        self._require: Callable[[], None] = lambda: None
 
     @property
     def sorter(self) -> Sorter:
@@ -92,6 +93,12 @@ class Triage:
     def of(self, team: str) -> "Triage":
         other = copy(self)
         other.team = team
+        return other
+
+    def provided(self, require: Callable[[], None]) -> "Triage":
+        """The same bugs, with `require` called on the very state on which a decision is saved."""
+        other = copy(self)
+        other._require = require
         return other
 
     def of_all(self) -> list["Triage"]:
@@ -257,6 +264,7 @@ class Triage:
         """
         await self.refresh()
         while (self.team, key) not in self._log.by_key:
+            self._require()
             decision, after = decide(), self._log.version
             if decision is None:
                 return None

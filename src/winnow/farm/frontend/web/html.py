@@ -56,5 +56,6 @@ def problem_page(request: Request, problem: ApiError, status: int) -> Response:
     """Says why a page cannot be shown, or sends a visitor who has no token to the sign-in form."""
     if problem.code == "no-token":
         wanted = f"{request.url.path}?{request.url.query}".removesuffix("?")
-        return see(f"/login?then={quote(wanted if request.method == 'GET' else '/')}")
+        unsaved = "" if request.method == "GET" else "&unsaved=true"
+        return see(f"/login?then={quote(wanted)}{unsaved}")
     return page("problem.html", status, problem=str(problem), visitor=None)

@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own
 from winnow.farm.frontend.api.reading import download, seen_by, view_of
 from winnow.farm.frontend.web.drawings import explanation_of, search_of, summary_of
+from winnow.farm.frontend.web.edits import edit_of, require_as_shown
 from winnow.farm.frontend.web.html import form_of, page, see
 from winnow.farm.frontend.web.session import Guest
 from winnow.farm.frontend.web.users import users_of
 from winnow.farm.jobs import CAMPAIGNS, Job, State
-from winnow.farm.triage.records import Bug, BugEdit, BugFilter, BugState
+from winnow.farm.triage.records import Bug, BugFilter, BugState
 from winnow.trace.errors import BadInputError
 
 LISTED = 50
@@ -143,6 +144,7 @@ async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug
     visitor.check(form)
     await farm.prove(farm.storage.require_writable())
     triage, key = own.triage_with(bug), form.get("key", [uuid.uuid4().hex])[0]
+    triage = triage.provided(partial(require_as_shown, triage, bug, form))
     match form:
         case {"action": ["merge"], "into": [into]}:
             changed = await triage.merge(bug, into, key, visitor.name)
@@ -157,27 +159,11 @@ async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug
             changed = await triage.split(bug, (), key, visitor.name)
         case {"action": ["mute"]} if not form.get("muted", [""])[0].strip():
             raise BadInputError("go back and say why the bug is muted, for whoever finds it so")
-        case {"action": ["edit" | "mute"]}:
-            changed = await triage.edit(bug, _edit_of(form), key, visitor.name)
-        case {"action": ["unmute"]}:
-            changed = await triage.edit(bug, replace(_edit_of(form), muted=""), key, visitor.name)
+        case {"action": ["edit" | "mute" | "unmute"]}:
+            changed = await triage.edit(bug, edit_of(form), key, visitor.name)
         case _:
             raise BadInputError("choose the failures to split off, or the bug to merge into")
     return see(f"/bugs/{changed.bug}")
-
-
-def _edit_of(form: dict[str, list[str]]) -> BugEdit:
-    """The change to a bug that sets its fields to the form's values. An empty one is cleared.
-
-    A field that still has what the page showed is left alone, since it may have been changed since.
-    """
-    names = BugEdit.__struct_fields__
-    values = {name: form.get(name, [""])[0].strip() for name in names}
-    shown = {name: form.get(f"shown_{name}", [""])[0].strip() for name in names}
-    try:
-        return msgspec.convert(dict(values.items() - shown.items()), BugEdit)
-    except msgspec.ValidationError as error:
-        raise BadInputError(f"the form is not valid: {error}") from error
 
 
 @router.get("/jobs")

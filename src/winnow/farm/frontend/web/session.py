@@ -41,7 +41,10 @@ class Visitor:
             raise ApiError("not-allowed", f"the token {self.name!r} may only read")
         given = form.get("secret", [""])[0].encode(errors="replace")
         if not hmac.compare_digest(given, self.form_secret.encode()):
-            raise ApiError("not-allowed", "the form is not from this farm (load the page again)")
+            raise ApiError(
+                "not-allowed",
+                "nothing was saved, since the form is not from this sign-in (load the page again)",
+            )
 
 
 async def _visitor(request: Request, farm: Farm) -> Visitor:
@@ -64,8 +67,8 @@ Guest = Annotated[Visitor, Depends(_visitor)]
 
 
 @router.get("/login")
-async def login_form(then: str = "/") -> Response:
-    return page("login.html", then=then, is_wrong=False, visitor=None)
+async def login_form(then: str = "/", unsaved: bool = False) -> Response:
+    return page("login.html", then=then, is_wrong=False, unsaved=unsaved, visitor=None)
 
 
 @router.post("/login")
@@ -76,7 +79,7 @@ async def login(request: Request, farm: Farm) -> Response:
     look_up = partial(farm.tokens.by_secret, secret)
     holder = await farm.identify(look_up, request, to_change=False)
     if holder is None:
-        return page("login.html", 401, then=then, is_wrong=True, visitor=None)
+        return page("login.html", 401, then=then, is_wrong=True, unsaved=False, visitor=None)
     response = see(then if _OWN_PATH.fullmatch(then) else "/")
     response.set_cookie(
         COOKIE,

@@ -27,7 +27,11 @@ async function update() {
       const response = await fetch(location.href, { redirect: "manual", signal: AbortSignal.timeout(8000) });
       if (response.ok) {
         const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
-        if (!isInUse()) replaceContent(main, fresh.querySelector("main"));
+        if (!isInUse()) {
+          // Another tab may have signed in with another token, whose content this then is.
+          document.querySelector("nav small").replaceWith(fresh.querySelector("nav small"));
+          replaceContent(main, fresh.querySelector("main"));
+        }
       } else {
         problem = response.type === "opaqueredirect" ? "signed-out" : "stale";
       }
