@@ -14,11 +14,11 @@ from tests.farm.frontend.api.test_app import NIGHT
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.client import Client, TokenError
 from winnow.farm.machines import keys
-from winnow.farm.machines.pools import JoinRequest, name_in_pool, voice_of
+from winnow.farm.machines.pools import JoinRequest, in_any_pool, name_in_pool, voice_of
 from winnow.farm.machines.shares import DiskQuotas
 from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.roster import MISSING_S, Presence, Roster
-from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.interface import EMPTY, UnavailableError
 
 
 @pytest.fixture
@@ -65,6 +65,23 @@ def test_a_pools_token_opens_nothing_else_and_a_users_adds_no_machine(farm: Serv
     assert httpx.post(farm.url + "/v1/traces", headers=headers).status_code == 403
     with pytest.raises(TokenError, match="--right join"):
         _joined(farm, "s")
+
+
+@pytest.mark.parametrize("is_by_host", [True, False])
+def test_a_revoked_machine_joins_again_only_with_a_new_token(
+    farm: Served, is_by_host: bool
+) -> None:
+    key = Client([farm.url], "a").join(JoinRequest("node.7")).password
+    entry = keys.host_entry(in_any_pool("node.7"), 1000)
+    entry = entry if is_by_host else keys.machine_named_in(key).encode()
+    asyncio.run(
+        MemoryStorage(farm.storage.contents).ledger.append(keys.REVOKED_LOG, [entry], EMPTY)
+    )
+    operator = Client([farm.url], "a")
+    operator.revoke_machine(_joined(farm, "a", "another"))  # which has the list read again
+    with pytest.raises(TokenError, match="has been revoked"):
+        operator.join(JoinRequest("node.7", earlier_key="" if is_by_host else key))
+    assert _joined(farm, _pool(farm, "new"), "node.7")
 
 
 def test_revoking_a_token_shuts_out_the_machines_of_its_pool_alone(farm: Served) -> None:

@@ -21,7 +21,7 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from bench.storage.rig import STORES, Rig, patiently, running_stores, until
 from tests.farm.operate.test_backup import WINNOW, jobs_of
 from tests.minimize.planted import Bug
-from winnow.farm.config import Access, StoreAddress
+from winnow.farm.config import Access, StoreAddress, Token
 from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Receipt
@@ -31,6 +31,7 @@ from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.roster import Roster
+from winnow.farm.records.tokens import TokenBook
 from winnow.farm.records.trace_registry import Deleted
 from winnow.farm.storage.access import calls
 from winnow.farm.storage.access.calls import Write
@@ -687,3 +688,19 @@ async def test_a_machine_that_was_revoked_after_the_backup_stays_revoked(
     async with rig.client("later") as storage:
         page = await patiently(partial(storage.ledger.read, REVOKED_LOG))
     assert list(page.entries) == [b"w1-aaaaaa", b"w1-bbbbbb"]
+
+
+async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
+    rig: Rig, tmp_path: Path
+) -> None:
+    saved, config = tmp_path / "saved", rig.farm.config()
+    async with rig.client() as storage:
+        book = TokenBook(storage.ledger, config.coordinator.tokens)
+        await patiently(partial(book.make, Token("stolen", "submit", "its secret"), "admin"))
+        await back_up(config.store.access, saved)
+        await patiently(partial(book.revoke, "stolen", "admin"))
+    await restore(config.store.access, saved, may_replace=True)
+    async with rig.client("later") as storage:
+        book = TokenBook(storage.ledger, config.coordinator.tokens)
+        await patiently(book.refresh)
+    assert book.by_secret("its secret") is None

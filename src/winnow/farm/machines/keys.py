@@ -46,6 +46,10 @@ class Revoked(set[str]):
             else:
                 self.add(name)
 
+    def has_host_since(self, name: str, unix_s: float) -> bool:
+        """Whether this host's keys have been revoked in that second, or later."""
+        return int(unix_s) <= self._until_unix_s.get(stem_of(name), -1)
+
     def __contains__(self, machine: object) -> bool:
         host = str(machine).rpartition("-")[0]
         if not self.isdisjoint((machine, host, voice_of(str(machine)))):

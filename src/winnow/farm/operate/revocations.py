@@ -1,4 +1,4 @@
-"""Carries the list of revoked machines over a restore, since a key is revoked for good.
+"""Carries revocations over a restore, since a machine's key or a token is revoked for good.
 
 The operator could not simply repeat those revocations. A host's name stands only for the keys that
 the ledger knows of, and a backup may be older than the key that was stolen.
@@ -16,6 +16,7 @@ import msgspec
 
 from winnow.farm.config import Access
 from winnow.farm.machines.keys import REVOKED_LOG
+from winnow.farm.records import tokens
 from winnow.farm.storage.access.calls import Caller, Read, Write
 from winnow.farm.storage.access.interface import EMPTY, StoreError
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
@@ -26,13 +27,14 @@ logger = logging.getLogger(__name__)
 
 
 async def carry_over(access: Access, backup: Copy) -> None:
-    """Adds the machines that the farm has revoked to a copy of a backup's ledger."""
-    known, version = _revoked_in(backup)
-    if new := tuple(sorted(await _revoked_on_the_farm(access) - known)):
-        backup.apply([[Write(REVOKED_LOG, version, secrets.token_hex(16), new, RECORD_FORMAT)]])
+    """Adds the machines and tokens that the farm has revoked to a copy of a backup's ledger."""
+    for log, entries in (await _revoked_on_the_farm(access)).items():
+        known, version = _revoked_in(backup, log)
+        if new := tuple(sorted(entries - known)):
+            backup.apply([[Write(log, version, secrets.token_hex(16), new, RECORD_FORMAT)]])
 
 
-async def _revoked_on_the_farm(access: Access) -> set[bytes]:
+async def _revoked_on_the_farm(access: Access) -> dict[str, set[bytes]]:
     """Reads the most advanced copy that can be had, since such a farm may well lack a quorum."""
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
@@ -47,18 +49,18 @@ async def _revoked_on_the_farm(access: Access) -> set[bytes]:
                     await copy.open()
                     take = partial(copy.take, epoch=head.epoch, is_new=True)
                     await send(partial(caller.snapshot, store), None, take)
-                    return _revoked_in(copy)[0]
+                    return {log: _revoked_in(copy, log)[0] for log in (REVOKED_LOG, tokens.LOG)}
             except (StoreError, DamagedCopyError, sqlite3.Error, OSError) as error:
                 logger.warning("the revocations that %s knows cannot be read: %s", name, error)
-    return set()
+    return {}
 
 
-def _revoked_in(copy: Copy) -> tuple[set[bytes], int]:
-    """The entries of the list, and its version."""
+def _revoked_in(copy: Copy, log: str) -> tuple[set[bytes], int]:
+    """The revocations in one log, and its version."""
     entries: set[bytes] = set()
     version = EMPTY
-    while found := copy.apply([[Read(REVOKED_LOG, version, None)]])[0].answers[0].found:
+    while found := copy.apply([[Read(log, version, None)]])[0].answers[0].found:
         version = found[-1][0]
         for _, record in found:
             entries.update(msgspec.msgpack.decode(record, type=Write).entries)
-    return entries, version
+    return set(filter(tokens.is_revocation, entries)) if log == tokens.LOG else entries, version

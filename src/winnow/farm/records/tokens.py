@@ -79,6 +79,10 @@ _decoder: msgspec.json.Decoder[_Entry]
 _decoder = msgspec.json.Decoder(_Entry)
 
 
+def is_revocation(entry: bytes) -> bool:
+    return isinstance(_decoder.decode(entry), _Revoked)
+
+
 def digest_of(secret: str) -> str:
     return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
 

@@ -97,7 +97,14 @@ async def join(farm: Farm, own: Own, wanted: JoinRequest) -> Access:
     name = pools.name_in_pool(wanted.host, own.holder.digest, wanted.is_ephemeral)
     key = keys.new_key(farm.access, name)
     earlier = keys.machine_proved_by(farm.access, wanted.earlier_key)
-    if earlier and earlier not in revoked and earlier.rpartition("-")[0] == keys.stem_of(name):
+    if earlier and earlier.rpartition("-")[0] != keys.stem_of(name):
+        earlier = None  # it is of another host or pool
+    if earlier in revoked or revoked.has_host_since(
+        pools.in_any_pool(wanted.host), own.holder.made_unix_s
+    ):
+        advice = "to take it back, have it join with a new token"
+        raise ApiError("not-allowed", f"the machine {wanted.host!r} has been revoked ({advice})")
+    if earlier:
         key = wanted.earlier_key
     return replace(farm.access, role="worker", password=key, ledger_secret="")
 
