@@ -4,7 +4,9 @@ import json
 import signal
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -116,3 +118,14 @@ def test_an_older_result_is_not_returned_to_a_caller_that_ignores_its_children(
             api.minimize(tmp_path / "junk", older)
     finally:
         signal.signal(signal.SIGCHLD, before)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("jobs", -1), ("times", 0), ("seed", "x"), ("seed", 2**70), ("env", {"N": 3})],
+)
+def test_a_bad_argument_is_refused_by_its_name(name: str, value: Any) -> None:
+    replay, fuzz = partial(api.replay, "a.trace"), partial(api.fuzz, "a.toml", "ring:4")
+    calls: dict[str, Any] = {"seed": fuzz, "env": partial(api.load_target, "a.toml")}
+    with pytest.raises(api.BadInputError, match=f"^{name}: "):
+        calls.get(name, replay)(**{name: value})

@@ -21,8 +21,10 @@ import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
+from typing import Annotated
 
-from msgspec import Struct
+import msgspec
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from winnow.fixes.counts import Counts, count
@@ -72,6 +74,10 @@ _WATCHFUL = Options(watches_out_grace=True, stands_alone=True)
 
 PathLike = str | os.PathLike[str]
 
+_Count = Annotated[int, Meta(ge=1)]
+_Events = Annotated[float, Meta(ge=0)]
+_Seed = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
+
 _BAD_INPUT, _NOT_CERTIFIED = 2, 4  # the command's exit statuses
 
 
@@ -112,6 +118,8 @@ def load_target(
     """Reads a target file. `env` is added to the target's own environment. `build` is a label for
     this build, and by default the git commit of the target's folder.
     """
+    _require("env", dict(env or {}), dict[str, str])
+    _require("build", build, str | None)
     target = labelled(target_file.load_target(Path(path)), Path(path), build)
     target = replace(target, env=target.env | dict(env or {}))
     try:
@@ -157,6 +165,8 @@ def fuzz(
     """Injects random faults until the first violation, or for about `events` events, and returns
     the trace.
     """
+    _require("seed", seed, _Seed)
+    _require("events", events, _Events)
     target, network = _target(target), load_topology(os.fspath(topology))
     return _traced(out, lambda path: campaign.fuzz(target, network, seed, events, path, _WATCHFUL))
 
@@ -174,6 +184,8 @@ def replay(
     by checking less. It must pass under its own judge too. Raises BadInputError if the controller
     never starts.
     """
+    _require("times", times, _Count)
+    _require("jobs", jobs, _Count)
     if isinstance(trace, Trace):
         failing = FailingTrace("the trace", file.encode_trace(trace))
     else:
@@ -219,6 +231,13 @@ def minimize(
             kind = BadInputError if done.returncode == _BAD_INPUT else RuntimeError
             raise kind(done.stderr.strip())
         return file.read_trace(result)
+
+
+def _require(name: str, value: object, shape: object) -> None:
+    try:
+        msgspec.json.encode(msgspec.convert(value, shape))
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise BadInputError(f"{name}: {error}") from None
 
 
 def _target(target: Target | PathLike) -> Target:

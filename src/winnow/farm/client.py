@@ -9,7 +9,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -313,7 +313,8 @@ class Client:
 
         Every retry carries the same key, so the farm acts on the request only once.
         """
-        data = body if isinstance(body, bytes) else msgspec.json.encode(body)
+        with _only_utf_8():
+            data = body if isinstance(body, bytes) else msgspec.json.encode(body)
         query["key"] = key or uuid.uuid4().hex
         return _decode(self._request(_Call("POST", path, query, data)), shape)
 
@@ -389,6 +390,7 @@ class Client:
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CHOOSE_WITHIN_S))
         try:
             with (
+                _only_utf_8(),
                 hashing.open_source(call.body) as body,
                 self._http.stream(
                     call.method, url, params=call.query, content=body, timeout=timeout
@@ -420,6 +422,14 @@ class Client:
 
 class _NotYetError(_TryAgainError):
     """A coordinator answered that it is busy or recovering, so it is worth waiting for."""
+
+
+@contextmanager
+def _only_utf_8() -> Iterator[None]:
+    try:
+        yield
+    except UnicodeEncodeError as error:
+        raise BadInputError(f"the text {error.object[:80]!a} is not UTF-8") from None
 
 
 def _is_saved_as(data: bytes, blob: str) -> bool:

@@ -88,6 +88,7 @@ def campaign(
 
     Each run is a job. The trace of a run that fails is saved, and is minimized by a job of its own.
     """
+    from winnow.farm.client import RefusedError, UnknownError
     from winnow.farm.frontend.api.shapes import CampaignRequest
     from winnow.trace.topologies.topology_file import load_topology
 
@@ -98,8 +99,13 @@ def campaign(
     target = options.with_weights(target, weight)
     topology = load_topology(topology_spec)
     client = connect()
-    client.store_build(target, "campaign", key)
     jobs = client.start_campaign(CampaignRequest(target, topology, seed, events, count), key)
+    try:
+        client.store_build(target, "campaign", key)
+    except RefusedError as error:
+        raise UnknownError(
+            f"the campaign has started, but its build is not listed: {error}"
+        ) from None
     text = f"{counted(count, 'run')} from seed {seed}:\n" + "\n".join(jobs)
     finish(text, {"jobs": jobs, "seed": seed, "key": key})
 

@@ -564,9 +564,12 @@ def _require_same(existing: Job, wanted: Job) -> None:
 
 def _request_of(job: Job) -> tuple[object, ...]:
     """The parts of a job's record that its request has chosen."""
+    label = job.build and job.build.label
     if job.kind == "minimize":
-        return job.kind, job.trace, job.build and job.build.label, job.may_be_duplicate
-    return job.kind, job.campaign, job.replaying, job.replaying and job.trace
+        return job.kind, job.priority, job.trace, label, job.may_be_duplicate
+    if job.kind == "replay":
+        return job.kind, job.priority, job.trace, label, job.replaying, job.cores
+    return job.kind, job.priority, job.campaign
 
 
 def _log_of_key(key: str) -> str:

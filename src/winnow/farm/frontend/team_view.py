@@ -1,12 +1,13 @@
 """What one token may see of the farm. Routes and pages find jobs, bugs and files only through this.
 
 Another team's work is reported as not being there, in the same words as what does not exist.
-The farm's operators can find every team's jobs and files, and its bugs by their whole ids.
+The farm's operators can find every team's jobs, files and bugs.
 """
 
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
+from winnow.farm import ids
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job, NotFoundError
 from winnow.farm.records.job_archives import archived_jobs
@@ -33,13 +34,25 @@ class TeamView:
     def sees(self, team: str) -> bool:
         return self._only in (None, team)
 
-    def triage_with(self, job_or_bug: str) -> Triage:
-        """The bugs of the team that has this id, if the token sees that team, and else its own."""
-        job = self.coordinator.catalog.get(job_or_bug)
-        for each in self.coordinator.triage.of_all() if self.holder.is_operator else ():
-            if job.team == each.team if job else job_or_bug in each.sorter.ids():
-                return each
-        return self.triage
+    def triage_with(self, short: str) -> Triage:
+        """The bugs of the team with an id that begins so, if the token sees it, or else its own."""
+        if not (short and self.holder.is_operator):
+            return self.triage
+        catalog, triage = self.coordinator.catalog, self.coordinator.triage
+        if job := catalog.get(short):
+            return triage.of(job.team)
+        by_id = {
+            whole: each
+            for each in (*triage.of_all(), self.triage)  # of two with one trace, its own
+            for whole in (
+                *catalog.starting_with(short, "job", each.team),
+                *catalog.starting_with(short, "trace", each.team),
+                *each.bugs_starting_with(short),
+            )
+        }
+        if len({each.team for each in by_id.values()}) > 1:
+            ids.the_only(short, by_id)  # which asks for more of the id
+        return next(iter(by_id.values()), self.triage)
 
     async def job(self, short: str) -> Job:
         return await self.coordinator.frontend.status(short, self._only)
@@ -47,6 +60,10 @@ class TeamView:
     def records(
         self, filters: dict[str, str], before: str | None, limit: int
     ) -> list[tuple[str, bytes]]:
+        if before is not None:
+            if (last := self.coordinator.catalog.find(before, self._only)) is None:
+                raise NotFoundError(f"job {before} is not on the list (begin at its first page)")
+            before = last.job
         own = {"team": self._only} if self._only else {}
         return self.coordinator.catalog.records(filters | own, before, limit)
 

@@ -253,6 +253,7 @@ class FarmReplays:
         self._asked[request] += 1
         build = request.build.blob if request.build else "own"
         name = f"{self._key} {request.trace} {build} {request.times} {self._asked[request]}"
+        name += f" {self._cores}"
         request = replace(request, cores=self._cores)
         return self._client.start_replays(request, uuid.uuid5(uuid.NAMESPACE_OID, name).hex)
 

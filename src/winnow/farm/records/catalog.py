@@ -39,7 +39,6 @@ PAGE = 2000
 # No campaign is expected to end later than this after its submission, so a search for recent ones
 # need not go further back.
 LONGEST_RUN_S = 2 * 86_400
-MEMORY_KIB = 32 * 1024
 # How the last entry of a job's log begins if its record lies in a blob (job_archives.py).
 ARCHIVED = b"archived in "
 
@@ -147,13 +146,12 @@ class Catalog:
         self._ledger = ledger
         self.read_up_to = EMPTY
         self.newest_write = EMPTY  # the ledger's version after our own latest write
-        # With no name, SQLite spills what does not fit in memory to a file that it deletes.
-        self._database = sqlite3.connect("", isolation_level=None)
+        # In a file, a full or bad disk would corrupt the table, and with it every answer.
+        self._database = sqlite3.connect(":memory:", isolation_level=None)
         self._database.execute("PRAGMA journal_mode = OFF")
-        self._database.execute(f"PRAGMA cache_size = -{MEMORY_KIB}")
+        self._database.execute("PRAGMA temp_store = MEMORY")
         self._database.executescript(_SCHEMA)
-        # It is never committed. Each commit would write its pages to that file, for nothing.
-        self._database.execute("BEGIN")
+        self._database.execute("BEGIN")  # and never commit, which would only cost time
         # For each job whose latest record, at this version, only changed its count of replays: the
         # version of its last record that changed more.
         self._counts: dict[tuple[str, int], int] = {}

@@ -72,6 +72,7 @@ class _Revoked(Struct, frozen=True, tag="revoked"):
     digest: str
     by: str
     unix_s: float
+    request: str = ""  # a hash of its key and the token's name, by which a repeat is known
 
 
 _Entry = TokenHolder | _Revoked | _Weighed
@@ -119,6 +120,7 @@ class TokenBook:
         teams = (DEFAULT_TEAM, *(holder.team for holder in self.holders()))
         self.weights |= dict.fromkeys(teams, DEFAULT_WEIGHT)
         self._revoked: set[str] = set()
+        self._finished_requests: set[str] = set()
         # The digests of the tokens that a rotation has voided, though the ledger does not say so.
         self._voided: set[str] = set()
         self._version = EMPTY
@@ -130,19 +132,22 @@ class TokenBook:
         """Whether the list is as fresh as that. With infinity, whether it has ever been read."""
         return time.monotonic() - self._read_s < seconds
 
+    def was_read_since(self, monotonic_s: float) -> bool:
+        return self._read_s >= monotonic_s
+
     def holders(self) -> list[TokenHolder]:
         return list(self._holders.values())
 
     def by_secret(self, secret: str) -> TokenHolder | None:
         return self._holders.get(digest_of(secret))
 
-    def is_signed_out(self, cookie: str) -> bool:
-        return digest_of(cookie) in self._revoked
+    def is_revoked(self, secret_or_cookie: str) -> bool:
+        return digest_of(secret_or_cookie) in self._revoked
 
     async def sign_out(self, cookie: str) -> None:
         """Revokes one browser's cookie at every coordinator. Its token stays good."""
         async with self._signing_out:
-            while not self.is_signed_out(cookie):
+            while not self.is_revoked(cookie):
                 await asyncio.sleep(SIGN_OUT_EVERY_S)
                 revoked = _Revoked(digest_of(cookie), "signing out", self._ledger.unix_s())
                 await self._try_to_write(revoked)
@@ -167,8 +172,11 @@ class TokenBook:
                 return known
             if known is not None or made.digest in self._revoked:
                 raise BadInputError("that secret has been used (choose a new one)")
-            if any(each.name == made.name for each in self.holders()):
+            teams = {each.team for each in self.holders() if each.name == made.name}
+            if made.team in teams:
                 raise BadInputError(f"there is a token {made.name!r} already (revoke it first)")
+            if teams:
+                raise BadInputError(f"another team has a token {made.name!r} (choose another name)")
             await self._try_to_write(made)
 
     async def weigh(self, team: str, weight: float, by: str) -> None:
@@ -185,15 +193,20 @@ class TokenBook:
         by: str,
         team: str | None = None,
         first: Callable[[TokenHolder], Awaitable[None]] | None = None,
+        key: str = "",
     ) -> None:
         """If a `team` is given, the token must be of that team. `first` is awaited before the token
-        goes, so that a request which breaks off can be repeated.
+        goes, so that a request which breaks off can be repeated. A repeat with the same `key` of
+        one that has finished does nothing, even if a new token has that name.
         """
 
         def is_meant(holder: TokenHolder) -> bool:
             return holder.name == name and team in (None, holder.team)
 
         await self.refresh()
+        request = digest_of(f"{key}\n{name}") if key else ""
+        if request and request in self._finished_requests:
+            return
         if not any(map(is_meant, self.holders())):
             raise NotFoundError(f"there is no token {name!r} (`winnow token list` shows them)")
         while named := [*filter(is_meant, self.holders())]:
@@ -201,7 +214,8 @@ class TokenBook:
                 raise BadInputError(f"{name!r} is the last admin's token (make another first)")
             if first is not None:
                 await first(named[0])
-            await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s()))
+            finished = request if len(named) == 1 else ""
+            await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s(), finished))
             await self.refresh()
 
     async def revoke_the_voided(self) -> None:
@@ -237,4 +251,5 @@ class TokenBook:
                 self._voided.add(entry.digest)
             else:
                 self._voided.discard(entry.digest)
+                self._finished_requests.add(entry.request)
         self._version, self._read_s = page.version, began_s

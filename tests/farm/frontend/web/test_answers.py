@@ -198,7 +198,7 @@ def test_an_address_that_is_nearly_a_pages_leads_there(
     assert _get(farm, typed).headers["location"] == meant
 
 
-def test_a_live_page_goes_on_after_a_download_and_says_when_it_is_signed_out(
+def test_a_live_page_goes_on_after_a_download_and_says_when_it_is_revoked(
     farm: Served, contents: Contents
 ) -> None:
     trace = Client([farm.url], "r").status("a").result

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from winnow.farm.config import Access, Token
-from winnow.farm.frontend.api.common import Admin, Farm, Operator, Own
+from winnow.farm.frontend.api.common import Admin, Farm, Key, Operator, Own
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.api.shapes import (
     ApiError,
@@ -45,7 +45,7 @@ async def make_token(farm: Farm, admin: Admin, own: Own, new: NewToken) -> Token
 
 
 @router.post("/tokens/revoke")
-async def revoke_token(farm: Farm, admin: Admin, own: Own, token: Named) -> TokenListing:
+async def revoke_token(farm: Farm, admin: Admin, own: Own, token: Named, key: Key) -> TokenListing:
     """End a token, and its sessions on the pages, within three seconds.
 
     The machines that have joined with it are shut out too.
@@ -56,7 +56,7 @@ async def revoke_token(farm: Farm, admin: Admin, own: Own, token: Named) -> Toke
             await farm.coordinator.roster.revoke_identities({pools.pool_of_token(holder.digest)})
 
     await farm.tokens.revoke(
-        token.name, admin.name, None if admin.is_operator else admin.team, shut_out
+        token.name, admin.name, None if admin.is_operator else admin.team, shut_out, key
     )
     return _listing(own)
 

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from fastapi import Depends, Query
 
+from winnow.diagnosis.record import digest
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, Key, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.api.shapes import DuplicatePage, Unpacked
@@ -86,6 +87,7 @@ async def note_check(
     Nothing else marks a bug as fixed. `jobs` are the whole ids, with commas between them, of the
     jobs whose failures the check has reproduced.
     """
+    key = digest(key, repr(check), jobs)  # as with edits, a key stands only for the same request
     return await bugs.note_check(bug, check, key, token.name, tuple(filter(None, jobs.split(","))))
 
 
@@ -100,4 +102,4 @@ async def note_suspects(
     found: records.SuspectBuilds, bugs: Bugs, token: Submitter, bug: Id, key: Key
 ) -> Bug:
     """Record which build brought the bug in, as a bisection found."""
-    return await bugs.note_suspects(bug, found.builds, key, token.name)
+    return await bugs.note_suspects(bug, found.builds, digest(key, repr(found)), token.name)

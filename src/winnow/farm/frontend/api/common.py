@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 import uuid
 from collections.abc import Awaitable, Callable, Hashable, Iterable
 from functools import partial
@@ -66,6 +67,16 @@ class Context:
         # The costly parts of pages, the least recently used first. See web/drawings.py.
         self.drawings: dict[Hashable, asyncio.Task[Markup]] = {}
         self.drawing_slots = asyncio.Semaphore(DRAWINGS_AT_ONCE)
+
+    async def identify_token(
+        self, secret: str, request: Request, to_change: bool
+    ) -> TokenHolder | None:
+        """A token that is not on the list may be new, unless the list was read after it came."""
+        came_s = time.monotonic()
+        holder = await self.identify(partial(self.tokens.by_secret, secret), request, to_change)
+        if holder or self.tokens.is_revoked(secret) or self.tokens.was_read_since(came_s):
+            return holder
+        raise self.refusal("this coordinator cannot read the list of tokens just now")
 
     async def identify(
         self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
@@ -151,8 +162,9 @@ def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
         check_again_after_the_body(request, partial(check, request, farm, credentials))
         token = None
         if credentials is not None:
-            look_up = partial(farm.tokens.by_secret, credentials.credentials)
-            token = await farm.identify(look_up, request, to_change=right != "read")
+            token = await farm.identify_token(
+                credentials.credentials, request, to_change=right != "read"
+            )
         if token is None:
             raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
         if token.right != "join" and rights.index(token.right) < rights.index(right):

@@ -85,7 +85,7 @@ async def store_build(
     stored = await farm.frontend.store_build(target, token.team)
     if use != "replays":
         await farm.coordinator.triage.of(token.team).note_build(
-            stored, use == "night", key, token.name
+            stored, use == "night", f"{use} {key}", token.name
         )
     return stored
 

@@ -27,7 +27,7 @@ def holder_of_cookie(farm: Context, cookie: str) -> TokenHolder | None:
     parts = _FORM.fullmatch(cookie)
     if parts is None or int(parts["expiry"]) < farm.storage.ledger.unix_s():
         return None
-    if farm.tokens.is_signed_out(cookie):
+    if farm.tokens.is_revoked(cookie):
         return None
     for holder in farm.tokens.holders():
         if hmac.compare_digest(cookie, _signed(farm, holder, parts["stamp"])):

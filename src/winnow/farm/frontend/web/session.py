@@ -51,12 +51,12 @@ async def _visitor(request: Request, farm: Farm) -> Visitor:
     check_again_after_the_body(request, partial(_visitor, request, farm))
     secret = request.headers.get("authorization", "").partition(" ")[2]
     cookie = request.cookies.get(COOKIE, "")
+    holder, to_change = None, request.method != "GET"
     if secret:
-        look_up = partial(farm.tokens.by_secret, secret)
-    else:
+        holder = await farm.identify_token(secret, request, to_change)
+    elif cookie:
         look_up = partial(cookies.holder_of_cookie, farm, cookie)
-    to_change = request.method != "GET"
-    holder = await farm.identify(look_up, request, to_change) if secret or cookie else None
+        holder = await farm.identify(look_up, request, to_change)
     if holder is None:
         raise ApiError("no-token", "sign in first")
     request.state.holder = holder
@@ -76,8 +76,7 @@ async def login(request: Request, farm: Farm) -> Response:
     form = await form_of(request, farm)
     then = form.get("then", ["/"])[0]
     secret = form.get("token", [""])[0].strip()
-    look_up = partial(farm.tokens.by_secret, secret)
-    holder = await farm.identify(look_up, request, to_change=False)
+    holder = await farm.identify_token(secret, request, to_change=False)
     if holder is None:
         return page("login.html", 401, then=then, is_wrong=True, unsaved=False, visitor=None)
     response = see(then if _OWN_PATH.fullmatch(then) else "/")
