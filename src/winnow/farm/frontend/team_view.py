@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from winnow.farm import ids
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job, NotFoundError
+from winnow.farm.jobs import OPEN_STATES, REPLAYS, Job, NotFoundError
 from winnow.farm.records.job_archives import archived_jobs
 from winnow.farm.records.tokens import TokenBook, TokenHolder
 from winnow.farm.run_tally import RunTally, tally_since
@@ -73,6 +73,19 @@ class TeamView:
     def nights(self) -> Iterator[Job]:
         """Like the bugs and the tally that they are shown with, these are of one team only."""
         return (job for job in self.coordinator.catalog.nights() if job.team == self.holder.team)
+
+    def replayed_builds(self) -> list[Job]:
+        """An open job of replays for each stored build that the team is having checked."""
+        return [
+            *{
+                job.build: job
+                for state in OPEN_STATES
+                for job in self.coordinator.catalog.jobs(
+                    job_group=REPLAYS, state=state, team=self.holder.team
+                )
+                if job.build
+            }.values()
+        ]
 
     def tally_since(self, since_unix_s: float) -> RunTally:
         return tally_since(self.coordinator.catalog, since_unix_s, self.holder.team)

@@ -71,6 +71,7 @@ async def night(
         bugs=bugs,
         runs=own.tally_since(since_unix_s),
         nights=nights,
+        replayed_builds=own.replayed_builds(),
         last_nights=[await summary_of(farm, job) for job in latest.values()],
         shortage=_shortage(farm),
         order=order,
@@ -226,6 +227,7 @@ async def farm_page(farm: Farm, visitor: Guest, own: Own) -> Response:
     It is shown even while the stores are down.
     """
     view, held = seen_by(own), farm.coordinator.catalog.held
+    all_shares = view_of(farm.coordinator).shares
     shares = sorted(view.shares, key=lambda each: (each.group != CAMPAIGNS, -each.share, each.job))
     return page(
         "farm.html",
@@ -233,10 +235,9 @@ async def farm_page(farm: Farm, visitor: Guest, own: Own) -> Response:
         view=view,
         workers=farm.coordinator.roster.workers(),
         shortage=_shortage(farm),
+        others_want_workers=len(all_shares) > len(shares),
         shares=[(share, held.get(share.job)) for share in shares[:LISTED]],
-        users=users_of(view_of(farm.coordinator).shares, farm.coordinator.catalog, own.sees)[
-            :LISTED
-        ],
+        users=users_of(all_shares, farm.coordinator.catalog, own.sees)[:LISTED],
         widest=max(
             (max(each.share, each.running + each.speculating) for each in shares), default=0
         ),
