@@ -504,6 +504,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [One half-working store stopped the farm](bugs/a-half-working-store-stopped-the-farm.md)
 - [One flipped bit in a ledger's header was never repaired](bugs/a-flipped-header-was-never-mended.md)
 - [A lost leader had to set its ledger aside on a loaded machine](bugs/an-unfinished-write-was-dropped.md)
+- [A request that got 503 took effect](bugs/a-refused-request-took-effect.md)
+- [An urgent campaign, or another team's, waited behind all earlier runs](bugs/campaigns-waited-in-one-line.md)
+- [A job that was open in an upgrade waited for ever on two workers](bugs/an-old-survey-held-up-a-job.md)
+- [One unfit machine failed a search while the others were paused](bugs/one-unfit-machine-failed-a-search.md)
 - [Three sound stores wait for all five after a third fault has passed](bugs/three-stores-wait-after-a-third-fault.md)
 - [Three stores waited for all five, if two were lost just as an epoch began](bugs/three-stores-waited-after-a-loss-as-an-epoch-began.md)
 - [Three tests counted on winning a race of 5 ms](bugs/three-tests-counted-on-winning-a-race.md)

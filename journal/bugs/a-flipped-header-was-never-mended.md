@@ -8,4 +8,4 @@
 
 **Fix.** Opening a copy checks that byte, and treats the file as damaged.
 
-**Test.** `tests/farm/storage/ledger/test_copy.py::test_a_header_that_forbids_writes_counts_as_damage`.
+**Test.** `tests/farm/storage/ledger/test_copy.py::test_a_header_that_forbids_writes_counts_as_damage`. The case that showed it passes, with `--no-tls` added to its `configure`.

@@ -12,4 +12,4 @@ still reading its ledger, cannot write, or is still at a step of an earlier try.
 
 **Cost.** After a power cut, a store that needs 3 s longer than five others to check its ledger is left behind. If it alone had a write, of which nobody was told, it sets that ledger aside.
 
-**Test.** `tests/farm/storage/ledger/test_half_working.py`.
+**Test.** `tests/farm/storage/ledger/test_half_working.py`. The three cases that showed it, with `--no-tls` added to their `configure`, now take a trace after 14, 7 and 5 s.

@@ -1,6 +1,7 @@
 """A sick worker or an outage of the stores costs a sound trace time, and not its result."""
 
 import asyncio
+import itertools
 import os
 import sqlite3
 from collections import Counter
@@ -19,7 +20,18 @@ from tests.minimize.planted import Bug
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.jobs import Job, job_id_for
-from winnow.farm.messages import Audited, Failed, Outcome, Replay, Replayed, Survey, Surveyed, Task
+from winnow.farm.messages import (
+    Audited,
+    Failed,
+    Outcome,
+    Replay,
+    Replayed,
+    Survey,
+    Surveyed,
+    Task,
+    pack_outline,
+    unpack_outline,
+)
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.triage.records import ReplayRequest
@@ -342,6 +354,67 @@ def test_a_search_whose_replays_in_real_time_are_all_spoilt_says_why_it_waits(
         await world.until(lambda: world.job(job).state == "done", within_s=200)
 
     world.trusts_one_machine = False
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.parametrize("starts", [False, True], ids=["it never starts", "it drops its switches"])
+def test_one_unfit_machine_ends_no_search_while_the_others_are_paused(
+    monkeypatch: pytest.MonkeyPatch, starts: bool
+) -> None:
+    world, honest = World(seed=1), StandinPerformer.perform
+    world.trusts_one_machine = False
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not isinstance(task.work, Replay) or current_machine() is not world.workers[0].machine:
+            return await honest(self, task, permit)
+        await asyncio.sleep(REPLAY_S)
+        spoilt = Attempt("inconclusive", task.work.subsequence.identity(), cause=Reason.HANG)
+        return Replayed(spoilt) if starts else Failed("it lacks a library", "task")
+
+    async def story() -> Job:
+        world.workers += map(world.new_worker, "abcd")
+        await world.start(coordinators=1, workers=0)
+        job = await world.submit(standin_trace(PLANTED, "look", "run"), "key")
+        await world.until(lambda: world.job(job).replays, within_s=60)
+        for each in world.workers[1:]:
+            each.machine.is_paused = True
+        await asyncio.sleep(900)
+        for each in world.workers[1:]:
+            each.machine.resume()
+        await world.until(lambda: not world.job(job).is_open, within_s=1000)
+        return world.job(job)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    ended = world.run(story())
+    assert ended.state == "done", ended.reason
+
+
+def test_a_survey_from_before_an_upgrade_does_not_hold_up_a_job_on_two_workers(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, honest, surveys = World(seed=1), StandinPerformer.perform, itertools.count()
+    world.trusts_one_machine = True
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await honest(self, task, permit)
+        if isinstance(outcome, Surveyed) and (number := next(surveys)) < 2:
+            await asyncio.sleep(1000 * number)  # The farm is stopped before the second answers.
+            outline = unpack_outline(outcome.outline)
+            inputs = tuple(replace(each, suspicion=0.125) for each in outline.inputs)
+            return Surveyed(pack_outline(replace(outline, inputs=inputs)))
+        return outcome
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        job = await world.submit(standin_trace(PLANTED, "look", "run"), "key")
+        await asyncio.sleep(10)
+        for each in (*world.coordinators, *world.workers):
+            each.machine.is_dead = True
+        world.coordinators, world.workers = [], []
+        await world.start(coordinators=1, workers=2)
+        await world.until(lambda: world.job(job).state == "done", within_s=600)
+
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
 

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from bench.farm import fairness
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, plan_for_ever, standin_trace
@@ -15,6 +16,7 @@ from tests.minimize.planted import Bug
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.frontend.api.shapes import NightRequest
+from winnow.farm.jobs import CampaignPlan
 from winnow.farm.machines.pools import voice_of
 from winnow.farm.messages import Fuzz
 from winnow.farm.teams import Commission
@@ -136,6 +138,30 @@ def test_urgent_jobs_take_nothing_from_another_team_and_starve_no_job_of_their_o
         await asyncio.sleep(60)
         assert _workers_of(world, theirs, 45) == pytest.approx(30, rel=0.2)
         assert _workers_of(world, ours, 45) == pytest.approx(6, rel=0.2)
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("plans", [1, 30], ids=["on the same plan", "beside many plans"])
+@pytest.mark.parametrize("commission", [Commission("blue"), Commission("red", "urgent")])
+def test_an_urgent_campaign_or_another_teams_does_not_wait_for_all_earlier_runs(
+    plans: int, commission: Commission
+) -> None:
+    world = World(seed=1)
+
+    async def start(number: int, seeds: range, commission: Commission) -> list[str]:
+        plan = CampaignPlan(replace(TARGET, name=f"build{number}"), TOPOLOGY)
+        arguments = plan, seeds, 1000, f"{number} {seeds}", "ci", commission
+        return await world.ask(lambda each: each.frontend.start_campaign(*arguments))
+
+    async def story() -> None:
+        world.campaign_s = 20
+        await world.start(coordinators=1, workers=6)
+        for number in range(plans):
+            await start(number, range(150 // plans), Commission("red"))
+        await asyncio.sleep(5)
+        (job,) = await start(0, range(1000, 1001), commission)
+        await world.until(lambda: world.job(job).state != "queued", within_s=10)
 
     world.run(story())
 

@@ -8,10 +8,11 @@ import hashlib
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import filterfalse, islice
 
-from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog, line_of, night_of
+from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog, CampaignLine, line_of
+from winnow.farm.coordinator.shares import PRIORITY_WEIGHTS, fill
 from winnow.farm.jobs import CAMPAIGNS, Job, Lane
 from winnow.farm.teams import DEFAULT_WEIGHT
 
@@ -105,8 +106,8 @@ def admit(
     """
     active = [job for job in held if job.is_active]
     going = [job for job in active if job.group != CAMPAIGNS]
-    fuzzing = Counter(night_of(job) for job in active if job.group == CAMPAIGNS)
-    campaigns = _next_campaigns(fuzzing, backlog.campaigns, workers + FIRST_FEW)
+    fuzzing = Counter(CampaignLine.of(job) for job in active if job.group == CAMPAIGNS)
+    campaigns = _next_campaigns(fuzzing, backlog.campaigns, workers + FIRST_FEW, weights or {})
     lines = backlog.lines
     most = min(workers // WORKERS_FOR_EACH_JOB, MANY_ACTIVE)
     capacity = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY)
@@ -148,21 +149,38 @@ def room_for_checks(held: Collection[Job], workers: int) -> int:
 
 
 def _next_campaigns(
-    going: Counter[str], lines: dict[str, dict[str, None]], places: int
+    going: Counter[CampaignLine],
+    lines: dict[CampaignLine, dict[str, None]],
+    places: int,
+    weights: Mapping[str, float],
 ) -> list[str]:
-    """Deals `places` out evenly among the nights, and picks the waiting campaigns that fill them.
+    """Deals `places` out as shares.py does the workers, and picks waiting campaigns to fill them.
 
-    A night that has more campaigns going than it is dealt keeps no other night waiting. The
-    scheduler takes the surplus workers from it.
+    A line that has more campaigns going than it is dealt keeps no other waiting. The scheduler
+    takes the surplus workers from it.
     """
-    nights = list(dict.fromkeys([*going, *lines]))[:places]
-    wanted = {night: going[night] + len(lines.get(night, ())) for night in nights}
+    wanted: dict[str, dict[str, Counter[CampaignLine]]] = defaultdict(lambda: defaultdict(Counter))
+    for line in (*going, *lines):
+        wanted[line.team][line.priority][line] = going[line] + len(lines.get(line, ()))
+    demands = [sum(nights.total() for nights in team.values()) for team in wanted.values()]
+    of_teams = fill(places, demands, [weights.get(team, DEFAULT_WEIGHT) for team in wanted])
     admitted: list[str] = []
-    for dealt, night in enumerate(sorted(nights, key=wanted.__getitem__)):
-        due = min(wanted[night], math.ceil(places / (len(nights) - dealt)))
-        places -= due
-        admitted += islice(lines.get(night, ()), max(due - going[night], 0))
+    for team, of_team in zip(wanted.values(), of_teams, strict=True):
+        demands = [nights.total() for nights in team.values()]
+        parts = fill(of_team, demands, [PRIORITY_WEIGHTS[priority] for priority in team])
+        for nights, part in zip(team.values(), parts, strict=True):
+            for line, due in _deal_evenly(math.ceil(part), nights):
+                admitted += islice(lines.get(line, ()), max(due - going[line], 0))
     return admitted
+
+
+def _deal_evenly(places: int, wanted: Counter[CampaignLine]) -> Iterator[tuple[CampaignLine, int]]:
+    """If there are more lines than places, the first lines get one each."""
+    lines = list(wanted)[:places]
+    for dealt, line in enumerate(sorted(lines, key=wanted.__getitem__)):
+        due = min(wanted[line], math.ceil(places / (len(lines) - dealt)))
+        places -= due
+        yield line, due
 
 
 def _by_turns(

@@ -28,6 +28,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import islice
 from statistics import fmean
+from typing import NamedTuple, TypeVar
 
 from winnow.farm.jobs import CAMPAIGNS, Job
 from winnow.farm.packs.counts import PackedClass
@@ -53,6 +54,8 @@ MOST_SAMPLES, _FAILURES_FOR_A_SAMPLE = 2300, 400
 LISTED_SAMPLES = 30
 _UNPACK_AT_ONCE = 8
 
+Key = TypeVar("Key")
+
 
 def night_of(job: Job) -> str:
     """The night whose share of the workers a fuzzing job uses. It is empty for any other job.
@@ -64,12 +67,24 @@ def night_of(job: Job) -> str:
     return job.part_of or (job.campaign.plan if job.campaign else "")
 
 
+class CampaignLine(NamedTuple):
+    """Names the queue in which a fuzzing job waits. Each has its own share of the workers."""
+
+    team: str
+    priority: str
+    night: str
+
+    @classmethod
+    def of(cls, job: Job) -> "CampaignLine":
+        return cls(job.team, job.priority, night_of(job))
+
+
 def line_of(job: Job) -> str:
     """The queue in which a search or a job of replays waits."""
     return within(job.team, job.group)
 
 
-def _line_up(lines: dict[str, dict[str, None]], key: str, job: Job, is_in_line: bool) -> None:
+def _line_up(lines: dict[Key, dict[str, None]], key: Key, job: Job, is_in_line: bool) -> None:
     """Takes the job out of the line `key`, and puts it at the end if it belongs there."""
     line = lines.setdefault(key, {})
     line.pop(job.job, None)
@@ -146,7 +161,7 @@ class Backlog:
         self.lines: dict[str, dict[str, None]] = {}
         self.team_of_line: dict[str, str] = {}
         self.urgent: dict[str, dict[str, None]] = {}  # those of them that go first, by team
-        self.campaigns: dict[str, dict[str, None]] = {}  # the waiting ones, by `night_of`
+        self.campaigns: dict[CampaignLine, dict[str, None]] = {}  # the waiting ones
         self.held: dict[str, Job] = {}  # the jobs that some coordinator is at work on
         self._piles: dict[LookAlikes, _Pile] = defaultdict(_Pile)
         self._with_waiting: dict[LookAlikes, _Pile] = {}
@@ -164,7 +179,7 @@ class Backlog:
         else:
             self.held[job.job] = job
         if job.group == CAMPAIGNS:
-            _line_up(self.campaigns, night_of(job), job, is_waiting)
+            _line_up(self.campaigns, CampaignLine.of(job), job, is_waiting)
         else:
             is_in_line = is_waiting and not job.needs_no_search
             _line_up(self.lines, line_of(job), job, is_in_line)
@@ -223,9 +238,10 @@ class Backlog:
 
         None if it is not queued.
         """
-        is_campaign = job.group == CAMPAIGNS
-        lines, key = (self.campaigns, night_of(job)) if is_campaign else (self.lines, line_of(job))
-        line = list(lines.get(key, ()))
+        if job.group == CAMPAIGNS:
+            line = list(self.campaigns.get(CampaignLine.of(job), ()))
+        else:
+            line = list(self.lines.get(line_of(job), ()))
         return line.index(job.job) if job.job in line else None
 
     def waits_for_look_alikes(self, job: Job) -> bool:

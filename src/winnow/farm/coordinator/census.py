@@ -161,5 +161,14 @@ class Census:
         beside = {place.worker for place in self._seen_s if place.machine == wanted.machine}
         return frozenset(self.machines_but(wanted.machine) | beside - {wanted.worker})
 
+    def may_have_others_than(self, shunned: Collection[str]) -> bool:
+        """Whether work could go to a worker that is not in `shunned`, now or once it is back.
+
+        A farm needs three machines. If fewer are known, the others may be paused or cut off.
+        """
+        known = self.machines.union(map(machine_of, shunned))
+        are_few = len(known) < MACHINES_TO_CERTIFY and not self.trusts_one_machine
+        return are_few or self.has_others_than(shunned)
+
     def has_others_than(self, shunned: Collection[str]) -> bool:
         return any(not place.is_among(shunned) for place in self._seen_s)

@@ -117,7 +117,7 @@ class Dispatcher:
         job = run.job
         night = night_of(job)
         own_night = job.part_of or within(job.team, night)  # two teams may fuzz by the same plan
-        key = f"{own_night}-{self._session}" if job.group == CAMPAIGNS else job.job
+        key = f"{own_night}-{job.priority}-{self._session}" if job.group == CAMPAIGNS else job.job
         group = SAMPLES if job.lane in ("sample", "probing") else job.group
         claim = self.scheduler.open_claim(key, group, job.lane, night)
         claim.urgent += is_first_of_group

@@ -237,9 +237,10 @@ class Scheduler:
         """A night that has about as much to do here keeps its worker here, with its machine."""
         if claim.group == CAMPAIGNS and claim.session != self.session:
             for own in self.campaigns:
-                is_same = (own.session, own.team, own.night) == (
+                is_same = (own.session, own.team, own.priority, own.night) == (
                     self.session,
                     claim.team,
+                    claim.priority,
                     claim.night,
                 )
                 if is_same and own.waits_for(place) and 2 * own.waiting >= claim.waiting:

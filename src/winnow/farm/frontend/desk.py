@@ -22,6 +22,7 @@ from winnow.farm.packs.file import looks_of
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog, append_settled
+from winnow.farm.records.changes import noting_changes
 from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.records.job_archives import find_archived_job
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
@@ -580,7 +581,8 @@ def _log_of_key(key: str) -> str:
 def _nothing_changed() -> Iterator[None]:
     """For a write that nothing refers to yet, so that it makes no difference whether it landed."""
     try:
-        yield
+        with noting_changes():
+            yield
     except store.UnknownOutcomeError as error:
         raise store.UnavailableError(str(error)) from error
 

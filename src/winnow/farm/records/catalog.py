@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from winnow.farm import ids
 from winnow.farm.jobs import NIGHTS, Job, finding_id_for
+from winnow.farm.records.changes import note_a_write
 from winnow.farm.records.good_builds import GoodBuilds
 from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job
 from winnow.farm.records.shared_read import SharedRead
@@ -96,12 +97,18 @@ async def append_settled(
     effect. It is added only once.
     """
     write_id = uuid.uuid4().hex
+
+    async def append() -> int:
+        version = await ledger.append(log, [entry], after, write_id, keep_up_to)
+        note_a_write()
+        return version
+
     try:
-        return await ledger.append(log, [entry], after, write_id, keep_up_to)
+        return await append()
     except UnknownOutcomeError:
         for _ in range(SETTLE_TRIES):
             try:
-                return await ledger.append(log, [entry], after, write_id, keep_up_to)
+                return await append()
             except ConflictError:
                 raise
             except StoreError:

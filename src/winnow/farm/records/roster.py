@@ -226,7 +226,7 @@ class Roster:
         return is_written
 
     async def _write(self, change: _Change) -> None:
-        await self._ledger.append(LOG, [msgspec.json.encode(change)], self._version)
+        await append_settled(self._ledger, LOG, msgspec.json.encode(change), self._version)
         await self._reads.join()
 
     async def _read(self) -> None:

@@ -43,7 +43,7 @@ class JobHealth:
         self.stragglers = Stragglers()
         self._census = census
         self._shunned = shunned
-        self._setbacks = Setbacks(lambda some: census.has_others_than(some | shunned()))
+        self._setbacks = Setbacks(lambda some: census.may_have_others_than(some | shunned()))
         self._hangs: dict[Place, tuple[Kind, float]] = {}  # since a success, with their lengths
         self._hung_until_s: dict[str, float] = {}  # by worker
         self._needs_the_hung = False  # it has stood still without such workers
@@ -120,7 +120,7 @@ class JobHealth:
             return False
         self.strikes += 1
         self.struck_on.add(place.machine)
-        has_others = self._census.has_others_than(self.struck_on | self._shunned())
+        has_others = self._census.may_have_others_than(self.struck_on | self._shunned())
         may_be_the_machines = has_others and len(self.struck_on) <= MOST_SICK_MACHINES
         return self.strikes >= STRIKES_TO_FAIL and not may_be_the_machines
 

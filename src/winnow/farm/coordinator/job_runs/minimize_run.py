@@ -241,7 +241,9 @@ class MinimizeRun(LoggedRun):
         self._surveys.end(survey)
         if self._search is not None or self._audits.disbelieves(maker):
             return True
-        witness = self._surveys.witness_of(Account.of(maker, outline, surveyed.study))
+        account = Account(maker, outline, surveyed.study)
+        if (witness := self._surveys.witness_of(account)) is None:
+            self._surveys.note(account)
         # The study only saves time, so the workers do without one that is not confirmed too.
         study = surveyed.study if witness is None or witness.study == surveyed.study else None
         is_confirmed = witness is not None
@@ -350,8 +352,8 @@ class MinimizeRun(LoggedRun):
     def _apply(self, entry: history.Entry) -> None:
         super()._apply(entry)
         match entry:
-            case history.Outlined(packed, _, study, Place() as maker, is_confirmed=False):
-                self._surveys.note(Account.of(maker, messages.unpack_outline(packed), study))
+            case history.Outlined(is_confirmed=False):
+                pass  # It may be of an earlier release, with which no worker would now agree.
             case history.Outlined(packed):
                 self._study = entry.study if entry.maker else None
                 outline = messages.unpack_outline(packed)

@@ -26,10 +26,6 @@ class Account:
     outline: Outline
     study: str | None
 
-    @classmethod
-    def of(cls, maker: Place, outline: Outline, study: str | None) -> "Account":
-        return cls(maker, outline, study)
-
     def agrees_with(self, other: "Account") -> bool:
         return self.outline == other.outline or _rounded(self.outline) == _rounded(other.outline)
 

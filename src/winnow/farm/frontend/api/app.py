@@ -1,10 +1,10 @@
 """Puts the routes of the API and of the pages together, and gives every failure its status."""
 
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from typing import Any
 
 import msgspec
-from fastapi import FastAPI, Request, Response
+from fastapi import Depends, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
@@ -20,6 +20,7 @@ from winnow.farm.frontend.desk import KeyInUseError
 from winnow.farm.frontend.web import pages, session
 from winnow.farm.frontend.web.html import problem_page
 from winnow.farm.jobs import NotFoundError
+from winnow.farm.records.changes import noting_changes
 from winnow.farm.storage.access.interface import StoreError, UnknownOutcomeError
 from winnow.trace.errors import BadInputError
 
@@ -35,7 +36,11 @@ def make_app(
 ) -> FastAPI:
     # FastAPI's own pages of documentation are switched off, since they load scripts from elsewhere.
     app = FastAPI(
-        docs_url=None, redoc_url=None, default_response_class=Response, redirect_slashes=False
+        docs_url=None,
+        redoc_url=None,
+        default_response_class=Response,
+        redirect_slashes=False,
+        dependencies=[Depends(_no_refusal_after_a_write)],
     )
     app.state.context = Context(
         coordinator, tokens, max_trace_bytes, cookie_secret, rotation, access, serves_only_its_owner
@@ -47,6 +52,17 @@ def make_app(
         app.add_exception_handler(kind, _report)
     app.openapi = lambda: _describe(app)  # type: ignore[method-assign]
     return app
+
+
+async def _no_refusal_after_a_write() -> AsyncIterator[None]:
+    with noting_changes() as changes:
+        try:
+            yield
+        except (ApiError, StoreError) as error:
+            is_refusal = isinstance(error, StoreError) or STATUS_OF[error.code] == 503
+            if is_refusal and changes.has_written:
+                raise UnknownOutcomeError(str(error)) from error
+            raise
 
 
 async def health(farm: Farm) -> Response:
