@@ -27,7 +27,7 @@ With five voters there is no further call. There, the median put of 50 kB took 7
 
 Since lists now travel, a node also follows added stores by itself. That deleted the rules for stores and callers that knew too few, and the restart of every node after each change.
 
-**What is left.** Zones [travel now](bugs/zones-did-not-travel.md). A farm of five voters can still be fooled by three old machines, or by one beside two stores that missed its replacement.
+**What was left.** Zones [travel now](bugs/zones-did-not-travel.md). A farm of five voters [could still be fooled](bugs/old-machines-fooled-five-voters.md) by three old machines.
 
 ## Six by default
 

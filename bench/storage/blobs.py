@@ -144,7 +144,7 @@ async def main(options: argparse.Namespace) -> None:
         server = stack.enter_context(contextlib.closing(S3Server(folder / "s3")))
         if options.bucket:
             await server.start()
-        servers = blob_servers(folder, server.bucket if options.bucket else None)
+        servers = blob_servers(folder, server.bucket if options.bucket else None, stores=6)
         await pace(await stack.enter_async_context(servers), options)
 
 

@@ -24,6 +24,7 @@ from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, 
 from winnow.farm.storage.blobs import client, remote
 from winnow.farm.storage.blobs.client import connect_blobs
 from winnow.farm.storage.blobs.hedging import first_answers
+from winnow.farm.storage.blobs.placement import homes_of
 from winnow.farm.storage.blobs.remote import (
     CallFailedError,
     RemoteStore,
@@ -45,6 +46,12 @@ async def rig(tmp_path: Path) -> AsyncIterator[BlobRig]:
         yield running
 
 
+@pytest.fixture
+async def six(tmp_path: Path) -> AsyncIterator[BlobRig]:
+    async with blob_servers(tmp_path, stores=6) as running:
+        yield running
+
+
 async def test_blobs_of_any_size_come_back_over_tls(tmp_path: Path) -> None:
     async with blob_servers(tmp_path, tls=True) as rig, rig.client(worker=True) as blobs:
         saved = set()
@@ -60,22 +67,24 @@ async def test_blobs_of_any_size_come_back_over_tls(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-async def test_work_goes_on_without_two_stores(rig: BlobRig, fault: int) -> None:
-    async with rig.client() as blobs:
+async def test_work_goes_on_without_two_stores(six: BlobRig, fault: int) -> None:
+    zones = {store.name: store.zone for store in six.farm.store.access.stores}
+    lost = homes_of(blob_id(LARGE), zones, zones)[:2]
+    async with six.client() as blobs:
         earlier = await blobs.put(b"earlier")
-        rig.signal(fault, *ORDER[:2])
-        assert set(rig.copies(await blobs.put(LARGE))) == set(ORDER[2:])
+        six.signal(fault, *lost)
+        assert len(six.copies(await blobs.put(LARGE)).keys() - lost) >= 3
         assert await blobs.get(earlier) == b"earlier"
         await blobs.require_room()
-    async with rig.client() as unwarned:
+    async with six.client() as unwarned:
         assert await unwarned.get(blob_id(LARGE)) == LARGE
 
 
-async def test_a_worker_can_tell_whether_three_stores_are_within_its_reach(rig: BlobRig) -> None:
-    async with rig.client(worker=True) as blobs:
-        rig.kill(*STORES[:2])
+async def test_a_worker_can_tell_whether_enough_stores_are_within_its_reach(six: BlobRig) -> None:
+    async with six.client(worker=True) as blobs:
+        six.kill(*STORES[:2])
         assert await blobs.are_in_reach()
-        rig.signal(signal.SIGSTOP, STORES[2])
+        six.signal(signal.SIGSTOP, STORES[2])
         assert not await blobs.are_in_reach()
 
 

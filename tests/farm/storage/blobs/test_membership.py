@@ -21,8 +21,8 @@ SIX = tuple(f"store{number}" for number in range(1, 7))
 
 
 @pytest.fixture
-async def rig(tmp_path: Path) -> AsyncIterator[BlobRig]:
-    async with blob_servers(tmp_path / "old", stores=6) as running:
+async def rig(tmp_path: Path, request: pytest.FixtureRequest) -> AsyncIterator[BlobRig]:
+    async with blob_servers(tmp_path / "old", stores=getattr(request, "param", 6)) as running:
         yield running
 
 
@@ -45,7 +45,7 @@ async def replacing(
         for name in names:
             new.farm.replace_store(name, "127.0.0.2")
         access = new.farm.store.access
-        for name in told:
+        for name in {*told} & {store.name for store in access.stores}:
             save_members(rig.folder / name, access.farm_id, Members.of(access))
         yield new
 
@@ -61,10 +61,12 @@ async def require_three_true_copies(
                 assert len(rig.copies(name).keys() - {*old} | new.copies(name).keys()) >= COPIES
 
 
+@pytest.mark.parametrize("rig", [5, 6], indirect=True)
 async def test_a_replaced_machine_counts_as_no_copy(rig: BlobRig) -> None:
     await require_three_true_copies(rig, old=SIX[:1], told=SIX[3:])
 
 
+@pytest.mark.parametrize("rig", [5, 6], indirect=True)
 async def test_three_old_machines_that_come_back_together_count_as_no_copies(rig: BlobRig) -> None:
     await require_three_true_copies(rig, old=SIX[:3], told=SIX[3:])
 
@@ -90,11 +92,11 @@ async def test_nodes_with_the_old_files_use_two_new_machines_with_no_restart(rig
 
 
 @pytest.mark.parametrize("count", [5, 6])
-async def test_coordinators_and_workers_save_blobs_while_two_stores_are_lost(
+async def test_coordinators_and_workers_save_blobs_while_only_four_stores_are_left(
     tmp_path: Path, count: int
 ) -> None:
     async with blob_servers(tmp_path, stores=count) as rig:
-        rig.kill(*SIX[:2])
+        rig.kill(*SIX[: count - 4])
         for is_worker in (False, True):
             async with rig.client(is_worker) as blobs:
                 for data in (b"trace %d of %d" % (number, is_worker) for number in range(20)):

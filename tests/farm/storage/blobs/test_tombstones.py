@@ -12,6 +12,7 @@ import pytest
 
 from bench.storage.blob_rig import STORES, blob_servers
 from bench.storage.rig import flip_bit, until
+from winnow.farm.storage.blobs.client import StoredBlobs
 from winnow.farm.storage.blobs.folder import BlobFolder
 from winnow.farm.storage.blobs.remote import by_preference
 from winnow.farm.storage.blobs.sealed import Key, first_line
@@ -41,7 +42,8 @@ async def test_an_old_disk_that_was_copied_without_its_dates_deletes_no_newer_co
     async with blob_servers(tmp_path) as rig:
         rig.kill(*ORDER[3:])
         async with rig.client() as blobs:
-            await blobs.delete(await blobs.put(b"trace"))
+            on_three = StoredBlobs([*blobs._stores], 3)  # with a fixed list, it needs no quorum
+            await on_three.delete(await on_three.put(b"trace"))
         rig.kill(*ORDER[:3])
         (tmp_path / ORDER[0]).rename(tmp_path / "old")
         for name in ORDER[1:3]:

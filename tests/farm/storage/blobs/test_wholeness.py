@@ -283,7 +283,8 @@ async def test_a_tombstone_that_a_put_did_not_meet_does_not_delete_what_was_ackn
     async with blob_servers(tmp_path) as rig:
         rig.kill(*ORDER[3:])
         async with rig.client() as blobs:
-            await blobs.delete(await blobs.put(b"trace"))
+            on_three = StoredBlobs([*blobs._stores], 3)  # with a fixed list, it needs no quorum
+            await on_three.delete(await on_three.put(b"trace"))
         rig.kill(*ORDER[:3])
         for name in ORDER[:2]:
             shutil.rmtree(tmp_path / name)

@@ -56,7 +56,7 @@ async def vouched_for(
 
 
 async def _hear_a_quorum(stores: KnownStores, since_s: float) -> None:
-    voters, quorum = stores[: stores.members.voter_count], stores.members.majority
+    voters, quorum = stores[: stores.members.voter_count], stores.members.quorum
     unheard = [store for store in voters if store.heard_s < since_s]
     if (wanted := quorum - len(voters) + len(unheard)) > 0:
         try:
