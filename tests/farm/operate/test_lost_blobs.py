@@ -5,7 +5,9 @@ from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import pytest
+import zstandard
 
 from bench.storage.blob_rig import S3Server
 from bench.storage.rig import STORES, Rig, patiently, running_stores
@@ -16,9 +18,11 @@ from winnow.farm.operate import lost_blobs, named_blobs
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.history import Archived, Logged
 from winnow.farm.storage.access.interface import EMPTY, DamagedError, UnavailableError
 from winnow.farm.storage.blobs.bucket import BlobBucket
 from winnow.farm.storage.blobs.sealed import first_line
+from winnow.trace import slim
 from winnow.trace.hashing import blob_id, manifest_of
 
 pytestmark = pytest.mark.anyio
@@ -247,3 +251,25 @@ async def test_an_object_in_a_bucket_is_lost_from_a_failed_check_until_it_is_sav
             assert await find_lost_blobs(config.store.access) == [trace]
             await storage.blobs.put(a_trace(0))
             assert await find_lost_blobs(config.store.access) == []
+
+
+async def test_the_files_that_only_a_slim_log_names_are_missed_too(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """One job's history is still in the ledger, and the other's has been archived."""
+    access, parts = rig.farm.config().store.access, {"open": "a" * 64, "ended": "b" * 64}
+    async with rig.client() as storage:
+        for job, part in parts.items():
+            log = slim.MAGIC + bytes.fromhex(part) + bytes(4)
+            entry = msgspec.msgpack.encode(
+                (0.0, Logged(1, await patiently(partial(storage.blobs.put, log))))
+            )
+            if job == "ended":
+                packed = zstandard.compress(msgspec.msgpack.encode([entry]))
+                entry = msgspec.msgpack.encode((0.0, Archived(await storage.blobs.put(packed))))
+            record = msgspec.json.encode({"job": job, "replaying": {"times": 1}})
+            for name, written in ((f"search.{job}", entry), (f"job.{job}", record)):
+                await patiently(partial(storage.ledger.append, name, [written], EMPTY, name))
+    assert await find_lost_blobs(access) == [*parts.values()]
+    assert (await back_up(access, tmp_path / "saved")).missing == [*parts.values()]
+    assert (await restore(access, tmp_path / "saved", True)).missing == [*parts.values()]

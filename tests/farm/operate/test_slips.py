@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.farm.operate.test_commands import configure
+from winnow.cli.operator import operate
 from winnow.farm.operate import backup, local
 from winnow.farm.operate.configure import LOOPBACK, load_farm, new_farm
 from winnow.trace.errors import BadInputError
@@ -59,3 +60,13 @@ def test_a_copy_of_a_running_farm_is_refused_after_that_has_got_a_sixth_store(
     monkeypatch.setattr(local, "_folders_of_running_stores", lambda: {farm.folder})
     with pytest.raises(BadInputError, match="same ports"):
         local.LocalFarm(tmp_path / "copy").require_no_running_twin()
+
+
+def test_up_tells_clients_of_a_farm_with_tls_whom_to_trust(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    farm = local.LocalFarm(tmp_path)
+    new_farm(tls=True).save(farm.config_folder)
+    monkeypatch.setattr("winnow.cli.output.invocation.wants_json", False)
+    operate._announce(farm)
+    assert f"WINNOW_CA_FILE={farm.config_folder}/authority.pem" in capsys.readouterr().out

@@ -1,5 +1,6 @@
 """`winnow up` and `down`, which run a farm on this machine."""
 
+import shlex
 import signal
 import tempfile
 import time
@@ -112,7 +113,7 @@ def _describe(farm: "LocalFarm") -> dict[str, object]:
 
 
 def _announce(farm: "LocalFarm") -> None:
-    from winnow.farm.operate.configure import WORKER_FILE
+    from winnow.farm.operate.configure import AUTHORITY_FILE, WORKER_FILE
     from winnow.farm.worker.sandbox import sandbox_for
 
     described = _describe(farm)
@@ -125,4 +126,7 @@ def _announce(farm: "LocalFarm") -> None:
             note(f"Warning: {flaw}. Install bubblewrap, and allow user namespaces.")
     note(f"The farm in {farm.folder} is up, with {counted(workers, 'worker')}.")
     exports = f"export WINNOW_URL={described['url']}\nexport WINNOW_TOKEN={described['token']}"
+    if farm.config().vouches_for_its_coordinators:
+        authority = str((farm.config_folder / AUTHORITY_FILE).absolute())
+        exports += f"\nexport WINNOW_CA_FILE={shlex.quote(authority)}"
     tell_result("" if invocation.wants_json else exports, described)

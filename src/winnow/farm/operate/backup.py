@@ -33,7 +33,7 @@ from msgspec import Struct
 
 from winnow.farm.config import Access
 from winnow.farm.operate import revocations
-from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive
+from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive, blobs_in_log
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
 from winnow.farm.storage.access import restores
@@ -161,7 +161,7 @@ class _Backup:
         self._held: set[str] = set()
         self._damaged: set[str] = set()
         self._gone: set[str] = set()
-        self._archives_read: set[str] = set()
+        self._taken_in: set[str] = set()
         self._copied_bytes = 0
 
     async def fetch_blobs(self) -> Transfer:
@@ -213,9 +213,13 @@ class _Backup:
         await asyncio.to_thread(self._named.read_ledger, self._draft.path)
         await self._fetch_all(self._named.fleeting())
         await self._fetch_all(self._named.archives)
-        for archive in self._named.archives & self._held - self._archives_read:
+        for archive in self._named.archives & self._held - self._taken_in:
             await asyncio.to_thread(self._named.read_archive, _path_in(self._folder, archive))
-            self._archives_read.add(archive)
+            self._taken_in.add(archive)
+        await self._fetch_all(logs := self._named.logs_of_replays())
+        for log in logs & self._held - self._taken_in:
+            await asyncio.to_thread(self._named.read_log, _path_in(self._folder, log))
+            self._taken_in.add(log)
         await self._fetch_all(self._named.all())
 
     async def _fetch_all(self, blob_ids: Iterable[str]) -> None:
@@ -344,6 +348,7 @@ async def _put_back(
     restored: set[str] = set()
     unsound: set[str] = set()
     damaged_on_the_farm: set[str] = set()
+    logs: set[str] = set()
 
     async def put(path: Path) -> None:
         try:
@@ -356,10 +361,15 @@ async def _put_back(
         transfer.copied_bytes += path.stat().st_size
         if path.name in named.archives:
             named.read_archive(path)
+        elif path.name in logs:
+            named.read_log(path)
 
-    async def read_on_the_farm(archive: str) -> None:
+    async def read_on_the_farm(blob_id: str) -> None:
         with contextlib.suppress(StoreError):  # it is reported like any other blob
-            named.take_archive(archive, blobs_in_archive(await blobs.get(archive)))
+            if blob_id in logs:
+                named.take_log(blob_id, blobs_in_log(await blobs.get(blob_id)))
+            else:
+                named.take_archive(blob_id, blobs_in_archive(await blobs.get(blob_id)))
 
     async def look_on_the_farm(blob_id: str) -> None:
         try:
@@ -373,8 +383,10 @@ async def _put_back(
     # The archives go first, since they name more blobs.
     await for_each(map(paths.__getitem__, paths.keys() & named.archives), put)
     await for_each(named.archives - restored, read_on_the_farm)
+    logs |= named.logs_of_replays()
     others = paths.keys() - restored - unsound - named.deleted()
     await for_each(map(paths.__getitem__, others), put)
+    await for_each(logs - restored, read_on_the_farm)
     await for_each(named.all() - restored, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing = _still_wanted({*transfer.missing} - unsound, named)

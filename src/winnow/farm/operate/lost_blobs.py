@@ -13,6 +13,7 @@ import contextlib
 import os
 import sqlite3
 import tempfile
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -20,7 +21,13 @@ import msgspec
 
 from winnow.farm.config import Access
 from winnow.farm.operate.backup import for_each, patiently
-from winnow.farm.operate.named_blobs import GIVEN_UP_LOG, NAMING_LOGS, NamedBlobs, blobs_in_archive
+from winnow.farm.operate.named_blobs import (
+    GIVEN_UP_LOG,
+    NAMING_LOGS,
+    NamedBlobs,
+    blobs_in_archive,
+    blobs_in_log,
+)
 from winnow.farm.storage.access.client import ReplicatedStorage, connect
 from winnow.farm.storage.access.interface import EMPTY, DamagedError, NoSuchBlobError
 from winnow.trace.hashing import digest
@@ -55,6 +62,7 @@ class _Search:
     async def find(self, most: int | None) -> list[str]:
         await self._read_ledger()
         await for_each(self._named.archives, self._read_archive)
+        await for_each(self._named.logs_of_replays(), self._read_log)
         unlisted, lost = await self._unlisted(), list[str]()
         while unlisted and (most is None or len(lost) < most):
             versions = {blob: unlisted.pop(blob) for blob in [*unlisted][:most]}
@@ -82,13 +90,19 @@ class _Search:
                 has_more = len(page.appends) == APPENDS_AT_ONCE
 
     async def _read_archive(self, archive: str) -> None:
-        if (blobs := self._cache.get(archive)) is None:
+        self._named.take_archive(archive, await self._blobs_in(archive, blobs_in_archive))
+
+    async def _read_log(self, log: str) -> None:
+        self._named.take_log(log, await self._blobs_in(log, blobs_in_log))
+
+    async def _blobs_in(self, blob: str, find: Callable[[bytes], set[str]]) -> set[str]:
+        if (blobs := self._cache.get(blob)) is None:
             try:
-                blobs = blobs_in_archive(await self._storage.blobs.get(archive))
+                blobs = find(await self._storage.blobs.get(blob))
             except (NoSuchBlobError, DamagedError):
-                return  # it is reported like any other blob
-            self._cache.put(archive, blobs)
-        self._named.take_archive(archive, blobs)
+                return set()  # it is reported like any other blob
+            self._cache.put(blob, blobs)
+        return blobs
 
     async def _unlisted(self) -> dict[str, int]:
         """The blobs that no store lists as sound, each with the version that last named it."""
@@ -128,7 +142,7 @@ class _Search:
 
 
 class _ArchiveCache:
-    """Remembers, on the operator's machine, which blobs each archived history names.
+    """Remembers, on the operator's machine, which blobs each archive or slim log names.
 
     An archive never changes, so nothing here can be out of date. It only saves fetching them all at
     every call, so a file that cannot be used, or a row that fails its check, is passed over.

@@ -22,6 +22,7 @@ from winnow.farm.storage.access.calls import Write
 from winnow.farm.storage.access.interface import EMPTY, Append
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.trace.hashing import is_blob_id
+from winnow.trace.slim import files_named_by
 
 NAMING_LOGS = ("trace.*", "bundle.*", "job.*", "search.*", "night.*", "triage")
 # Each entry of this log has a blob that an operator has given up, and the version of the ledger
@@ -104,6 +105,8 @@ class NamedBlobs:
         self._volumes: dict[str, tuple[night_log.Volume, ...]] = {}  # these two by night
         self._recent: dict[str, list[night_log.Entry]] = {}
         self._packs_in: dict[str, set[str]] = {}  # by volume
+        self._jobs_of_replays: set[str] = set()
+        self._named_by: dict[str, set[str]] = {}  # by a job's history, or by an archive
         self._read_up_to = EMPTY
         self._version = EMPTY  # of the append that is being taken in
 
@@ -126,6 +129,14 @@ class NamedBlobs:
             self._packs_in, *map(_packs_among, self._recent.values())
         )
         return self._for_good.keys() | _ids_among(traces) | self.fleeting() | of_nights
+
+    def logs_of_replays(self) -> set[str]:
+        """These may be slim, and name their build's files. Take the archives in first."""
+        logs: set[str] = set()
+        for job in self._jobs_of_replays:
+            for blob in self._named_by.get(job, ()):
+                logs |= self._named_by.get(blob, {blob})
+        return logs - self.archives
 
     def _packs(self, *, are_kept: bool) -> set[str]:
         volumes = (each for of_night in self._volumes.values() for each in of_night)
@@ -186,7 +197,15 @@ class NamedBlobs:
         if archive in self._packs_in:
             self._packs_in[archive] = set(blobs)
         else:
-            self._keep(blobs, self.named_at(archive))
+            self._named_by[archive] = set(blobs)
+            self._keep(self._named_by[archive], self.named_at(archive))
+
+    def read_log(self, path: Path) -> None:
+        """Takes in one of `logs_of_replays`. It blocks."""
+        self.take_log(path.name, blobs_in_log(path.read_bytes()))
+
+    def take_log(self, log: str, blobs: Iterable[str]) -> None:
+        self._keep(blobs, self.named_at(log))
 
     def _keep(self, names: Iterable[str | None], version: int) -> None:
         for blob in _ids_among(names):
@@ -206,7 +225,7 @@ class NamedBlobs:
         elif kind == "job":
             self._take_job(msgspec.json.decode(entry, type=_JobBlobs))
         elif kind == "search":
-            self._take_history(entry)
+            self._take_history(name, entry)
         elif kind == "night":
             self._take_of_night(name, night_log.decoder.decode(entry))
         elif kind == "triage":
@@ -239,6 +258,8 @@ class NamedBlobs:
         blobs += [job.replaying.build] if job.replaying else []
         blobs += job.night.plans.values() if job.night else []
         self._keep(blobs, self._version)
+        if job.replaying:
+            self._jobs_of_replays.add(job.job)
         if job.night:
             self._nights[job.job] = job.night
         if job.state in OPEN_STATES:
@@ -251,9 +272,11 @@ class NamedBlobs:
         if job.lesson and job.part_of and job.part_of in self._lessons:
             self._lessons[job.part_of][job.lesson] = self._version
 
-    def _take_history(self, stamped: bytes) -> None:
+    def _take_history(self, job: str, stamped: bytes) -> None:
         _, entry = _history_decoder.decode(stamped)
         self._keep([entry.blob, entry.explanation], self._version)
+        if entry.blob:
+            self._named_by.setdefault(job, set()).update(_ids_among([entry.blob]))
         if entry.entry == "archived":
             self.archives |= _ids_among([entry.blob])
 
@@ -273,6 +296,10 @@ def blobs_in_archive(packed: bytes) -> set[str]:
             _, entry = _history_decoder.decode(stamped)
             names += [entry.blob, entry.explanation]
     return _ids_among(names)
+
+
+def blobs_in_log(log: bytes) -> set[str]:
+    return _ids_among([files_named_by(log)])
 
 
 def _packs_among(entries: Iterable[night_log.Entry]) -> set[str]:
