@@ -46,14 +46,14 @@ def switches_opener(exchange: Exchange, spec: OpenFlowSpec, replica: Member) -> 
     """Returns the function that opens a switch's end of a connection, with TLS if need be."""
     if (keys := keys_of(spec.tls)) is None:
         return partial(Wire, exchange.poller)
-    from winnow.testbed.channels.tls import Identity, TlsWire
+    from winnow.testbed.channels.tls import TlsIdentity, TlsWire
 
     def complain(error: "SSLError") -> None:
         where = f"between a switch and replica {replica.id.machine}"
         exchange.recording.warn(_tls_failure(where, error))
 
     # The keys are not read before the first connection, since the controller may make them itself.
-    context = cache(Identity(keys, replica.placeholders, is_server=False).context)
+    context = cache(TlsIdentity(keys, replica.placeholders, is_server=False).context)
     return lambda *ends: TlsWire(complain, exchange.poller, *ends).begin(context())
 
 
@@ -228,12 +228,12 @@ class Proxy:
         relay.tend()
 
     def _intercept(self, called: Endpoint, caller: ProcessId, keys: TlsKeys) -> "Interception":
-        from winnow.testbed.channels.tls import Identity, Interception
+        from winnow.testbed.channels.tls import Interception, TlsIdentity
 
-        def identity_of(process: ProcessId, is_server: bool) -> Identity:
+        def identity_of(process: ProcessId, is_server: bool) -> TlsIdentity:
             machine = self.machines[process.machine]
             member = machine.members.get(process.name, machine.main)
-            return Identity(keys, member.placeholders, is_server)
+            return TlsIdentity(keys, member.placeholders, is_server)
 
         def complain(error: "SSLError") -> None:
             where = f'on port "{called.channel}"'

@@ -43,7 +43,7 @@ def make_keys(folder: Path, hosts: Sequence[str]) -> dict[str, str]:
     return {name: str(folder / f"{name}.pem") for name in blobs}
 
 
-class Identity(NamedTuple):
+class TlsIdentity(NamedTuple):
     """The keys of a process that Winnow stands in for, and its values for their placeholders."""
 
     keys: TlsKeys
@@ -87,7 +87,7 @@ class Interception:
     """
 
     def __init__(
-        self, caller: Identity, callee: Identity, is_http2: bool, on_error: OnError
+        self, caller: TlsIdentity, callee: TlsIdentity, is_http2: bool, on_error: OnError
     ) -> None:
         self._caller, self._callee, self._on_error = caller, callee, on_error
         self._preferred = "h2" if is_http2 else "http/1.1"
