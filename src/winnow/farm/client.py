@@ -256,6 +256,11 @@ class Client:
     def edit(self, bug: str, edit: records.BugEdit, key: str | None = None) -> Bug:
         return self._post(f"bugs/{_segment(bug)}/edit", edit, Bug, key)
 
+    def edit_as_seen(self, seen: Bug, edit: records.BugEdit) -> Bug:
+        """Raises BadInputError if someone has given the bug another ticket or owner since."""
+        path = f"bugs/{seen.bug}/edit"
+        return self._post(path, edit, Bug, if_ticket=seen.ticket, if_owner=seen.owner)
+
     def note_suspects(self, bug: str, builds: Sequence[Build], key: str | None = None) -> Bug:
         return self._post(f"bugs/{_segment(bug)}/suspects", {"builds": builds}, Bug, key)
 

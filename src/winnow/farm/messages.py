@@ -385,7 +385,7 @@ class Call(Struct, frozen=True, omit_defaults=True):
 
     worker: WorkerSession
     serial: int  # rises with each call
-    clock_s: float  # the worker's monotonic clock, by which its permit will run out
+    clock_s: float  # the worker's time since it booted, by which its permit will run out
     task: str | None = None  # the id of the one that it holds
     outcome: Outcome | None = None
     wants_permit: bool = False

@@ -195,3 +195,20 @@ def test_a_token_stays_valid() -> None:
         assert [(each.name, each.right) for each in book.holders()] == [("alice", "read")]
 
     asyncio.run(story())
+
+
+def _agree_in_common_keys(before: object, after: object) -> bool:
+    if isinstance(before, dict) and isinstance(after, dict):
+        return all(
+            _agree_in_common_keys(before[key], after[key]) for key in before.keys() & after.keys()
+        )
+    return before == after
+
+
+def test_an_upgrade_changes_no_value_in_a_version_of_a_job() -> None:
+    catalog = asyncio.run(farm_of("2683dbf-night")).catalog
+    records = catalog.records({}, None, -1)
+    assert records
+    for job, stored in records:
+        answer = msgspec.json.encode(catalog.get(job))
+        assert _agree_in_common_keys(*map(msgspec.json.decode, (stored, answer))), (stored, answer)

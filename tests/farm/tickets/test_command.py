@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -12,6 +13,8 @@ from tests.farm.storage.access.memory import Contents, MemoryStorage
 from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, serving
 from tests.farm.triage.failures import failure, save
 from tests.fixes.toy_builds import crash_trace, toy_build
+from winnow.farm.client import Client
+from winnow.farm.triage.records import BugEdit
 
 
 @pytest.mark.usefixtures("farm")
@@ -74,3 +77,26 @@ def test_a_result_that_cannot_be_fetched_holds_up_no_other_bug(
             ([], True),
             (["filed"], False),
         ]
+
+
+@pytest.mark.parametrize("method", ["GET", "POST"])
+def test_a_ticket_that_a_person_links_while_the_command_runs_stays(
+    monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    contents = Contents()
+    asyncio.run(save(MemoryStorage(contents).ledger, failure("job1", None, state="not-certified")))
+    with served(contents) as api, serving() as github:
+        settings = {"WINNOW_URL": api.url, "WINNOW_TOKEN": "s", "GITHUB_API_URL": github.url}
+        for name, value in (settings | {"GITHUB_TOKEN": TOKEN}).items():
+            monkeypatch.setenv(name, value)
+        as_json("split", "job1", "job1")
+        person, answer = Client([api.url], "s"), github.answer
+
+        def link_meanwhile(called: str, *rest: Any) -> tuple[int, Any]:
+            if called == method and not github.issues:
+                person.edit("job1", BugEdit(ticket="NET-7"))
+            return answer(called, *rest)
+
+        monkeypatch.setattr(github, "answer", link_meanwhile)
+        as_json("tickets", REPOSITORY, status=3 if method == "POST" else 0)
+        assert (person.bug("job1").bug.ticket, len(github.issues)) == ("NET-7", method == "POST")

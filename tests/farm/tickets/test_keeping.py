@@ -31,7 +31,8 @@ class Team:
         blank |= {"bug": name, "state": "new", "target": "toy", "symptom": "It falls over"}
         self.bugs[name] = replace(self.bugs.get(name) or Bug(**blank), **fields)
 
-    def edit(self, name: str, edit: BugEdit) -> Bug:
+    def edit(self, seen: Bug, edit: BugEdit) -> Bug:
+        name = seen.bug
         self.set(name, **{key: value for key, value in asdict(edit).items() if value is not None})
         return self.bugs[name]
 
@@ -473,3 +474,21 @@ def test_a_bug_is_filed_once_though_its_label_is_dropped_and_the_answer_lost(
         team.run()
     team.github.change(1, labels=[{"name": "winnow"}])
     assert (team.run(), len(team.github.issues)) == (["linked"], 1)
+
+
+@pytest.mark.xfail(strict=True, reason="the write of an issue's text is not conditional")
+def test_a_note_that_is_saved_between_the_last_read_and_the_write_stays(
+    team: Team, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    team.set("a")
+    team.run()
+    (issue,), change = team.github.issues, team.github.change
+
+    def after_a_persons_note(number: int, **fields: Any) -> tuple[int, object]:
+        issue["body"] += "My note."
+        return change(number, **fields)
+
+    monkeypatch.setattr(team.github, "change", after_a_persons_note)
+    team.story = "link 3-4 goes down"
+    team.run()
+    assert "My note." in issue["body"]

@@ -59,10 +59,13 @@ def tickets(
     client = connect()
     chosen = [client.bug(each).bug for each in bugs] if bugs else client.bugs().bugs
     try:
-        keeper = TicketKeeper(github, client.urls[0], tell, client.edit)
+        keeper = TicketKeeper(github, client.urls[0], tell, client.edit_as_seen)
     except GitHubError as error:
         raise CommandError(f"GitHub: {error}", Status.REFUSED) from error
-    for bug in {each.bug: each for each in chosen if target in ("", each.target)}.values():
+    for name in {each.bug: each for each in chosen if target in ("", each.target)}:
+        bug = client.bug(name).bug  # people go on editing and merging while the command runs
+        if bug.bug != name:
+            continue
         is_wanted = bool(bugs) or bug.state not in ("unsorted", "muted", "fixed")
         try:
             kept, done = keeper.keep(bug, may_file=is_wanted and most_new > 0)

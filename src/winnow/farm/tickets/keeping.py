@@ -59,11 +59,11 @@ class TicketKeeper:
         github: GitHub,
         farm_url: str,
         story_of: Callable[[Bug], str],
-        edit_bug: Callable[[str, BugEdit], Bug],
+        edit_bug: Callable[[Bug, BugEdit], Bug],
     ) -> None:
         """`story_of` describes a bug's minimized trace in words.
 
-        `edit_bug` changes a bug on the farm.
+        `edit_bug` changes a bug on the farm, unless a person has done so since it was read.
         """
         self._github, self._farm_url = github, farm_url
         self._story_of, self._edit_bug = lru_cache(maxsize=1)(story_of), edit_bug
@@ -95,7 +95,7 @@ class TicketKeeper:
                 return bug, done
             done.append("linked" if issues else "filed")
             issue = issues[0] if issues else self._file(bug)
-            bug = self._edit_bug(bug.bug, BugEdit(ticket=issue.html_url))
+            bug = self._edit_bug(bug, BugEdit(ticket=issue.html_url))
         others = (each for each in issues if each.number != issue.number)
         done += self._close_as_duplicates(others, f"#{issue.number}")
         turn = _turn_for(bug, issue)
@@ -204,7 +204,7 @@ class TicketKeeper:
             if bug.owner != agreed:
                 done.append(f"assigned to {bug.owner or 'nobody'}")
                 return self._update(bug, self._assign(issue, bug.owner), done)
-            bug = self._edit_bug(bug.bug, BugEdit(owner=assignees[0] if assignees else ""))
+            bug = self._edit_bug(bug, BugEdit(owner=assignees[0] if assignees else ""))
             done.append(f"assigned to {bug.owner or 'nobody'}")
         ours = self._section_for(bug, story, section[1] if section else bug.bug, bug.owner)
         if _notes_an_outdated_closing(bug, issue):

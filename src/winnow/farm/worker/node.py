@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import random
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -177,7 +178,7 @@ class Worker:
         return Call(
             worker=self.session,
             serial=self._serial,
-            clock_s=now_s,
+            clock_s=now_s + _suspended_s(),
             task=held.task.id if held else None,
             outcome=held.outcome if held else None,
             wants_permit=held is not None and held.wants_permit,
@@ -299,7 +300,7 @@ class Worker:
         self.meter.switch_to("permit")
         # A permit with under a quarter of a second left could expire before the child starts the
         # replay.
-        while _now_s() > held.permit_until_s - 0.25:
+        while _now_s() + _suspended_s() > held.permit_until_s - 0.25:
             held.wants_permit = True
             # the first permit comes without being asked for
             if held.permit_until_s > float("-inf"):
@@ -308,7 +309,13 @@ class Worker:
             await self._permit_came.wait()
         held.wants_permit, held.has_started = False, True
         self.meter.switch_to("replay")
-        return held.permit_until_s
+        return held.permit_until_s - _suspended_s()
+
+
+def _suspended_s() -> int:
+    """How long the machine has slept. Its permits run out meanwhile, though its clock stands."""
+    monotonic_s = time.clock_gettime(time.CLOCK_MONOTONIC)
+    return int(time.clock_gettime(time.CLOCK_BOOTTIME) - monotonic_s)
 
 
 def _now_s() -> float:

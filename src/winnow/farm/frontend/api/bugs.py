@@ -12,6 +12,7 @@ from winnow.farm.packs import duplicates
 from winnow.farm.triage import records
 from winnow.farm.triage.records import Bug, BugEdit, BugFilter, FixCheck, MergeRequest, SplitRequest
 from winnow.farm.triage.service import RECENT_S
+from winnow.trace.errors import BadInputError
 
 router = JsonRouter(prefix="/v1/bugs")
 
@@ -92,9 +93,26 @@ async def note_check(
 
 
 @router.post("/{bug}/edit")
-async def edit(wanted: BugEdit, bugs: Bugs, token: Submitter, bug: Id, key: Key) -> Bug:
-    """Rename a bug, link its ticket, or mute it with a reason."""
-    return await bugs.edit(bug, wanted, key, token.name)
+async def edit(
+    wanted: BugEdit,
+    bugs: Bugs,
+    token: Submitter,
+    bug: Id,
+    key: Key,
+    if_ticket: str | None = None,
+    if_owner: str | None = None,
+) -> Bug:
+    """Rename a bug, link its ticket, or mute it with a reason.
+
+    With `if_ticket` or `if_owner`, the edit is refused unless the bug still has that value.
+    """
+
+    def require() -> None:
+        found = bugs.bug(bug)
+        if if_ticket not in (None, found.ticket) or if_owner not in (None, found.owner):
+            raise BadInputError(f"the ticket or the owner of bug {bug} has just been changed")
+
+    return await bugs.provided(require).edit(bug, wanted, key, token.name)
 
 
 @router.post("/{bug}/suspects")

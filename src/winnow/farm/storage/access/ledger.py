@@ -78,6 +78,8 @@ class ReplicatedLedger:
         self._caller = caller
         self._monitor = monitor
         self._waiting: list[_PendingRequest] = []
+        # The ids of the latest writes of which a try has got no answer.
+        self._unconfirmed = collections.deque[str](maxlen=COMPACTION_LAG)
         self._has_waiting = asyncio.Event()
         self._decree: int | None = None
         self._epoch: Epoch | None = None  # of the last answer
@@ -126,8 +128,18 @@ class ReplicatedLedger:
         write = Write(log, after, write_id, tuple(entries), RECORD_FORMAT, keep_up_to)
         answer = await self._ask(write, APPEND_S)
         if answer.version is None:
+            if write_id in self._unconfirmed:
+                await self._require_a_rival_of(write)
             raise ConflictError(f"the log {log} is no longer at version {after}")
         return answer.version
+
+    async def _require_a_rival_of(self, write: Write) -> None:
+        """An earlier try may have landed, unless the append that took its place is still kept."""
+        with contextlib.suppress(StoreError):
+            found = (await self._ask(Read(write.log, write.after, 1), APPEND_S)).found
+            if all(_write_decoder.decode(record).after == write.after for _, record in found):
+                return
+        raise UnknownOutcomeError("a write was not confirmed, and its log has moved on since")
 
     def _decode(self, version: int, record: bytes) -> Append:
         write = _write_decoder.decode(record)
@@ -163,6 +175,11 @@ class ReplicatedLedger:
                 await self._send(batch, store, try_s)
                 try_s = FIRST_TRY_S
             except StoreError as error:
+                self._unconfirmed += (
+                    each.request.write_id
+                    for each in batch
+                    if isinstance(each.request, Write) and each.open_tries
+                )
                 self._failed_at_s[store] = time.monotonic()
                 self._complaint = str(error)
                 if isinstance(error, UnknownOutcomeError):
