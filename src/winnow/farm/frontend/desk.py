@@ -353,16 +353,12 @@ class Frontend:
         return None
 
     async def _marks_in(self, log: str) -> tuple[set[str], int]:
-        """The teams that have saved a file since it was last lost, and the version of its log."""
+        """The teams that have saved a file, or none while it is lost, and its log's version."""
         page = await self._storage.ledger.read(log)
-        teams: set[str] = set()
-        for entry in page.entries:
-            mark = msgspec.json.decode(entry, type=_Mark)
-            if entry == _LOST_BUNDLE:
-                teams.clear()
-            elif mark.type == "Saved":
-                teams.add(mark.team)
-        return teams, page.version
+        marks = [msgspec.json.decode(entry, type=_Mark) for entry in page.entries]
+        if marks and marks[-1].type == "Lost":
+            return set(), page.version
+        return {mark.team for mark in marks if mark.type == "Saved"}, page.version
 
     async def _mark_as_saved(self, bundle: str, by: str, team: str) -> None:
         mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True, team=team))

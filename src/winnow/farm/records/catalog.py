@@ -44,7 +44,7 @@ LONGEST_RUN_S = 2 * 86_400
 ARCHIVED = b"archived in "
 
 # `first` and `last` are the ledger's versions at which the job was created and last changed.
-# `holdings` has each trace and stored build that a record of a team's job has ever named.
+# `holdings` has each file that a record of a team's job has ever named.
 _SCHEMA = """
 CREATE TABLE jobs (
     job TEXT PRIMARY KEY, first INTEGER, last INTEGER,
@@ -191,7 +191,7 @@ class Catalog:
         return job if job and team in (None, job.team) else None
 
     def teams_with(self, digest: str) -> set[str]:
-        """The teams of which a job has had this trace or stored build."""
+        """The teams of which a job has had this file."""
         rows = self._database.execute("SELECT team FROM holdings WHERE digest = ?", [digest])
         return {team for (team,) in rows}
 
@@ -394,7 +394,11 @@ class Catalog:
         columns = job.state, job.kind, job.group, job.trace, job.part_of, job.submitted_by
         row = [job.job, first or version, version, *columns, job.team, record]
         build = job.replaying.build if job.replaying else None
-        named = filter(None, (job.trace, job.result, job.uncertified, build))
+        plans = [job.campaign.plan] if job.campaign else []
+        plans += job.night.plans.values() if job.night else ()
+        named = filter(
+            None, (job.trace, job.result, job.uncertified, job.explanation, build, *plans)
+        )
         holdings = [(digest, job.team) for digest in named]
         self._database.executemany("INSERT OR IGNORE INTO holdings VALUES (?, ?)", holdings)
         if not self._database.execute(_UPSERT, row).rowcount:

@@ -239,3 +239,23 @@ def test_a_coordinator_that_was_paused_reads_the_revocations_before_it_answers(
     monkeypatch.setattr(common, "FRESH_S", 0.0)
     with pytest.raises(TokenError):
         list(viewer.jobs())
+
+
+def test_a_lost_bundle_that_one_team_sends_again_is_back_for_all_that_had_it(farm: Served) -> None:
+    red, blue, green = (_member(farm, name).client for name in ("red", "blue", "green"))
+    bundle = blob_id(b"an archive")
+    red.send_once(bundle, lambda: b"an archive")
+    del farm.storage.contents.blobs[bundle]
+    blue.send_once(bundle, lambda: b"an archive")
+    assert red.fetch(bundle) == b"an archive"
+    with pytest.raises(BadInputError, match="there is no trace"):
+        green.fetch(bundle)
+
+
+def test_a_team_has_the_plan_that_its_campaign_names(farm: Served) -> None:
+    red, blue = (_member(farm, name).client for name in ("red", "blue"))
+    red.start_campaign(CAMPAIGN)
+    campaign = next(red.jobs()).campaign
+    assert campaign and blob_id(red.fetch(campaign.plan)) == campaign.plan
+    with pytest.raises(BadInputError, match="there is no trace"):
+        blue.fetch(campaign.plan)
