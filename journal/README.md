@@ -188,14 +188,20 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 
 - ["No input can go" was false for a bug with a window in time](bugs/no-input-can-go-from-a-window-in-time.md)
 - ["No input can go" was said of an early result](bugs/an-early-result-was-called-minimal.md)
+- [A changed plan or certificate crashed `show`, `export` and `report`](bugs/a-damaged-plan-crashed-its-readers.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
 - [A long result was certified by replays that ran past another violation](bugs/a-long-result-ran-past-another-violation.md)
 - [A recorded word was taken for random because another bug's was](bugs/a-fixed-word-was-taken-for-random.md)
+- [A replay did not keep an order that its scenario had forced](bugs/a-replay-dropped-a-written-ordering.md)
+- [A replay left out the time before the first input](bugs/a-replay-dropped-the-first-wait.md)
 - [A replay that never said the recorded complaint was a hit](bugs/a-replay-lacked-the-recorded-complaint.md)
+- [A result's only input was called needed though the bug needed only time](bugs/an-only-input-was-called-needed.md)
 - [A resumed search threw its only hit away](bugs/a-resumed-search-threw-its-only-hit-away.md)
 - [A search left out the end of a one-way partition](bugs/a-search-left-out-a-needed-recovery.md)
 - [A search put in a fault that the target rules out](bugs/a-search-put-in-a-fault-that-was-ruled-out.md)
 - [All forbidden lines of a structured log were one violation](bugs/forbidden-lines-of-a-structured-log-were-all-one.md)
+- [An error that had moved into a timer's thread was called fixed](bugs/an-error-in-another-guise-was-fixed.md)
+- [An export aimed at another replica than its result](bugs/an-export-aimed-at-another-backup.md)
 - [Disagreements on different things were one violation](bugs/disagreements-on-different-things-were-one.md)
 - [One machine could blame a correct build](bugs/one-machine-blamed-a-build.md)
 - [A GitHub issue stayed closed although its bug was back](bugs/an-issue-stayed-closed-though-its-bug-was-back.md)
@@ -494,8 +500,12 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bugs/one-folder-storage-did-not-sync.md)
 - [The stores were whole on a bucket that refused writes](bugs/whole-on-a-bucket-that-refused-writes.md)
 - [A damaged object in a bucket hid the sound copy that was submitted to mend it](bugs/a-damaged-object-hid-a-sound-one.md)
+- [With `--upgrade-from`, a build was blamed or passed without being run](bugs/a-build-was-judged-without-being-run.md)
 - [`--jobs 1` ran several replays at a time](bugs/jobs-was-exceeded-by-sleeping-replays.md)
 - [`--max-replays` was exceeded threefold if a crash had a random word](bugs/repeated-runs-passed-the-budget.md)
+- [`bisect` named a commit from before the good one](bugs/bisect-went-back-past-the-good-commit.md)
+- [`fuzz --keep-going` hid the trace of a violation that got no verdict](bugs/keep-going-hid-an-unjudged-violation.md)
+- [`regress FOLDER` skipped a standalone result](bugs/regress-skipped-a-standalone-result.md)
 - [`winnow stores --go-on` passed over `--wait` and `--give-up`](bugs/go-on-passed-over-the-wait.md)
 - [A rotation that broke off left the coordinators a certificate that nothing verified](bugs/a-broken-rotation-left-a-strange-certificate.md)
 - [The stores were whole though every copy of a trace had vanished](bugs/whole-though-every-copy-had-vanished.md)

@@ -27,6 +27,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from winnow.fixes.comparable import failed_build
 from winnow.fixes.counts import Counts, count
 from winnow.fixes.judging import judged_by, run_under_each_judge
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
@@ -192,7 +193,7 @@ def replay(
         failing = FailingTrace(os.fspath(trace), file.read_trace_bytes(Path(trace)))
     build = None if target is None else _target(target)
     if judge is not None:
-        build = judged_by(_target(judge), build or failing.cover.header.target)
+        build = judged_by(_target(judge), build or failed_build(failing.cover))
     attempts = run_under_each_judge(LocalReplays(jobs), [ReplayOrder(failing, build)] * times)
     if attempts and not any(each.has_run for each in attempts):
         raise BadInputError(attempts[-1].reason)

@@ -168,3 +168,16 @@ def test_with_the_index_named_in_the_environment_it_keeps_what_is_staged(
     monkeypatch.setenv("GIT_INDEX_FILE", str(Path(".git/index").absolute()))
     found = first_bad(trace)
     assert (state_of_the_work(), found) == (before, culprit)
+
+
+def test_a_good_commit_on_a_merged_branch_hides_the_commits_before_it(trace: Path) -> None:
+    commit("first", "pass")
+    git("switch", "--create", "feature")
+    commit("an-earlier-culprit", "crash()")
+    for subject in "abcd":
+        commit(subject)
+    git("tag", "v1", commit("fix", "pass"))
+    culprit = commit("culprit", "crash()")
+    git("switch", "main")
+    git("merge", "--no-ff", "--no-edit", "feature")
+    assert first_bad(trace) == culprit

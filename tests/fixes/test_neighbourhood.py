@@ -74,7 +74,7 @@ def test_a_bug_that_has_moved_to_other_seeds_shows_with_fresh_ones() -> None:
 
 def test_another_bug_in_the_neighbourhood_is_told_of_and_not_taken_for_this_one() -> None:
     found = _check([DOWN], {"MODE": "crash"}, {"MODE": "resign", "DELAY": "2"})
-    assert (found.verdict, "another bug (one-master" in found.reason) == ("fixed", True)
+    assert (found.verdict, "(one-master" in found.reason) == ("inconclusive", True)
     assert all(each.old.reproduced for each in found.comparisons), "skipping replays count too"
 
 

@@ -32,11 +32,11 @@ def test_with_shares_a_new_master_of_the_most_switches_does_not_spoil_a_replay()
 def test_a_backup_with_a_share_of_its_own_is_exported_by_number() -> None:
     line = Line("partition", replica=2)
     assert scenario_of(trace_of(SHARED, (line, 0)))[0].replica == 2
-    assert scenario_of(trace_of(LED, (line, 0)))[0].replica == "backup"
+    assert scenario_of(trace_of(LED, (line, 0)))[0].replica == "other"
 
 
 def test_a_message_between_two_backups_is_exported_with_both_ends() -> None:
     line = Line("drop", selector=Selector(sender=2, receiver=1))
     assert scenario_of(trace_of(LED, (line, 0)))[0].selector == Selector(
-        sender="backup", receiver="other"
+        sender="other", receiver="backup"
     )

@@ -70,3 +70,9 @@ def test_a_results_replicas_are_named_by_what_they_were_in_its_own_run() -> None
     log = _trace("replay", *(Input(1, at, line, 2, True) for at, line in enumerate(lines)))
     down, up, *_ = scenario_of(replace(log, attachments={PLAN: played}))
     assert (down.replica, up.replica) == ("master", down.alias)
+
+
+def test_each_backup_is_exported_under_the_name_that_finds_it_again() -> None:
+    for replica, name in ((0, "backup"), (1, "other")):
+        crash = Input(1, 0, Line("controller-crash", replica=replica), 2, True)
+        assert scenario_of(_trace("record", crash))[0].replica == name

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cli.test_commands import as_json
+from tests.cli.test_commands import as_json, winnow
 from winnow.builds.records import UnfrozenFiles
 from winnow.builds.trees import ProvidedTree
 from winnow.testbed.errors import ControllerError
@@ -96,6 +96,8 @@ def test_a_violation_with_no_verdict_keeps_its_trace_and_its_doubt(tmp_path: Pat
         write_target(tmp_path, str(outside_the_run.getsockname()[1]))
         assert crash_by_command(tmp_path, status=4) == "unknown"
     assert saved_crash(tmp_path).outcome.ending == "unknown"
+    shown = winnow("show", tmp_path / "run.trace").stdout
+    assert "Seen, but not judged: crash" in shown and "its machine" not in shown
 
 
 def test_a_violation_on_a_damaged_build_keeps_its_trace(

@@ -103,7 +103,7 @@ def _compare(
             if trial.result is None:
                 recorded = trace.cover.header.target
                 trial.check = comparable_build(recorded, build).check  # which may refuse it
-                control = control_for(recorded, build)
+                control = control_for(trace.cover, build)
             else:
                 control = orders[trial.result, True].build
             orders[trial, True] = ReplayOrder(trace, control, is_control=True)

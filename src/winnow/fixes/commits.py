@@ -38,24 +38,28 @@ class Repository:
         except BadInputError:
             raise BadInputError(f"{revision} is no commit of the repository {self._top}") from None
 
-    def leading_to(self, last: str, after: str) -> list[str]:
-        """Lists the commits up to `last` that `after` lacks, oldest first, behind the one on which
-        they build. That one need not be `after`, which may be on another branch.
+    def leading_to(self, last: str, after: str, *others: str) -> list[str]:
+        """Lists the commits up to `last` that `after` and the `others` lack, oldest first, behind
+        the one on which they build. That one need not be `after`, which may be on another branch.
 
         It follows first parents only, so a merge stands for the whole branch that it brought in.
         The list is empty if `after` lacks none.
         """
-        words = ("rev-list", "--first-parent", "--reverse", f"{after}..{last}")
+        words = ("rev-list", "--first-parent", "--reverse", last, "--not", after, *others)
         commits = _git(self._top, *words).split()
         return [*self._parents_of(commits[0])[:1], *commits] if commits else []
 
-    def merged_by(self, commit: str) -> list[str]:
+    def merged_by(self, commit: str, good: str) -> list[str]:
         """Lists the commits of the branch that this commit merged, behind the one where it began.
 
-        The list is empty if it is not a merge.
+        It goes back no further than `good`. The list is empty if the commit is not a merge.
         """
         parents = self._parents_of(commit)
-        return self.leading_to(parents[1], after=parents[0]) if len(parents) == 2 else []
+        return self.leading_to(parents[1], parents[0], good) if len(parents) == 2 else []
+
+    def came_with(self, merge: str, commit: str) -> bool:
+        """Whether the merge brought this commit in, so that its first parent lacks it."""
+        return bool(self.leading_to(commit, self._parents_of(merge)[0]))
 
     def _parents_of(self, commit: str) -> list[str]:
         return _git(self._top, "rev-parse", f"{commit}^@").split()

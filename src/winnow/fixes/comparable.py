@@ -6,7 +6,8 @@ states, the log files, the commands of the inputs, and what the first input wait
 brought its own judge, `invariants = []` would fix any bug. judging.py chooses the judges.
 
 How the network behaves, `grace`, `outage`, the seeds and the build that the replicas are upgraded
-from are always the recording's, whoever judges.
+from are always the recording's, whoever judges. But a trace that failed before any upgrade shows a
+bug of the build that its replicas began as, so another build takes the place of that one.
 """
 
 import re
@@ -14,7 +15,10 @@ import re
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from winnow.replay.plan import stored_plan
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
+from winnow.trace.file import Cover
 from winnow.trace.targets.declarations import DeclaredInput
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.processes import ProcessSpec, Readiness
@@ -30,6 +34,26 @@ from winnow.trace.targets.target import (
 from winnow.trace.targets.upgrades import upgraded_from
 
 _IDLE = ("sh", "-c", "while sleep 100000; do :; done")
+
+
+def build_to_run(trace: Trace | Cover, build: Target) -> Target:
+    """The target with which a replay of this trace tests `build`."""
+    judged = comparable_build(trace.header.target, build)
+    return upgraded_from(None, judged) if _ran_only_old_build(trace) else judged
+
+
+def failed_build(trace: Trace | Cover) -> Target:
+    """The build whose bug the trace shows."""
+    old = trace.header.target.old_build
+    if old and _ran_only_old_build(trace):
+        return replace(old, name=trace.header.target.name, project=trace.header.target.project)
+    return trace.header.target
+
+
+def _ran_only_old_build(trace: Trace | Cover) -> bool:
+    plan = stored_plan(trace) if trace.header.target.upgrade_from else None
+    has_none = plan is not None and all(it.line.do != "controller-upgrade" for it in plan.cues)
+    return has_none or trace.summary.ran_only_old_build
 
 
 def comparable_build(recorded: Target, build: Target) -> Target:

@@ -12,11 +12,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from winnow.fixes.comparable import comparable_build, with_time_to_start
+from winnow.fixes.comparable import comparable_build, failed_build, with_time_to_start
 from winnow.fixes.evidence import unless_blind
 from winnow.fixes.replaying import ReplayOrder, ReplaySite
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
+from winnow.trace.file import Cover
 from winnow.trace.targets.target import Judging, Target
 from winnow.trace.violation import Violation
 
@@ -29,14 +30,15 @@ def judged_by(judge: Target | None, build: Target) -> Target:
     return replace(build, judge=replace(judge, judge=None), judging=judging)
 
 
-def control_for(recorded: Target, build: Target) -> Target | None:
+def control_for(trace: Cover, build: Target) -> Target | None:
     """The old build under the same judge as `build`, and with as long a start, since that can hide
     a bug by itself. It is None if that is just how the old build was recorded.
     """
+    recorded = trace.header.target
     check = with_time_to_start(recorded.check, build)
     if check == recorded.check and not build.judge:
         return None
-    return judged_by(build.judge, replace(recorded, check=check, judging=Judging()))
+    return judged_by(build.judge, replace(failed_build(trace), check=check, judging=Judging()))
 
 
 def under_each_judge(recorded: Target, build: Target) -> list[Target]:

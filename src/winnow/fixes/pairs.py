@@ -124,9 +124,11 @@ class PairedReplays:
         seen = attempt.violation
         if attempt.outcome != "missed" or seen is None:
             return attempt.outcome == "inconclusive" and attempt.is_unknown
-        if self.is_original:  # a long run passes close to many bugs
-            return not self._was_a_chance(attempt)
-        return self.result is None or seen.invariant == self.violation.invariant
+        if not (self.is_original and self._was_a_chance(attempt)):
+            return True
+        # A long run passes close to many bugs, of which the old build's hits keep no record.
+        is_on_the_way = (seen.after_input or 0) < (self.violation.since_input or 0)
+        return not (is_on_the_way or self._is_second_bug(seen))
 
     @property
     def has_more_troubles(self) -> bool:

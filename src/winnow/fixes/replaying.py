@@ -13,7 +13,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.comparable import build_to_run
 from winnow.fixes.reports import Source
 from winnow.minimize.certificate import CERTIFICATE, read_certificate
 from winnow.minimize.local.crowding import Crowding
@@ -171,7 +171,7 @@ class LocalReplays:
         known = self._replayers.setdefault(order.trace, [])
         if not any(build == order.build for build, _ in known):
             trace = order.trace.decoded
-            judged = order.build and comparable_build(trace.header.target, order.build)
+            judged = order.build and build_to_run(trace, order.build)
             known.append((order.build, Replayer(trace, judged)))
         return next(replayer for build, replayer in known if build == order.build)
 

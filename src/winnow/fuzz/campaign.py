@@ -51,6 +51,7 @@ def fuzz(
             fuzzer.learn(testbed.recording.take_news())
             is_done = testbed.events >= events and (bursts_so_far > 0 or events == 0)
             if is_done or not on_burst(testbed.events):
+                yield from fuzzer.owed_upgrade() if bursts_so_far else ()
                 return
             if not testbed.recording.has_room:
                 testbed.recording.warn("the run was ended early, since its trace has no more room")

@@ -9,12 +9,13 @@ sketch_writer.py ── a sketch ──> sketch_player.py ── lines ──> t
 """
 
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from winnow.diagnosis.record import Diagnosis
 from winnow.fuzz.drawing import usable_weights
 from winnow.fuzz.knowledge import Knowledge
 from winnow.fuzz.situations import SituationReader
+from winnow.fuzz.sketch import Sketch, SketchStep
 from winnow.fuzz.sketch_player import SketchPlayer
 from winnow.fuzz.sketch_writer import SketchWriter
 from winnow.fuzz.steering import Steering, learn_from_failure
@@ -28,6 +29,7 @@ from winnow.trace.topologies.topology import Topology
 
 # Every step of a sketch may have to be left out. After so many such sketches, time is let pass.
 _MOST_EMPTY_SKETCHES = 50
+_UPGRADE = SketchStep("controller-upgrade")
 
 
 class Fuzzer:
@@ -50,6 +52,7 @@ class Fuzzer:
         self._writer = SketchWriter(chance, self._varieties.plain_weights, knowledge, target)
         self._reader = SituationReader()
         self._needs_tidying = False
+        self._owes_upgrade = _UPGRADE.do in weights
         self._position = 0  # in the trace
         self._now_s = 0.0
 
@@ -67,6 +70,20 @@ class Fuzzer:
 
         Call `learn` with what they brought about before asking for more.
         """
+        return self._burst_from(lambda: self._varieties.added_to(self._writer.write(self._now_s)))
+
+    def owed_upgrade(self) -> Iterator[Line]:
+        """Yields an upgrade and the recoveries that it needs, if the new build has yet to run."""
+        for _ in range(_MOST_EMPTY_SKETCHES):
+            if self._owes_upgrade:
+                yield from self._burst_from(lambda: [_UPGRADE])
+
+    def _burst_from(self, write: Callable[[], Sketch]) -> list[Line]:
+        lines = self._play(write)
+        self._owes_upgrade &= all(line.do != _UPGRADE.do for line in lines)
+        return lines
+
+    def _play(self, write: Callable[[], Sketch]) -> list[Line]:
         self._player.begin_burst(self._now_s)
         for _ in range(_MOST_EMPTY_SKETCHES):
             if not self._player.is_sketch_over:
@@ -75,7 +92,7 @@ class Fuzzer:
                 self._needs_tidying, lines = False, self._player.tidy_up()
             else:
                 self._needs_tidying, lines = True, []
-                self._player.begin_sketch(self._varieties.added_to(self._writer.write(self._now_s)))
+                self._player.begin_sketch(write())
             if lines:
                 return lines
         # Some recoveries may be waiting for a settle.

@@ -135,9 +135,13 @@ def read_certificate(attachments: Mapping[str, bytes]) -> Certificate | None:
     if CERTIFICATE not in attachments or is_old_result(attachments):
         return None
     try:
-        return decode_any_version(attachments[CERTIFICATE], Certificate)
+        certificate = decode_any_version(attachments[CERTIFICATE], Certificate)
     except (DecodeError, RecursionError) as error:
         raise CertificateError(f"its certificate cannot be read: {error}") from error
+    attempts = [each.attempt for each in (*certificate.attempts, *certificate.replaced)]
+    violations = filter(None, [certificate.original.violation, *(it.violation for it in attempts)])
+    _require(all(it.witnesses for it in violations), "its certificate has an empty violation")
+    return certificate
 
 
 def decode_any_version(data: bytes, kind: type[Decoded]) -> Decoded:

@@ -18,7 +18,10 @@ _CHANCE_OF_MORE_ROUNDS = 0.04
 
 
 class Deadline:
-    def __init__(self, bench: Workbench, ledger: SearchLedger, certifying: Certifying) -> None:
+    def __init__(
+        self, bench: Workbench, ledger: SearchLedger, certifying: Certifying, overlaps: bool
+    ) -> None:
+        self._overlaps = overlaps
         self._bench, self._ledger, self._certifying = bench, ledger, certifying
 
     def in_a_hurry(self, slots: int, left_s: float = math.inf) -> Trial | None:
@@ -75,12 +78,12 @@ class Deadline:
         """Estimates how many seconds the five replays that certify a shortened trace will take.
 
         The replays that are already running must end first, and then some may have to run alone.
-        The rest overlap even on one core, since in real time they mostly sleep (`sleepers.py`).
+        The rest may overlap even on one core, as in real time they mostly sleep (`sleepers.py`).
         """
         cost_s, real_time_s = self._bench.lengths_s(trial)
         before, within = self._certifying.lone_replays(trial)
         later_turns = math.ceil((BATCH_SIZE - within) / slots) - 1
-        overlapping_s = later_turns * min(real_time_s, 3 * cost_s)
+        overlapping_s = later_turns * min(real_time_s, 3 * cost_s if self._overlaps else math.inf)
         usual_s = (1 + before) * cost_s + (1 + within) * real_time_s + overlapping_s
         # Only a trace that has hit as it stands, with all of its rounds, may have a batch.
         usual_s += cost_s * (trial.repeats and not (trial.hits or before))

@@ -69,6 +69,7 @@ class Limits(Struct, frozen=True):
     # On one machine, lost and spoilt replays count towards `replays` too, since the user can carry
     # on with a larger budget. And some replays run alone there before a batch.
     is_local: bool = False
+    overlaps: bool = True  # a replay that only sleeps gives its slot to the next
 
 
 class SearchPlan(Struct, frozen=True):
@@ -86,14 +87,13 @@ class Search:
         # change no plan, and are only handed over if there is nothing else.
         self.spare_logs: set[int] = set()
         self.repetitions = 0  # runs that replays have made beyond their first, if those are counted
-        self.most_replays = limits.replays
-        self._limits = limits
+        self.limits = limits
         kept_back = min(REPLAYS_TO_CERTIFY + 2, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
         self._bench = Workbench(with_priors(outline, limits.needed_kinds), limits.topology)
         self._evidence = self._bench.first_rounds  # which has every replay
         self._certifying = Certifying(self._bench, self.ledger, LONE_REPLAYS * limits.is_local)
-        self._deadline = Deadline(self._bench, self.ledger, self._certifying)
+        self._deadline = Deadline(self._bench, self.ledger, self._certifying, limits.overlaps)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._spent_at_last_batch_s = 0.0
         self._unwanted: set[int] = set()  # the replays that it has asked to stop
@@ -125,7 +125,7 @@ class Search:
             return SearchPlan(stop=list(ledger.running))
         if verdicts := self._due_verdicts(lead):
             return SearchPlan(entries=[*verdicts])
-        most_replays = self._limits.replays if reason else self._replays_to_explore
+        most_replays = self.limits.replays if reason else self._replays_to_explore
         free_slots = min(slots - len(ledger.running), most_replays - self._replays)
         scheduler = ReplayScheduler(self._bench, slots, free_slots)
         self._test_the_machine(lead, scheduler)
@@ -135,7 +135,7 @@ class Search:
             entries = self._make_do(lead, scheduler, reason)
         else:
             entries = self._report_along_the_way(lead, scheduler) or self._improve(lead, scheduler)
-        is_spent = not ledger.running and self._replays >= self._limits.replays
+        is_spent = not ledger.running and self._replays >= self.limits.replays
         if not entries and (is_spent or self._left_s <= 0):
             reports = [*map(self._certifying.report, self._certifying.unreported()[:1])]
             entries = [*reports] or self._finish(reason or "", lead)
@@ -211,7 +211,7 @@ class Search:
 
     @property
     def _replays(self) -> int:
-        wasted = 0 if self._limits.is_local else self.ledger.wasted - self._stopped
+        wasted = 0 if self.limits.is_local else self.ledger.wasted - self._stopped
         return self.ledger.replays + self.repetitions - wasted
 
     def _due_verdicts(self, lead: Trial) -> list[Sealed]:
@@ -277,14 +277,14 @@ class Search:
         certifying, finalist = self._certifying, self._certifying.finalist(lead)
         if finalist.has_batch:
             certifying.ask_for_batch(finalist, scheduler)
-        if not self._limits.is_local:
+        if not self.limits.is_local:
             certifying.finish_failing_batches(scheduler)
         if doing := scheduler.run(stages_for(self._bench, lead), lead):
             is_plain = lead.ordering_count <= FEW_ORDERINGS or self._bench.is_small_enough(lead)
             is_likely = is_plain and scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH
             # A batch that may well fail waits for the remedies, since a search may fail only a few.
             is_safe = finalist.repeats or not self._bench.acceptance.is_unreliable(finalist)
-            if is_likely and is_safe and lead.events <= FEW_INPUTS and not self._limits.is_local:
+            if is_likely and is_safe and lead.events <= FEW_INPUTS and not self.limits.is_local:
                 self._ask_for_a_result(finalist, scheduler)
             return self._busy(doing, lead)
         why = why_no_smaller(self._bench, finalist, scheduler)
@@ -413,7 +413,7 @@ class Search:
 
     def _why_wrap_up(self) -> str | None:
         if self._replays >= self._replays_to_explore:
-            return f"the budget of {self._limits.replays} replays ran out"
+            return f"the budget of {self.limits.replays} replays ran out"
         return self._reason_to_wrap_up
 
     def _busy(self, doing: str, lead: Trial) -> list[Entry]:

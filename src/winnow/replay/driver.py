@@ -50,6 +50,13 @@ def _by_its_clean_rounds(attempt: Attempt, strain: Strain) -> Attempt:
     return replace(attempt, outcome="missed", reason=reason, rounds=attempt.rounds - 1)
 
 
+def _without_the_new_build(attempt: Attempt) -> Attempt:
+    """A replay that has ended before its first upgrade neither blames a build nor clears it."""
+    reason = "it ended before any replica was upgraded to this build"
+    attempt = replace(attempt, violation=None, doubted_violation=None)
+    return replace(attempt, outcome="inconclusive", reason=reason)
+
+
 def _excesses_in(records: Iterable[Record], target: Target) -> set[str]:
     return excesses_of((each.line for each in records if type(each) is Input), target)
 
@@ -89,6 +96,7 @@ class Replayer:
             options = replace(options, may_fail=failures)
         self._trace = trace
         self._target = target or recorded
+        self._must_upgrade = bool(self._target.upgrade_from) and self._target is not recorded
         self._options = options
         self.noise = CrashNoise(trace.summary.violation, [it.content for it in recorded.files])
         self._mistake = RecordedMistake(trace)
@@ -189,6 +197,8 @@ class Replayer:
                 records = run.testbed.recording.since(0)
                 if asked and attempt.violation:
                     attempt = self._unless_unfair(attempt, records)
+                if self._must_upgrade and run.summary().ran_only_old_build:
+                    attempt = _without_the_new_build(attempt)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 if is_short and attempt.outcome != "inconclusive":
                     fingerprinter = self.planner.fingerprinter

@@ -93,9 +93,45 @@ def stored_plan(trace: Trace | Cover) -> ReplayPlan | None:
         plan = msgpack.decode(trace.attachments[PLAN], type=ReplayPlan)
     except DecodeError as error:
         raise BadInputError(f"the plan in this trace is damaged: {error}") from error
+    if flaw := _flaw_in(plan, trace):
+        raise BadInputError(f"the plan in this trace is damaged: {flaw}")
     # The target of an old log is converted as it is read, and the plan has yet to follow.
     is_old = trace.summary.speed != 1 and plan.habits.grace_s != trace.header.target.check.grace_s
     return stretched(plan, trace.summary.speed) if is_old else plan
+
+
+def _flaw_in(plan: ReplayPlan, trace: Trace | Cover) -> str:
+    """Names something that a plan refers to and lacks, if there is any."""
+    if not plan.cues or (plan.violation and not plan.violation.witnesses):
+        return "it has no lines, or its violation has no evidence"
+    if plan.repeat < 1 or plan.variant < 0:
+        return "it has no such round"
+    for each in plan.edges:
+        if each.cue not in range(len(plan.cues)):
+            return f"it has no line {each.cue}"
+        places = ("wait", "after", *range(len(plan.cues[each.cue].line.orderings)))
+        if each.place not in places:
+            return f"its line {each.cue} has no ordering {each.place}"
+    named: set[ReplicaName | None] = set()
+
+    def note(name: ReplicaName) -> ReplicaName:
+        named.add(name)
+        return name
+
+    for at, cue in enumerate(plan.cues):
+        renamed_line(cue.line, note)
+        named.update((cue.master, *cue.leaders.values()))
+        if any(each.since not in range(at + 2) for each in cue.line.orderings):
+            return f"its line {at} counts from a line that it lacks"
+        if cue.role and cue.role not in cue.leaders:
+            return f"its line {at} follows a role that nobody has"
+    target = trace.header.target
+    if any(sorted(each) != [*range(target.replicas)] for each in plan.casts.values()):
+        return "it does not say which replica stood for which"
+    strangers = {it for it in named - {None} if not (isinstance(it, int) and it >= 0)}
+    if plan.part and plan.part.replica not in range(target.replicas):
+        strangers.add(plan.part.replica)
+    return f"there is no replica {min(map(str, strangers))}" if strangers else ""
 
 
 def most_rounds_of(trace: Trace | Cover) -> int:

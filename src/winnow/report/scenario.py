@@ -139,7 +139,7 @@ class _RoleNamer:
         self._has_leader = has_leader
         self._aliases: dict[int, str] = {}
         self._failures: dict[Hashable, ReplicaName | None] = {}  # in force, and of which replica
-        self._backups: list[int] = []  # in the order in which they first came up
+        self._last_master: int | None = None  # it stands in during an election
         self._given = 0
         self._used: set[str] = set()
 
@@ -201,6 +201,7 @@ class _RoleNamer:
         if not self._has_leader:
             return replica
         holder, backup, other = role_names(role)
+        self._last_master = self._last_master if master is None else master
         alias = self._aliases.get(replica)
         is_pinned = is_recovery or replica in self._failures.values()
         if replica == master and not (alias and is_pinned):
@@ -210,10 +211,9 @@ class _RoleNamer:
             return alias
         if replica >= self._replicas:
             return replica  # a machine that is no replica
-        if replica not in self._backups:
-            self._backups.append(replica)
-        # Backups are alike until an input tells them apart, so either may be "the" backup.
-        named = [each for each in self._aliases if each != master]
-        unnamed = [each for each in self._backups if each != master and each not in self._aliases]
-        names = [other] if named else [backup, other]
-        return dict(zip(unnamed, names, strict=False)).get(replica, replica)
+        # Backups need not be alike, so they keep the order of their numbers, as in a replay.
+        backups = [each for each in range(self._replicas) if each != self._last_master]
+        unnamed = [each for each in backups if each not in self._aliases]
+        if backups == unnamed and backups[:1] == [replica]:
+            return backup
+        return other if unnamed[-1:] == [replica] else replica

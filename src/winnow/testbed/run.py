@@ -124,6 +124,7 @@ class Run:
         self._is_late = False
         self._was_starved = False
         self.obstacle: RunOutcome | None = None  # what first kept the run from being judged
+        self._ran_only_old_build = bool(header.target.upgrade_from)
         self._applied: list[int] = []  # the numbers of the inputs
         # For each invariant, how many inputs had been applied when it was last checked.
         self._checked_after: dict[str, int] = {}
@@ -257,6 +258,7 @@ class Run:
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         self._applied.append(number)
+        self._ran_only_old_build &= line.do != "controller-upgrade"
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
         if changed and KINDS[line.do].cuts_off and line.replica == master:
@@ -437,6 +439,8 @@ class Run:
         settled = [name for name in testbed.target.check.names if name not in AT_ONCE]
         if settled and {*settled} <= {*self._idle_invariants()}:
             lacks.append(f'the invariant "{settled[0]}" judged nothing: {_ENDED_UNJUDGED}')
+        if self._ran_only_old_build:
+            lacks.append("the new build never ran, since no `controller-upgrade` went in")
         if needs_input and not testbed.inputs:
             is_fuzzing = self.header.made_by == "fuzz"
             lacks.insert(0, "the run ended before its first input" if is_fuzzing else _IS_EMPTY)
@@ -465,6 +469,7 @@ class Run:
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
             idle_invariants=self._idle_invariants(),
             crash_rules=crashes.RULES,
+            ran_only_old_build=self._ran_only_old_build,
             longest_outage_s=outage_s and round(outage_s, 2),
             commands=tuple(testbed.commands.items()),
             follows_probe=follows_probe,

@@ -171,6 +171,7 @@ class Summary(Struct, frozen=True):
     unfrozen: UnfrozenFiles | None = None  # a failing recording's target gets these, once saved
     # Of two hosts whose path no input had touched. None if the run did not measure it.
     longest_outage_s: float | None = None
+    ran_only_old_build: bool = False  # its replicas began as an old build, and none was upgraded
 
     @property
     def outcome(self) -> RunOutcome:

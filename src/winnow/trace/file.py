@@ -158,7 +158,8 @@ def is_trace_file(path: Path) -> bool:
     if not path.is_file():
         return False
     with path.open("rb") as stream:
-        return stream.read(len(MAGIC)) == MAGIC
+        start = stream.read(max(len(MAGIC), len(standalone.MAGIC)))
+    return start.startswith((MAGIC, standalone.MAGIC))
 
 
 def parse_trace(data: bytes, name: str = "") -> Trace:

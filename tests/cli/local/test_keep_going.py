@@ -19,13 +19,16 @@ import pytest
 
 from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, winnow
+from tests.fixes.scripted import build
 from tests.night.toys import record_cuts, toy_target
+from winnow.builds.trees import ProvidedTree
 from winnow.cli.local import keep_going
 from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Receipt
 from winnow.farm.operate import folder_storage
 from winnow.farm.operate.one_process import OneProcessNight
+from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
@@ -261,3 +264,19 @@ def test_a_failing_trace_for_which_the_folder_has_no_room_is_kept_elsewhere(
         keep_going.keep_going(target, "ring:4", 1, 1000, None, tmp_path / "night", 1, lambda: False)
     kept = re.findall(r"/\S+\.trace", str(error.value))
     assert kept and all(parse_cover(Path(each).read_bytes()).summary.violation for each in kept)
+
+
+def test_the_first_runs_violation_keeps_its_trace_though_it_gets_no_verdict(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(ProvidedTree, "damage", lambda *_, **__: "a bit has flipped")
+    target = load_target(build(tmp_path / "toy", "pass", "print('BAD')", tables='never = ["BAD"]'))
+    night = OneProcessNight(tmp_path / "night", lambda _: None)
+    with pytest.raises(ControllerError):
+        keep_going._try_out(target, load_topology("ring:4"), 1, tmp_path / "night")
+    (kept,) = (tmp_path / "night" / "unjudged").iterdir()
+    data = kept.read_bytes()
+    assert parse_cover(data).summary.violation
+    # A worker leaves such a trace among the blobs.
+    kept.rename(tmp_path / "night" / "blobs" / blob_id(data))
+    assert [each.read_bytes() for each in night.unjudged(0)] == [data]

@@ -145,13 +145,13 @@ def _bisect_commits(
     found = search(commits)
     while True:
         first = found.suspects[0] if len(found.suspects) == 1 else 0
-        merged = repository.merged_by(commits[first]) if first else []
+        merged = repository.merged_by(commits[first], repository.commit_of(good)) if first else []
         if not merged or merged[-1] in commits:
             return found, commits
         # The bug came from a commit of the merged branch, or else from the merge itself.
         branch = [*merged, commits[first]]
         within = search(branch)
-        if 0 in within.suspects:
+        if 0 in within.suspects and not repository.came_with(commits[first], branch[0]):
             # The branch may have had it from its start, and then the merge undid a fix.
             if within.suspects == [0]:
                 return found, commits

@@ -4,8 +4,8 @@ after each failure, and minimizes the new ones.
 
 import asyncio
 import os
-import tempfile
 import time
+import uuid
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -52,6 +52,7 @@ def keep_going(
     topologies = {spec: load_topology(spec) for spec in with_smaller([topology_spec])}
     cores = cores or max(len(os.sched_getaffinity(0)) // 2, 1)
     began_s = told_s = time.monotonic()
+    began_unix_s = time.time()
 
     def should_stop(job: Job) -> bool:
         nonlocal told_s
@@ -67,7 +68,7 @@ def keep_going(
         f"with {counted(cores, 'core')}. Ctrl-C ends it."
     )
     smallest = min(topologies.values(), key=lambda each: len(each.switches))
-    trial, night.first_failure = _try_out(target, smallest, seed)
+    trial, night.first_failure = _try_out(target, smallest, seed, folder)
     left_s = LONGEST_NIGHT_S if seconds is None else seconds - (time.monotonic() - began_s)
     request = NightRequest(target, topologies, max(left_s, 0), seed, events)
     report = asyncio.run(night.run(request, cores, should_stop))
@@ -86,6 +87,8 @@ def keep_going(
     lines = [verdict.headline, *remarks_on(report), *complaints]
     for bug in bugs:
         lines += ["", describe_bug(bug), f"  {bug.recent_failures:,} tonight. {traces[bug.bug]}"]
+    unjudged = night.unjudged(began_unix_s)
+    lines += [f"This run saw a violation, but got no verdict: {path}" for path in unjudged]
     if unsettled:
         lines += ["", f"{counted(unsettled, 'failure')} left: the same command carries on."]
     result = {
@@ -100,6 +103,7 @@ def keep_going(
         "seed": seed,
         "folder": str(folder),
         "failures": [str(night.original_of(job)) for job in night.failures],
+        "unjudged_traces": [*map(str, unjudged)],
     }
     status = next(it.exit_status for it in VERDICTS.values() if it.name == verdict.name)
     try:
@@ -109,15 +113,24 @@ def keep_going(
         raise
 
 
-def _try_out(target: Target, topology: Topology, seed: int) -> tuple[Summary, bytes | None]:
+def _try_out(
+    target: Target, topology: Topology, seed: int, folder: Path
+) -> tuple[Summary, bytes | None]:
     """Makes one run with no inputs, and gives its trace too if it fails.
 
     This raises if the controller does not start, where workers would keep trying for minutes.
+    Any trace that such a run has left stays in the folder.
     """
-    with tempfile.TemporaryDirectory(prefix="winnow-") as scratch:
-        trace = Path(scratch, "trace")
+    trace = folder / "unjudged" / f"{uuid.uuid4().hex[:16]}.trace"
+    try:
         summary = fuzz(target, topology, seed, 0, trace, Options(watches_out_grace=True))
-        return summary, trace.read_bytes() if summary.violation else None
+    except BaseException:
+        if trace.exists():
+            note(f"The first run saw a violation, but got no verdict: {trace}")
+        raise
+    failure = trace.read_bytes() if summary.violation else None
+    trace.unlink(missing_ok=True)
+    return summary, failure
 
 
 def _tell_of(told: Counter[object], failure: Job) -> None:

@@ -105,7 +105,8 @@ def minimize(
     earlier = (read_certificate(read_trace(path).attachments) for path in learn_from or ())
     needed_kinds = tuple(kind for each in earlier if each for kind in each.kinds)
     check_outputs(out)
-    search = Search(outline_of(trace), Limits(max_replays, topology, needed_kinds, is_local=True))
+    limits = Limits(max_replays, topology, needed_kinds, is_local=True, overlaps=jobs is None)
+    search = Search(outline_of(trace), limits)
     heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
     folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
     replayer = Replayer(trace)
@@ -116,7 +117,7 @@ def minimize(
     left_s = None if max_seconds is None else max_seconds - (time.monotonic() - began_s)
     with closing(folder), closing(SearchDisplay(search, out, began_s)) as display:
         try:
-            driver.run(jobs or _default_jobs(), left_s, display.update, overlaps=jobs is None)
+            driver.run(jobs or _default_jobs(), left_s, display.update)
         except KeyboardInterrupt:
             raise CommandError(_when_interrupted(driver.result, out), Status.INTERRUPTED) from None
         if driver.ran_to_its_end and work is None:

@@ -21,7 +21,7 @@ from winnow.cli.options import (
 )
 from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.comparable import build_to_run, failed_build
 from winnow.replay.attempt import Attempt, verdict_on_replays
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
@@ -91,9 +91,9 @@ def replay(
     recorded = trace.header.target
     targets = [recorded]
     if target_path or judge:
-        build = load_target(target_path) if target_path else recorded
+        build = load_target(target_path) if target_path else failed_build(trace)
         build = judged_by(load_target(judge) if judge else None, build)
-        targets = [comparable_build(recorded, each) for each in under_each_judge(recorded, build)]
+        targets = [build_to_run(trace, each) for each in under_each_judge(recorded, build)]
     install_aloud(targets[0])
     replayers = [Replayer(trace, each) for each in targets if not step]
     replayers = replayers or [SteppingReplayer(trace, targets[0], StepPrompt())]

@@ -40,8 +40,12 @@ def verdict_lines(summary: Summary) -> list[str]:
     first, *others = summary.violation.witnesses
     details = _at_most(_WITNESSES_SHOWN, [f"also: {each.text}" for each in others])
     outcome, seen = summary.outcome, describe_violation(summary.violation)
-    lines = [f"Violation: {seen}" if outcome.is_judged else f"No verdict: {outcome.detail}: {seen}"]
+    lines = [f"Violation: {seen}" if outcome.is_judged else f"Seen, but not judged: {seen}"]
     lines += [f"  {part}" for part in (*describe_evidence(first), *details)]
+    if not outcome.is_judged:
+        lines.append(f"No verdict: {outcome.detail.rstrip('.')}.")
+    if summary.ran_only_old_build:
+        lines.append("That was before any upgrade, so only the old build had run.")
     return [*lines, f"Before that, {summary.unjudged}."] if summary.unjudged else lines
 
 
@@ -52,7 +56,7 @@ def outage_lines(summary: Summary) -> list[str]:
 
 
 def doubt_lines(summary: Summary) -> list[str]:
-    if not summary.doubt:
+    if not (summary.doubt and summary.outcome.is_judged):
         return []
     return [
         f"In doubt: {describe_doubt(summary.doubt)}.",

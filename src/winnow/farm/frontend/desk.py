@@ -197,12 +197,13 @@ class Frontend:
 
     def _finding(self, run: Job | None, run_id: str, cover: Cover, trace: str, build: Build) -> Job:
         job_id, by = jobs.finding_id_for(trace), f"campaign {run_id}"
+        is_dated = not cover.summary.ran_only_old_build
         return replace(
             _minimization(cover, trace, build, job_id, by, self._farm_time(), _commission_of(run)),
             may_be_duplicate=True,
             part_of=(run.job if run.night else run.part_of) if run else None,
             # The date in the trace is by a worker's clock. The farm knows when it gave the task.
-            recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
+            recorded_unix_s=run.submitted_unix_s if run and is_dated else jobs.UNDATED,
         )
 
     async def note_turned_away(self, campaign: str, trace: str) -> None:
@@ -527,6 +528,9 @@ def _minimization(
     looks = looks_of(cover)
     recorded_unix_s = cover.header.started_unix_s
     is_credible = recorded_unix_s <= now_unix_s + CLOCKS_AGREE_S
+    if cover.summary.ran_only_old_build and (old := cover.header.target.old_build):
+        # However late it ran, that build is no newer than any fix.
+        build, is_credible = build_of(old), False
     return Job(
         job=job_id,
         kind="minimize",

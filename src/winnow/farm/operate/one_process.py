@@ -7,6 +7,7 @@ Controllers run in the workers' child processes, as on a farm, but without a san
     DIR/ledger.sqlite, DIR/blobs/   the jobs, and what the fuzzer has learned
     DIR/failures/JOB.trace          each failing run, as a link to its blob
     DIR/results/JOB.trace           the certified result of each failure that was minimized
+    DIR/unjudged/ID.trace           each run that saw a violation, and yet got no verdict
     DIR/reported                    the failures whose outcomes a command has printed
 
 A later session in the same folder finishes the jobs that this one leaves open. It lists only
@@ -38,6 +39,7 @@ from winnow.farm.worker.__main__ import work
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
+from winnow.trace.file import is_trace_file, parse_cover
 from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
@@ -67,7 +69,7 @@ class OneProcessNight:
     def __init__(self, folder: Path, on_failure: Callable[[Job], None]) -> None:
         """`on_failure` gets a failure's job when it is found, and again when the job has ended."""
         try:
-            for name in ("failures", "results"):
+            for name in ("failures", "results", "unjudged"):
                 (folder / name).mkdir(parents=True, exist_ok=True)
             self._lock = (folder / "lock").open("w")
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -84,7 +86,7 @@ class OneProcessNight:
         # Those of this build that were found tonight, or that an earlier night left unreported.
         self.failures: dict[str, Job] = {}
         self.first_failure: bytes | None = None  # the trace of a run that came before the workers'
-        self._digest = ""  # of this build, whose label may change while it stays the same
+        self._digests: set[str] = set()  # of this build, and of any that it is upgraded from
         self._reported: set[str] = set()
         self._open: set[str] = set()  # the failures of any build whose jobs have not ended
 
@@ -95,6 +97,22 @@ class OneProcessNight:
 
     def original_of(self, job: str) -> Path:
         return self._folder / "failures" / f"{job}.trace"
+
+    def unjudged(self, since_unix_s: float) -> list[Path]:
+        """Links and lists the traces of this session's runs whose violations got no verdict."""
+        links = []
+        for blob in (self._folder / "blobs").iterdir():
+            with suppress(OSError, BadInputError):
+                if blob.stat().st_mtime < since_unix_s or not is_trace_file(blob):
+                    continue
+                cover = parse_cover(blob.read_bytes())
+                is_unjudged = cover.summary.violation and not cover.summary.outcome.is_judged
+                if is_unjudged and cover.header.made_by == "fuzz":
+                    link = self._folder / "unjudged" / f"{blob.name[:16]}.trace"
+                    link.unlink(missing_ok=True)
+                    link.symlink_to(Path("..", "blobs", blob.name))
+                    links.append(link)
+        return sorted(links)
 
     def bugs(self, since_unix_s: float) -> list[Bug]:
         """The bugs that this session's failures belong to.
@@ -119,7 +137,7 @@ class OneProcessNight:
             return set()
 
     def _is_of_this_build(self, job: Job) -> bool:
-        return job.build is not None and job.build.digest == self._digest
+        return job.build is not None and job.build.digest in self._digests
 
     async def run(
         self,
@@ -135,7 +153,9 @@ class OneProcessNight:
         """
         catalog = self.coordinator.catalog
         await catalog.refresh()
-        self._digest, self._reported = build_of(request.target).digest, self._read_reported()
+        builds = filter(None, (request.target, request.target.old_build))
+        self._digests = {build_of(each).digest for each in builds}
+        self._reported = self._read_reported()
         for job in catalog.jobs(kind="minimize"):
             self._link_files(job)  # in case the earlier command was killed before it could
             self._open.update([job.job] if job.is_open else [])

@@ -54,7 +54,7 @@ from winnow.farm.worker.node import Permit
 from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.parking import JobChild, Parking
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.comparable import build_to_run
 from winnow.replay.attempt import Attempt
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
@@ -319,14 +319,14 @@ class SandboxedPerformer:
             with self._meter.during("fetch"):
                 files = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
             with self._meter.during("load"):
-                recorded = (await asyncio.to_thread(parse_cover, files[0])).header.target
+                cover = await asyncio.to_thread(parse_cover, files[0])
                 other = decode_build(await self._cache.get(build)) if build else None
-                target = comparable_build(recorded, other) if other else None
+                target = build_to_run(cover, other) if other else None
             if is_to_run:
-                child = await self._provide(target or recorded)
+                child = await self._provide(target or cover.header.target)
             with self._meter.during("load"):
                 await self._ask(task, child_requests.Load(*files, target))
-                child.loaded = target or recorded
+                child.loaded = target or cover.header.target
 
     async def _provide(self, target: Target) -> JobChild:
         """Gets the build onto this machine, and gives a child of the current job that sees it."""

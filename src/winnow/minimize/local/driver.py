@@ -64,7 +64,9 @@ def check_outputs(out: Path) -> None:
 class Driver:
     def __init__(self, search: Search, folder: WorkFolder, replay: Replay, out: Path) -> None:
         self._search = search
-        self.counter = RunCounter(search.most_replays)  # a replay asks it before it repeats itself
+        self.counter = RunCounter(
+            search.limits.replays
+        )  # a replay asks it before it repeats itself
         self._ledger = search.ledger
         self._folder = folder
         self._pool = Pool(replay)
@@ -76,13 +78,10 @@ class Driver:
         # The result that is in the output file, which an earlier search may have left there.
         self.result = _earlier_result(out, search.outline.original)
 
-    def run(
-        self, jobs: int, budget_s: float | None, watch: Callable[[], None], overlaps: bool = False
-    ) -> None:
+    def run(self, jobs: int, budget_s: float | None, watch: Callable[[], None]) -> None:
         """Runs the search to its end, resuming from the log in the work folder if there is one.
 
         It runs `jobs` replays at a time, for at most `budget_s`. `watch` is called after each step.
-        With `overlaps`, a replay that only sleeps does not count among those.
         """
         began_s = time.monotonic()
         self._resume()
@@ -93,7 +92,7 @@ class Driver:
                 if budget_s is not None:
                     left_s = budget_s - (time.monotonic() - began_s) - _TIME_TO_STOP_S
                     self._search.mind_the_time(budget_s, left_s, slots)
-                if overlaps:
+                if self._search.limits.overlaps:
                     slots += self._sleepers.spare_slots(self._ledger.running, time.monotonic())
                 self._search.repetitions = max(self.counter.runs - self._ledger.replays, 0)
                 plan = self._search.plan(slots)

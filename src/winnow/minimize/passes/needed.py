@@ -13,6 +13,7 @@ from winnow.minimize.passes.stronger import each_less_one_extra
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.graph import END
 
 FEW_ENOUGH_TO_TRY_EACH = 5
 _TRIES_WITH_FRESH_SEEDS = 4
@@ -62,8 +63,6 @@ def each_less_one(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     needed can be wrong. For a bug that always comes, that is one replay of each.
     """
     yield from (Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT) for each in without_each_input(bench))
-    if lead.size.inputs == 1:
-        yield Proposal(_with_only(bench, ()), chance=0.01, is_remedy=True, tries=1)
 
 
 def each_less_one_with_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -84,8 +83,6 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """
     for each in without_each_input(bench):
         yield Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT, least=LEAST_CHANCE_OF_A_NEEDLESS_INPUT)
-    if lead.size.inputs == 1:
-        yield Proposal(_with_only(bench, ()), chance=0.01, is_remedy=True, tries=2)
     is_likely_to_stay = lead.ordering_count <= 2 or lead.tries >= FEW_TRIES
     tries = 2 if lead.subsequence.gaps else int(not bench.anchor.covers(lead))
     if tries and is_likely_to_stay:
@@ -106,8 +103,17 @@ def without_each_input(bench: Workbench) -> Iterator[Subsequence]:
     """
     for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
         yield _with_only(bench, kept)
+    if bench.lead.size.inputs == 1:
+        yield _only_its_time(bench, bench.lead)
     if bench.lead.events > FEW_INPUTS:
         yield from each_less_one_extra(bench.lead.subsequence)
+
+
+def _only_its_time(bench: Workbench, lead: Trial) -> Subsequence:
+    """No input at all, and one wait that is as long as all of this trace's waits."""
+    waits = (each for each in lead.first_hit.edges or () if not (each.first or each.then))
+    seconds = round(lead.size.gaps_s + sum(each.seconds for each in waits), 2)
+    return replace(_with_only(bench, ()), gaps=(Gap(END, seconds),) if seconds else ())
 
 
 def _with_only(bench: Workbench, kept: Iterable[int]) -> Subsequence:

@@ -107,7 +107,7 @@ def aim(windows: list[Window], habits: Habits) -> Iterator[Edge]:
                 if before
                 else []
             )
-            if len(window.merged) > 1:
+            if len(window.merged) > 1 and not fingerprint.nth:
                 fingerprint = _nth(fingerprint, _count(fingerprint, alike))
         yield edge_to("aim", windows, index, None, seconds, first=fingerprint)
 

@@ -70,6 +70,19 @@ def in_a_burst(
         has_trap |= step.line.do in ("drop", "hold")
 
 
+def forced_order(
+    burst: Burst, kept: Container[int], written: Mapping[int, Line], habits: Habits
+) -> Iterator[Edge]:
+    """Yields the orderings between a kept input and an event that a scenario's author has forced.
+
+    A recording cannot show how long those would have held, so the other rules may cut them short.
+    """
+    for index, step in enumerate(burst):
+        if step.number is not None and step.number in kept:
+            edges = _own_order(burst, index, written[step.number], habits)
+            yield from (each for each in edges if each.rule in ("after", "before"))
+
+
 def _own_order(burst: Burst, index: int, line: Line, habits: Habits) -> Iterator[Edge]:
     for each in line.orderings:
         number, since = burst[index].number, burst[max(index - each.since, 0)].number

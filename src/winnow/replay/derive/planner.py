@@ -170,6 +170,8 @@ class Planner:
         study, is_kept = self._study, set(kept)
         for burst in bursts:
             yield from edges_in(burst, is_kept, study.habits)
+            if self._trace.header.made_by == "record":
+                yield from own_words.forced_order(burst, is_kept, self.lines, study.habits)
         yield from timers.between_bursts(study.bursts[1:], is_kept, study.habits)
         yield from study.late
         yield from study.elections

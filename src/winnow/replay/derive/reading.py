@@ -165,6 +165,8 @@ class BurstReader:
             event = self._records[position]
             if not (isinstance(event, Message | StateChange) and selects(after, event)):
                 continue
+            if after.nth:  # a narrower description would count other events
+                return Aim(after, self._marks[index].time_us, is_chatter=False)
             if is_report(event, self._records):
                 return None
             if position in self._gatherer.chatter:

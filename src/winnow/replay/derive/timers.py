@@ -60,7 +60,7 @@ def between_bursts(
     long_s = [_long_waits_s(burst, habits) for burst in bursts]
     keeps_all_waits = sum(long_s) <= _WAITS_KEPT_IN_GRACES * habits.grace_s
     last: Mark | None = None  # the first kept input of the last burst that had one
-    is_unpruned = False  # since then
+    is_unpruned = True  # since then, or since the start
     left_s = 0.0
     for burst, waits_s in zip(bursts, long_s, strict=True):
         inputs = burst[:-1]
@@ -94,6 +94,7 @@ class Onset(Struct, frozen=True):
     ago_s: dict[int, float] = {}  # from each input to the violation, the latest first
     named: frozenset[int] = frozenset()  # the last inputs that touched what the witness names
     # A crash, a flow's timeout or another timer came this long after the last input, with a margin.
+    # If there was no input, it counts from the end of the start-up.
     after_last_input_s: float = 0.0
 
 
@@ -118,6 +119,8 @@ def ending(onset: Onset, kept: Sequence[int], habits: Habits) -> Iterator[Edge]:
         yield Edge("ending", END, earliest, seconds=_MARGIN * onset.ago_s[earliest])
     if kept and limits.is_long_wait(onset.after_last_input_s, habits):
         yield Edge("ending", END, kept[-1], seconds=onset.after_last_input_s)
+    elif not onset.ago_s and limits.is_long_wait(onset.after_last_input_s, habits):
+        yield Edge("ending", END, seconds=onset.after_last_input_s)
 
 
 def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
@@ -126,10 +129,14 @@ def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
     `marks` are all the trace's inputs and waits for a quiet network, from the start-up on.
     """
     grace_s, violation = trace.header.target.check.grace_s, trace.summary.violation
-    if not (violation and marks[1:]):
+    if not (violation and marks):
         return Onset()
     is_crash = violation.came_at_once
     known_s = trace.summary.seconds if is_crash else trace.summary.late_violation_s
+    if all(mark.number is None for mark in marks):
+        return Onset(
+            after_last_input_s=_CRASH_MARGIN * max((known_s or 0) - trace.summary.startup_s, 0)
+        )
     end_s = known_s or _onset_s(trace, *marks[-2:])
     inputs = {mark.number: mark for mark in reversed(marks) if mark.number is not None}
     ago_s = {number: end_s - mark.time_us / 1e6 for number, mark in inputs.items()}

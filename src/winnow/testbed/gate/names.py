@@ -70,6 +70,8 @@ class ScenarioNames:
         others = [replica for replica in self.testbed.replicas if replica.number != master]
         if place == _HOLDER or not others:
             return master
+        turn = self._rotation % len(others)
+        others = others[turn:] + others[:turn]
         if place == _OTHER:
             unnamed = [each for each in others if each.number not in self._aliases.values()]
             return (unnamed or others)[-1].number

@@ -1,0 +1,73 @@
+"""A verdict is about the build that ran, and no new violation of that build passes."""
+
+import json
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.cli.test_commands import as_json
+from tests.fixes.scripted import DOWN, build, quickly_checked, record
+from winnow import api
+from winnow.trace import standalone
+from winnow.trace.file import read_trace
+
+UPGRADE: dict[str, object] = {"do": "controller-upgrade", "replica": 0}
+
+
+def upgrading(old: Path, new: Path, *lines: dict[str, object], status: int = 1) -> Path:
+    scenario, out = new / "scenario.jsonl", new / "failure.trace"
+    scenario.write_text("\n".join(map(json.dumps, lines)))
+    words = "--upgrade-from", old, "-t", "ring:4", "-s", scenario, "-o", out
+    as_json("record", new, *words, status=status)
+    return out
+
+
+@pytest.fixture
+def of_the_old_build(tmp_path: Path) -> Path:
+    return upgrading(build(tmp_path / "v1", "crash()"), build(tmp_path / "v2", "pass"), DOWN)
+
+
+def test_a_failure_before_any_upgrade_is_tried_on_the_build_itself(
+    tmp_path: Path, of_the_old_build: Path
+) -> None:
+    assert quickly_checked(of_the_old_build, tmp_path / "v2").verdict == "fixed"
+    assert quickly_checked(of_the_old_build, tmp_path / "v1").verdict == "still-there"
+
+
+def test_a_replay_in_which_the_build_never_ran_does_not_blame_it(
+    tmp_path: Path, of_the_old_build: Path
+) -> None:
+    trace = read_trace(of_the_old_build)
+    stored = replace(trace, summary=replace(trace.summary, ran_only_old_build=False))
+    assert api.replay(stored, target=tmp_path / "v2", times=1).counts.inconclusive == 1
+
+
+def test_a_scenario_with_no_upgrade_does_not_pass_the_new_build(tmp_path: Path) -> None:
+    upgrading(build(tmp_path / "v1", "pass"), build(tmp_path / "v2", "crash()"), DOWN, status=4)
+
+
+def test_the_shortest_fuzzing_run_upgrades_a_replica(tmp_path: Path) -> None:
+    old, new, out = build(tmp_path / "v1", "pass"), build(tmp_path / "v2", "..."), tmp_path / "out"
+    for seed in "123":
+        words = "-t", "ring:4", "--events", "1", "--seed", seed, "-o", out
+        as_json("fuzz", new, "--upgrade-from", old, *words)
+        inputs = (each for each in read_trace(out).records if isinstance(each, api.Input))
+        assert any(each.line.do == "controller-upgrade" for each in inputs)
+
+
+def test_an_error_that_has_moved_into_a_timers_thread_is_not_fixed(tmp_path: Path) -> None:
+    old = build(tmp_path / "old", "crash('KeyError: 5')", invariant="exception")
+    timer = "__import__('threading').Timer(3, lambda: {}[5]).start()"
+    report = quickly_checked(
+        record(old, DOWN), build(tmp_path / "new", timer, invariant="exception")
+    )
+    assert (report.verdict, "KeyError" in report.reason) == ("inconclusive", True)
+
+
+def test_regress_finds_a_standalone_result_under_any_name(tmp_path: Path) -> None:
+    bad, bugs = build(tmp_path / "bad", "crash()"), tmp_path / "bugs"
+    data = record(bad, DOWN).read_bytes()
+    bugs.mkdir()
+    (bugs / "bug-17").write_bytes(standalone.MAGIC + len(data).to_bytes(8) + data)
+    assert as_json("regress", bad, bugs, status=1)["back"] == 1
