@@ -472,6 +472,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Summing up a bug with millions of failures holds a coordinator's loop](bugs/summing-up-a-bug-holds-a-coordinator.md)
 - [The Action blamed a change for an old bug, once the base had been merged into it](bugs/the-action-blamed-a-change-that-had-merged-its-base.md)
 - [The Action kept a trace without its bundle](bugs/the-action-kept-a-trace-without-its-bundle.md)
+- [The Action put a new crash down to a similar one of the base](bugs/the-action-excused-a-new-crash.md)
 - [The Action ran one installed program for every commit](bugs/the-action-ran-one-installed-program-for-every-commit.md)
 - [The GitHub Action blamed an innocent change if its base had moved on](bugs/the-action-blamed-a-change-whose-base-had-moved.md)
 - [The GitHub Action passed a new bug that hid behind a common one](bugs/the-action-passes-a-hidden-bug.md)
@@ -503,6 +504,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [With `--upgrade-from`, a build was blamed or passed without being run](bugs/a-build-was-judged-without-being-run.md)
 - [`--jobs 1` ran several replays at a time](bugs/jobs-was-exceeded-by-sleeping-replays.md)
 - [`--max-replays` was exceeded threefold if a crash had a random word](bugs/repeated-runs-passed-the-budget.md)
+- [`bisect` blamed the commit that moved the target file](bugs/bisect-blamed-the-move-of-a-target-file.md)
+- [`bisect` hung or crashed on ordinary repositories](bugs/bisect-waited-for-a-builds-daemon.md)
 - [`bisect` named a commit from before the good one](bugs/bisect-went-back-past-the-good-commit.md)
 - [`fuzz --keep-going` hid the trace of a violation that got no verdict](bugs/keep-going-hid-an-unjudged-violation.md)
 - [`regress FOLDER` skipped a standalone result](bugs/regress-skipped-a-standalone-result.md)

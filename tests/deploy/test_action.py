@@ -11,6 +11,7 @@ import pytest
 import yaml  # type: ignore[import-untyped]
 
 from tests.cli.test_commands import WINNOW, as_json
+from tests.fixes.scripted import DOWN, UP, build, record
 from tests.fixes.test_commits import (
     BAD,
     BUILD,
@@ -238,3 +239,27 @@ def test_the_guide_names_only_the_actions_own_inputs() -> None:
     assert workflow is not None
     steps = yaml.safe_load(workflow[1])["jobs"]["winnow"]["steps"]
     assert set(steps[-1]["with"]) <= set(ACTION["inputs"])
+
+
+@pytest.mark.usefixtures("trace")
+@pytest.mark.parametrize(
+    ("react", "start"),
+    [("crash()", "pass"), ("pass", "asyncio.get_running_loop().call_later(4, crash)")],
+    ids=["sooner", "later"],
+)
+def test_a_like_crash_of_the_base_at_another_time_excuses_nothing(
+    tmp_path: Path, react: str, start: str
+) -> None:
+    def committed(react: str, start: str) -> str:
+        build(Path("scripted"), react, start)
+        git("add", "scripted")
+        git("commit", "--message", "a build")
+        return git("rev-parse", "HEAD")
+
+    at_the_second = "if len(changed_at) == 2: crash()"
+    base, _ = committed(react, start), committed(at_the_second, "pass")
+    failure = str(record(build(tmp_path / "head", at_the_second), DOWN, {"do": "settle"}, UP))
+    (tmp_path / "found.json").write_text(json.dumps({"bugs": [], "failures": [failure]}))
+    given = {"base": base, "target": "scripted/target.toml", "build_command": "true"}
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), **given)
+    assert (status, "may be new" in summary) == (1, True), summary

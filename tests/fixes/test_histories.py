@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from bench.farm.rig import wait_until
 from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, build, record
 from tests.fixes.test_commits import git
@@ -181,3 +182,32 @@ def test_a_good_commit_on_a_merged_branch_hides_the_commits_before_it(trace: Pat
     git("switch", "main")
     git("merge", "--no-ff", "--no-edit", "feature")
     assert first_bad(trace) == culprit
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_commit_from_before_the_target_file_was_moved_keeps_its_own(tmp_path: Path) -> None:
+    first, own = commit("first", "pass"), Path("controller/target.toml").read_text()
+    git("mv", "controller/target.toml", "controller/moved.toml")
+    Path("controller/moved.toml").write_text(own.replace("[env]", '[env]\nFEATURE = "on"'))
+    commit("moves-it")
+    built = Repository(Path.cwd(), tmp_path).build(first, Path("controller/moved.toml"), None)
+    assert built.read_text() == own
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_build_runs_under_bash_and_may_leave_a_daemon_behind(tmp_path: Path) -> None:
+    first, ended = commit("first", "pass"), tmp_path / "ended"
+    waiting = f"for _ in {{1..200}}; do [[ -e {tmp_path}/go ]] || sleep 0.1; done"
+    command = f"({waiting}; touch {ended}) & source /dev/null"
+    Repository(Path.cwd(), tmp_path).build(first, Path("controller/target.toml"), command)
+    assert not ended.exists()
+    (tmp_path / "go").touch()
+    wait_until(ended.exists, 30)
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_commit_message_may_be_in_another_encoding(tmp_path: Path) -> None:
+    git("config", "i18n.commitEncoding", "ISO-8859-1")
+    (tmp_path / "message").write_bytes(b"caf\xe9")
+    git("commit", "--quiet", "--allow-empty", "--file", str(tmp_path / "message"))
+    assert Repository(Path.cwd(), tmp_path).describe("HEAD").endswith("(caf\xe9)")

@@ -6,6 +6,7 @@ They are checked out and built in a clone, so the user's own files and branch ar
 import os
 import shutil
 import subprocess
+import tempfile
 import tomllib
 from contextlib import suppress
 from pathlib import Path
@@ -65,7 +66,8 @@ class Repository:
         return _git(self._top, "rev-parse", f"{commit}^@").split()
 
     def describe(self, commit: str) -> str:
-        return _git(self._top, "log", "-1", "--format=%h (%s)", "--abbrev=10", commit)
+        words = "log", "-1", "--encoding=UTF-8", "--format=%h (%s)", "--abbrev=10", commit
+        return os.fsencode(_git(self._top, *words)).decode(errors="replace")
 
     def path_of(self, target_file: Path) -> Path:
         """Gives the path of a target file, relative to the top of the repository.
@@ -87,11 +89,8 @@ class Repository:
         Of several, it takes the one with the same `env`.
         """
         listed = _git(self._top, "ls-files", "-z", "-co", "--exclude-standard", "*.toml")
-        named: dict[Path, Target] = {}
-        for path in map(Path, filter(None, listed.split("\0"))):
-            with suppress(BadInputError):
-                if _is_named_as(recorded, target := load_target(self._top / path)):
-                    named[path] = target
+        targets = _targets_among(self._top, listed)
+        named = {path: it for path, it in targets.items() if _is_named_as(recorded, it)}
         found = [path for path in named if named[path].env == recorded.env] or list(named)
         if len(found) != 1:
             raise BadInputError(
@@ -109,7 +108,9 @@ class Repository:
         self._check_out(commit)
         failure = self._run(command)
         path, todays = self._place_of(target_file), self._top / target_file
-        if todays.exists() and not path.exists():  # the bug may be older than the use of Winnow
+        if not path.exists() and (former := self._former_place(commit, target_file)):
+            path = former
+        elif todays.exists() and not path.exists():  # the bug may be older than the use of Winnow
             self._check_out(commit)  # and the build may need that file, or change it
             path = self._place_of(target_file)
             if not self._is_in_the_clone(path):
@@ -122,6 +123,19 @@ class Repository:
             raise BadInputError(failure)
         return path
 
+    def _former_place(self, commit: str, target_file: Path) -> Path | None:
+        """Where the clone has the target file under another name, if it has been moved since."""
+        words = "diff", "-z", "--name-only", "--no-renames", "--diff-filter=D", commit
+        gone = _targets_among(self._clone, _git(self._top, *words, "--", "*.toml"))
+        if len(gone) > 1:
+            with suppress(BadInputError):
+                todays = load_target(self._top / target_file)
+                gone = {at: it for at, it in gone.items() if _is_named_as(todays, it)} or gone
+            gone = {at: it for at, it in gone.items() if at.name == target_file.name} or gone
+        if len(gone) > 1:
+            raise BadInputError(f"its {target_file} may be any of {', '.join(map(str, gone))}")
+        return next((self._clone / each for each in gone), None)
+
     def _check_out(self, commit: str) -> None:
         # In a used clone, another commit's submodules and outputs would be judged with this one.
         remove_folder(self._clone)
@@ -133,15 +147,19 @@ class Repository:
         """Runs the build command in the clone, and says why it failed, if it did."""
         if not command:
             return ""
-        built = subprocess.run(
-            command,
-            shell=True,
-            cwd=self._clone,
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-        )
-        output = built.stdout.decode(errors="replace").splitlines()
+        # A pipe would stay open for as long as any daemon that the build has left behind.
+        with tempfile.TemporaryFile() as log:
+            built = subprocess.run(
+                command,
+                shell=True,
+                executable=shutil.which("bash"),  # as in the GitHub Action, or else /bin/sh
+                cwd=self._clone,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=subprocess.STDOUT,
+            )
+            log.seek(0)
+            output = log.read().decode(errors="replace").splitlines()
         tail = "".join(f"\n    {line}" for line in output[-_LINES_OF_A_FAILED_BUILD:])
         return f"its build exited with status {built.returncode}{tail}" if built.returncode else ""
 
@@ -189,6 +207,15 @@ class Repository:
         )
 
 
+def _targets_among(top: Path, listed: str) -> dict[Path, Target]:
+    """Loads those of the files that `git -z` has listed which are target files."""
+    targets = {}
+    for path in map(Path, filter(None, listed.split("\0"))):
+        with suppress(BadInputError):
+            targets[path] = load_target(top / path)
+    return targets
+
+
 def _is_named_as(recorded: Target, target: Target) -> bool:
     return target.name == recorded.name or target.filed_under == recorded.filed_under
 
@@ -206,9 +233,10 @@ def _forget_the_callers_repository(folder: Path) -> None:
 
 def _git(folder: Path, *words: str) -> str:
     try:
-        done = subprocess.run(["git", *words], cwd=folder, capture_output=True, text=True)
+        done = subprocess.run(["git", *words], cwd=folder, capture_output=True)
     except OSError as error:
         raise BadInputError(f"git cannot be run: {error.strerror} (install it)") from error
     if done.returncode:
-        raise BadInputError(f"git {words[0]} failed in {folder}: {done.stderr.strip()}")
-    return done.stdout.strip()
+        complaint = done.stderr.decode(errors="replace").strip()
+        raise BadInputError(f"git {words[0]} failed in {folder}: {complaint}")
+    return os.fsdecode(done.stdout).strip()
