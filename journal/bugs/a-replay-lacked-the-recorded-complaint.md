@@ -6,8 +6,10 @@
 
 **Cause.** Only the very last line had to come back, and lines beyond 8 KiB were forgotten.
 
-**Fix.** Unless a stack names the crash, a replay must have said every new line of the recording's end that does not call itself unimportant. Deeper lines are compared by one hash. `winnow verify` holds stored results to the same rule. A certificate that has kept no last words cannot be checked so: its file lacks the recording.
+**Fix.** The line before a plain farewell must come back too. Where two logs end in the same 8 KiB, the deeper lines are compared by one hash. `winnow verify` holds stored results to the same rule, unless their certificates have kept no last words.
 
-**Cost.** A result can keep an input that only brings a remark. A remark that came by chance can cost the result, until a `crash_name` is declared.
+**What failed.** A first fix asked for every new line of the recording's end. An independent attempt to break it showed that one chance remark then lost a sure crash, that a result of one input grew to six, and that `verify` refused a true result. So a complaint is still overlooked before a last line that does not read as a farewell.
 
-**Test.** `test_a_crash_that_lacks_the_recorded_complaint_is_another` and `test_a_replay_may_add_a_plain_line_to_the_recorded_ones_but_not_lack_one`. The second turns round six cases that had asked for the old answer.
+**Cost.** A remark just before a farewell must come back, unless a `crash_name` is declared.
+
+**Test.** `test_a_crash_that_lacks_the_recorded_complaint_is_another`. `test_so_is_one_with_an_unusual_farewell` is expected to fail.

@@ -16,16 +16,17 @@ key=value pairs is *unfolded*: it is known by its message, and by any stack that
 
 A process that ends by its own choice may give its reason in a plain line, as Go's `log.Fatal` and
 Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. It
-cannot be told from a line that is there by chance. So a replay must have said each new line that
-ends the recording, unless that line calls itself unimportant or a stack names the crash:
+cannot be told from a line that is there by chance, so not every such line has to come back. But two
+crashes are different if *each* ends with something new that the other never said:
 
-    no route to the gateway      link fault at switch 7       shutting down
-    shutting down                no route to the gateway
-                                 shutting down
+    link fault at switch 7       link fault at switch 7       heard from a peer
+    no route to the gateway      the lease went backwards     no route to the gateway
+    shutting down                shutting down                shutting down
 
-The second log reproduces the first, since a short replay says most of its lines for the first time.
-The third may be another crash, and does not. Where no report names them, two crashes also differ if
-their very last lines are new and differ, since a process may survive what another has died of.
+The first and the third are one crash, and the second is another. Where no report names them, two
+crashes also differ if their very last lines are new and differ, since a process may survive what
+another has died of. And if such a line ends the recording, a replay must at least have said it.
+That holds too for the line before a plain farewell, such as "shutting down".
 """
 
 import re
@@ -34,7 +35,7 @@ from bisect import bisect
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import accumulate, chain
+from itertools import accumulate, chain, dropwhile
 from os.path import commonprefix
 
 from msgspec.structs import astuple, replace
@@ -60,6 +61,13 @@ _FATAL = re.compile(
 _ERROR = re.compile(r"error|(?<!de)fault", re.IGNORECASE)
 _LOW_LEVEL = re.compile(r"""\b(?:INFO|DEBUG|TRACE)\b|\blevel"?[=:] ?"?(?:info|debug)|^I\d{4} """)
 _WARNING = re.compile(r"""\bWARN(?:ING)?\b|\blevel"?[=:] ?"?warn|^W\d{4} """)
+_REMARK = re.compile(r"\b(?:info|debug|trace|notice)\b", re.IGNORECASE)
+# It only says that the process ends, perhaps after a level or the program's name.
+_FAREWELL = re.compile(
+    r"\W*(?:\w+\W+){0,2}(?:good-?bye|bye|exit(?:ing|ed)?|shut(?:ting)? ?down|giving up|"
+    r"(?:terminat|stopp|abort|quitt)(?:ing|ed))(?: now| complete| with (?:status|code))?\W*",
+    re.IGNORECASE,
+)
 _PATH = re.compile(r"(?<=[ =])/\w+/[\w:./-]*")
 # What `mkstemp` and its like put after the stem of a name, as in "dump-qhzkwa" or "tmpqhzkwa".
 _RANDOM_PART = re.compile(r"(?:(?<=tmp)|(?<=\w[-._]))[A-Za-z_]{6,}")
@@ -378,20 +386,20 @@ def _folded(words: LastWords) -> Words:
 
 
 def _lacks_the_complaint(recorded: Words, seen: Words) -> bool:
-    """Whether a replay never said a line that may be the reason why the recording ended."""
-    # New lines end at a stack, which names a crash well enough, whatever is said while exiting.
-    last_report = recorded.names.rpartition("; ")[2]
-    has_stack = _has_fresh_report(recorded) and last_report not in recorded.new_lines
-    if has_stack or not seen.said:
+    """Whether a replay never said the plain line with which the recording ended, farewells aside.
+
+    The converse proves nothing, since a short replay says most of its lines for the first time.
+    """
+    if not (recorded.new_lines and seen.said):
         return False
-    complaints = (
-        line
-        for at, line in enumerate(recorded.new_lines)
-        if not _LOW_LEVEL.search(line)
-        if not (_WARNING.search(line) if at else line in recorded.loose_lines)
-    )
-    is_unsaid = _has_news_for(replace(recorded, new_lines=tuple(complaints)), seen)
-    return is_unsaid or recorded.buried not in ("", seen.buried)
+    if recorded.new_lines == seen.new_lines and recorded.buried not in ("", seen.buried):
+        return True
+    complaint = next(dropwhile(_FAREWELL.fullmatch, recorded.new_lines), recorded.new_lines[0])
+    is_hidden = complaint != recorded.new_lines[0] and not _REMARK.search(complaint)
+    if is_hidden and _has_news_for(replace(recorded, new_lines=(complaint,)), seen):
+        return True
+    last = "" if _LOW_LEVEL.search(recorded.new_lines[0]) else _plain_complaint(recorded)
+    return last not in seen.said
 
 
 def _has_news_for(one: Words, other: Words) -> bool:

@@ -114,3 +114,8 @@ def test_a_disagreement_is_known_by_the_words_of_what_it_is_about() -> None:
 )
 def test_a_crash_that_lacks_the_recorded_complaint_is_another(recorded: str, seen: str) -> None:
     assert not are_one(crash(recorded), crash(seen))
+
+
+@pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
+def test_so_is_one_with_an_unusual_farewell() -> None:
+    assert not are_one(crash("no route\nsee you soon"), crash("see you soon"))

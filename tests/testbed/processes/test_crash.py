@@ -217,27 +217,12 @@ def test_another_complaint_is_another_crash_whatever_stands_round_it(log: str, s
     [
         ("link fault at switch 7\nno route", "no route"),
         (f"no route\na host has moved\n{BUFFERED}", f"no route\n{BUFFERED}"),
+        ("no route\nINFO heard from a peer", "no route"),
         ("FATAL no route\nsaving\nheard from a peer", "FATAL no route\nsaving"),
         ("link fault\na host has moved\nno route\nno route", "link fault\nno route\nno route"),
-        ("link 1 is down\nlink 2 is down\na host has moved\nno route", "link 2 is down\nno route"),
-        ("heard from a peer\n   412 CRITICAL no route", "   412 CRITICAL no route"),
-    ],
-)
-def test_a_replay_may_add_a_plain_line_to_the_recorded_ones_but_not_lack_one(
-    one: str, other: str
-) -> None:
-    assert same_violation(crash(other), crash(one))
-    assert not same_violation(crash(one), crash(other))
-
-
-@pytest.mark.parametrize(
-    ("one", "other"),
-    [
-        ("no route\nINFO heard from a peer", "no route"),
-        ("WARN a peer is slow\nno route", "no route"),
-        (java("reroute") + "\nclosing the pool", java("reroute")),
         ("serving request qwerty\nno route", "serving request asdfg\nno route"),
         ("INFO a host has moved\nno route", "INFO flushed all tables\nno route"),
+        ("link 1 is down\nlink 2 is down\na host has moved\nno route", "link 2 is down\nno route"),
         ("a host has moved\n" + java("reroute"), "flushed all tables\n" + java("reroute")),
     ],
 )
@@ -459,6 +444,11 @@ def test_what_an_earlier_version_told_apart_is_still_told_apart(log: str) -> Non
     assert not is_one_crash(log, "routes", "leases")
 
 
+def test_a_line_before_a_padded_complaint_need_not_come_back() -> None:
+    complaint = "   412 CRITICAL no route"
+    assert same_violation(crash(f"heard from a peer\n{complaint}"), crash(complaint))
+
+
 @pytest.mark.parametrize("form", [as_json(level="CRITICAL", event="WORD"), "   412 CRITICAL WORD"])
 def test_an_older_trace_comes_back_though_it_does_not_say_which_reports_were_stale(
     form: str,
@@ -477,7 +467,7 @@ def loaded(count: int) -> str:
 
 @pytest.mark.parametrize("count", [64, 450])
 def test_a_complaint_counts_under_a_full_buffer_of_different_lines(count: int) -> None:
-    assert is_one_crash(f"no route\nWORD\n{loaded(count)}", "", "link fault")
+    assert is_one_crash(f"no route\nWORD\n{loaded(count)}", "link fault", "")
     assert not is_one_crash(f"WORD\n{loaded(count)}", "no route", "the lease went backwards")
 
 
