@@ -83,6 +83,8 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """
     for each in without_each_input(bench):
         yield Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT, least=LEAST_CHANCE_OF_A_NEEDLESS_INPUT)
+    if lead.size.inputs == 1:
+        yield Proposal(_only_its_time(bench, lead), chance=0.01, is_remedy=True, tries=2)
     is_likely_to_stay = lead.ordering_count <= 2 or lead.tries >= FEW_TRIES
     tries = 2 if lead.subsequence.gaps else int(not bench.anchor.covers(lead))
     if tries and is_likely_to_stay:
