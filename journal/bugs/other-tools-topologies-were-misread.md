@@ -9,3 +9,5 @@
 **Fix.** A lab's node inherits from its group, its kind and the defaults. GML's labels name the nodes if they all differ. Ports are read from edges' attributes.
 
 **Test.** `test_a_drawing_keeps_its_hosts_numbers_and_ports_however_it_gives_them`.
+
+**What failed.** An independent attempt to break that fix found that a node with a `dpid`, one cable and `role: leaf` had become a host. A `dpid` now makes a switch.

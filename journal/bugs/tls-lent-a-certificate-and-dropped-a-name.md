@@ -11,3 +11,5 @@
 **Cost.** The two handshakes no longer overlap.
 
 **Test.** `test_a_callee_over_tls_sees_the_callers_name_protocol_and_certificate`.
+
+**What failed.** An independent attempt to break that fix found that Winnow turned away the named certificate if that was only for servers. It now asks only whether it is that one: `test_only_the_callee_judges_whether_a_callers_certificate_is_valid`.

@@ -28,6 +28,8 @@ from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import StatePattern, Target, TargetFile
 from winnow.trace.targets.target_file import load_target
 
+KILL = {"do": "run", "replica": 0, "command": ["kill", "-HUP", "{pid}"]}
+
 
 @pytest.fixture
 def project(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
@@ -370,3 +372,16 @@ def test_an_empty_folder_that_a_bundle_has_lost_is_put_back(project: Path) -> No
     assert target.bundle
     (bundles.unpacked_folder(target.bundle) / "spool").rmdir()
     assert _said(run(project, target, SETTLE)) == ["done"]
+
+
+def test_another_build_gets_the_help_that_the_recorded_one_needed(project: Path) -> None:
+    (project / "dist/sub").mkdir()
+    rename = f"""cd "$OWN"; {sys.executable} -c "import os; os.rename('sub', 'moved')" """
+    trace = run(project, _target(project, rename), KILL)
+    other = _target(project, rename, CHANGED="yes")
+    assert Replayer(trace, other).attempt(real_time=True).outcome == "reproduced"
+
+
+def test_a_refused_link_that_the_controller_makes_up_for_costs_no_verdict(project: Path) -> None:
+    target = _target(project, 'ln "$OWN/word" word || cp "$OWN/word" word')
+    assert run(project, target, KILL).summary.outcome.ending == "violated"

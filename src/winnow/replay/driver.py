@@ -137,6 +137,8 @@ class Replayer:
             watches_out_grace=subsequence is None,
             probes=self._trace.summary.follows_probe,
             orders_timers=self._may_trace and need_tracing(cue.line for cue in plan.cues),
+            # If the recorded build needs the timekeeper's help, another is judged with it too.
+            notes_opened_files=self._may_trace and bool(self._trace.header.target.unfrozen),
         )
         # The variations of a result that test a fix can wait for minutes, so they always skip.
         if real_time and not plan.is_neighbour:

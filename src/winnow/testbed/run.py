@@ -655,7 +655,8 @@ def _notes_opened_files(header: Header, options: Options) -> bool:
     """A recording in real time does not, since that is the way to run what cannot be traced."""
     is_real_time = options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
     is_traced = options.orders_timers or not is_real_time
-    return bool(header.target.unfrozen) or (is_traced and header.made_by != "replay")
+    is_asked = options.notes_opened_files or bool(header.target.unfrozen)
+    return is_asked or (is_traced and header.made_by != "replay")
 
 
 def _slept_through_its_start(testbed: Testbed) -> bool:

@@ -3,10 +3,14 @@
 import socket
 import sys
 import textwrap
+from datetime import UTC, datetime
+from functools import partialmethod
 from pathlib import Path
 from subprocess import TimeoutExpired
 
 import pytest
+import trustme
+from cryptography.x509.oid import ExtendedKeyUsageOID
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
@@ -687,3 +691,21 @@ def test_a_callee_over_tls_sees_the_callers_name_protocol_and_certificate(
                 time.sleep(1e6)
     """
     assert seen_over_tls(tmp_path, code) == ["localhost", "gossip", str(shows_certificate)]
+
+
+def test_only_the_callee_judges_whether_a_callers_certificate_is_valid(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    expired = partialmethod(trustme.CA.issue_cert, not_after=datetime(2001, 1, 1, tzinfo=UTC))
+    monkeypatch.setattr(trustme.CA, "issue_cert", expired)
+    monkeypatch.setattr(ExtendedKeyUsageOID, "CLIENT_AUTH", ExtendedKeyUsageOID.TIME_STAMPING)
+    code = """
+        def answer():
+            saw(over_tls(listen().accept()[0], True).recv(9))
+
+        def call():
+            with over_tls(dial(), False) as connection:
+                connection.sendall(b"hi\\n")
+                time.sleep(1e6)
+    """
+    assert seen_over_tls(tmp_path, code) == ["b'hi\\n'"]

@@ -169,3 +169,18 @@ def test_a_log_that_rotates_often_between_two_looks_is_read_whole_or_known_not_t
             _log_with_rotations(path, kept_files, *batch)
             log.read()
     assert ("".join(lines), log.has_lost_lines) == (read, has_lost)
+
+
+def test_neither_an_old_rotated_file_nor_a_wipe_counts_against_a_log(tmp_path: Path) -> None:
+    path = tmp_path / "app.log"
+    (tmp_path / "app.log.5").write_text("old\n")
+    lines: list[str] = []
+    with closing(LogFile(lambda: path, lines.append)) as log:
+        log.pass_over()
+        for life in ("ab", "cd"):
+            log.note_start()
+            _log_with_rotations(path, 9, *life)
+            log.read()
+            for each in tmp_path.glob("app.log*"):
+                each.unlink()
+    assert ("".join(lines), log.has_lost_lines) == ("abcd", False)

@@ -240,3 +240,8 @@ def test_a_drawing_keeps_its_hosts_numbers_and_ports_however_it_gives_them(
 ) -> None:
     (host,) = load_topology(written(tmp_path, name, HOST_AT_PORT_5_OF_SWITCH_16[name])).hosts
     assert (host.switch, host.port) == (16, 5)
+
+
+def test_a_labs_node_with_one_cable_is_a_switch_if_it_has_a_dpid(tmp_path: Path) -> None:
+    lab = HOST_AT_PORT_5_OF_SWITCH_16["inherited.yml"].replace("role: server", "dpid: 12")
+    assert load_topology(written(tmp_path, "lab.yml", lab)).switches == (16, 12)

@@ -240,8 +240,8 @@ class Proxy:
             self._warn(_tls_failure(where, error))
             if error.reason == "CERTIFICATE_VERIFY_FAILED":
                 self._turned_away = (
-                    f"Winnow has turned a caller {where} away, whose certificate is not valid, or "
-                    "is not the one that `tls` names (add `client_cert` and `client_key`)"
+                    f"Winnow has turned a caller {where} away, whose certificate is not the one "
+                    "that `tls` names (add `client_cert` and `client_key`)"
                 )
 
         ends = identity_of(caller, False), identity_of(called.owner, True)

@@ -6,11 +6,14 @@ caller has called it: by the same name, for the protocol that was agreed, and wi
 only if the caller has shown that one. The target's own checks are unchanged.
 """
 
+import re
 import ssl
+from base64 import b64decode, encodebytes
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import Any, NamedTuple, Self
 
 from winnow.protocols.client_hello import read_client_hello
@@ -21,6 +24,11 @@ from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import TlsKeys
 
 _READ_BYTES = 1 << 16
+_AT_ANY_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME
+_CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----([^-]*)")
+# What `openssl x509 -addtrust clientAuth` appends to a certificate, and how it writes the whole.
+_TRUSTED_AS_A_CLIENT = bytes.fromhex("300c300a06082b06010505070302")
+_TRUSTED_CERTIFICATE = b"-----BEGIN TRUSTED CERTIFICATE-----\n%s-----END TRUSTED CERTIFICATE-----\n"
 
 OnError = Callable[[ssl.SSLError], None]
 
@@ -97,9 +105,14 @@ class Interception:
         context = self._callee.context(protocol)
         context.num_tickets = 0  # unread, they would turn a caller's close into a reset
         context.verify_mode = ssl.CERT_OPTIONAL
-        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
-        with self._caller.files() as (cert, _):
-            context.load_verify_locations(cert)
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN | _AT_ANY_TIME
+        # Winnow asks only whether it is that certificate. Whether it is valid is up to the callee.
+        with self._caller.files() as (cert, _), NamedTemporaryFile() as trusted:
+            first = _CERTIFICATE.search(cert.read_bytes())
+            marked = encodebytes(b64decode(first[1] if first else b"") + _TRUSTED_AS_A_CLIENT)
+            trusted.write(_TRUSTED_CERTIFICATE % marked)
+            trusted.flush()
+            context.load_verify_locations(trusted.name)
         return context
 
     def opener(self) -> Callable[..., Wire]:

@@ -207,7 +207,17 @@ class LogFile:
                 self._path.open("ab").close()
         self.read()
         self._drain(is_last=True)
+        with suppress(OSError):
+            self._rotated.pass_over(self._path)
         self._on_line, self._lines = on_line, LineReader(on_line)
+
+    def note_start(self) -> None:
+        """Call it before a writer starts. If the log was wiped since the last, no line is lost."""
+        if self._stream and not os.fstat(self._stream.fileno()).st_nlink:
+            self._drain(is_last=True)
+            self.close()
+            with suppress(OSError):
+                self._rotated.pass_over(self._path)
 
     def end_line(self) -> None:
         """Hands on a last line that has no newline. Call it once the writer has ended."""

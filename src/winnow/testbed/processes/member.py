@@ -188,6 +188,8 @@ class Member:
     def start(self) -> None:
         self.started_s = self.around.poller.tick()
         self.readiness.restart()
+        for log in self.logs:
+            log.note_start()
         if self._root:
             self._root.clear_shared_memory()
         self.process = self.run(self.spec.command, is_own=True, context=self.own_context)

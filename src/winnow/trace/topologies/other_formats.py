@@ -209,6 +209,7 @@ def _read_containerlab(text: str) -> Drawing:
     cables = Counter(end.node for cable in drawing.cables for end in cable)
     leaves = {it for it in nodes if nodes[it].kind == "linux" and cables[it] == 1}
     leaves = {it for it in leaves if str(nodes[it].labels.get("role")).lower() != "switch"}
+    leaves = {it for it in leaves if "dpid" not in nodes[it].labels}
     for cable in drawing.cables:
         if len(hosts := leaves & {end.node for end in cable}) == 1:
             drawing.nodes[hosts.pop()]["role"] = "host"

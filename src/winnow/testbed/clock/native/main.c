@@ -50,7 +50,7 @@ struct answer {
     int64_t opened_listeners, closed_listeners, is_spoilt, has_helped;
     int64_t asleep_at_cpu_ns; /* the run's CPU time when all were last found asleep */
     char why_not_skipping[sizeof why_not_skipping];
-    char refused_name[sizeof refused_name];
+    char refused_name[200];
 };
 
 bool may_skip, notes_files, has_helped;
@@ -256,7 +256,7 @@ static int serve(void)
         answer.has_helped = has_helped;
         answer.asleep_at_cpu_ns = asleep_at_cpu_ns;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
-        memcpy(answer.refused_name, refused_name, sizeof refused_name);
+        snprintf(answer.refused_name, sizeof answer.refused_name, "%s", refused_name());
     }
     return 0;
 }

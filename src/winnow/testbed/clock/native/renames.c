@@ -5,6 +5,7 @@
  *
  * A copy is not the same to a process that has the original open, and it is no hard link. In those
  * cases the call fails, and Winnow is told, so that it blames no later failure on the controller.
+ * That ends once something has taken the new name, as when the program has made a copy instead.
  */
 #include "timekeeper.h"
 
@@ -26,7 +27,6 @@ const struct naming_call naming_calls[] = {
     {SYS_link, 0, 1, false},  {SYS_linkat, 1, 3, false},
 };
 const size_t naming_call_count = COUNT_OF(naming_calls);
-char refused_name[200];
 
 struct place {
     int folder;          /* a descriptor, which leads into the run's mounts */
@@ -154,6 +154,46 @@ const struct naming_call *find_naming_call(registers *call)
     return NULL;
 }
 
+static struct refusal {
+    char old_name[200];
+    struct place to;
+    struct timespec changed; /* of what had that name then */
+} refusals[64];
+static size_t refusal_count;
+static bool has_more_refusals;
+
+static struct timespec last_change_of(const struct place *place)
+{
+    struct stat status;
+    return lstat(place->way, &status) ? (struct timespec){0} : status.st_ctim;
+}
+
+const char *refused_name(void)
+{
+    for (size_t at = refusal_count; at--;) {
+        struct timespec now = last_change_of(&refusals[at].to);
+        if (now.tv_sec && memcmp(&now, &refusals[at].changed, sizeof now)) {
+            close(refusals[at].to.folder);
+            refusals[at] = refusals[--refusal_count];
+        }
+    }
+    return refusal_count ? refusals[0].old_name : has_more_refusals ? "many files" : "";
+}
+
+/* It takes the new place's descriptor over. */
+static void note_refusal(const struct place *from, struct place *to)
+{
+    refused_name(); /* which makes room */
+    if (refusal_count == COUNT_OF(refusals)) {
+        has_more_refusals = true;
+        return;
+    }
+    struct refusal *refusal = &refusals[refusal_count++];
+    *refusal = (struct refusal){"", *to, last_change_of(to)};
+    snprintf(refusal->old_name, sizeof refusal->old_name, "%.199s", basename(from->path));
+    to->folder = -1;
+}
+
 /* The thread has stopped at the end of such a call, which has failed with EXDEV. */
 void finish_refused_naming(struct thread *thread, registers *call)
 {
@@ -165,8 +205,8 @@ void finish_refused_naming(struct thread *thread, registers *call)
         call->rax = kind->moves ? rename_by_copying(thread, call, &from, &to) : -EXDEV;
         has_helped = true;
         ptrace(PTRACE_SETREGS, thread->id, 0, call);
-        if ((long)call->rax == -EXDEV && !*refused_name)
-            snprintf(refused_name, sizeof refused_name, "%.199s", basename(from.path));
+        if ((long)call->rax == -EXDEV)
+            note_refusal(&from, &to);
     }
     close(from.folder);
     close(to.folder);

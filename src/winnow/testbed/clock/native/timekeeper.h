@@ -265,7 +265,7 @@ void note_opened_file(struct thread *thread, registers *call);
 /* renames.c */
 extern const struct naming_call naming_calls[];
 extern const size_t naming_call_count;
-extern char refused_name[200]; /* of the first file that its overlay kept from getting another */
+const char *refused_name(void); /* of a file that an overlay has kept from getting another, or "" */
 const struct naming_call *find_naming_call(registers *call);
 void finish_refused_naming(struct thread *thread, registers *call);
 
