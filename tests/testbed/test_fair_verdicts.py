@@ -178,3 +178,27 @@ def test_a_controller_is_not_blamed_while_the_timekeeper_slows_it_down(tmp_path:
     target = patched(router(), AT_NEWS_OF_A_PORT, works + AT_NEWS_OF_A_PORT)
     target = replace(target, check=replace(target.check, grace_s=1))
     assert not run(tmp_path, target, LINK_DOWN).summary.violation
+
+
+@pytest.mark.xfail(reason="journal/bugs/a-late-exit-after-a-full-disk-is-a-crash.md", strict=True)
+def test_a_process_may_drain_for_a_while_before_it_exits_over_a_full_disk(tmp_path: Path) -> None:
+    drains = "asyncio.get_running_loop().call_later(20, os._exit, 1)"
+    target = patched(router("exits-on-a-full-disk"), "os._exit(1)", drains)
+    full, free = ({"do": kind, "replica": 0} for kind in ("disk-full", "disk-free"))
+    lines = full, LINK_DOWN, SETTLE, free, {"do": "settle", "wait": 25}
+    assert verdict_of(run(tmp_path, target, *lines)) == "clean"
+
+
+def test_a_datagram_keeps_a_source_port_that_another_sender_has_given_up(tmp_path: Path) -> None:
+    talks = """replica, port = int(sys.argv[4]), int(sys.argv[5].split(",")[0].split(":")[1])
+with socket.socket(type=socket.SOCK_DGRAM) as udp:
+    udp.bind(("", 45000 if replica else port))
+    time.sleep(3 * replica)
+    if replica:
+        udp.sendto(b"x", ("127.0.0.1", port))
+    else:
+        assert [udp.recvfrom(1)[1][1] for _ in "12"] == [45000, 45000]
+"""
+    target = patched(router(), "HABITS = ", f"{talks}HABITS = ")
+    target = replace(target, replicas=3, command=(*target.command, "{replica}", "{peers}"))
+    assert verdict_of(run(tmp_path, target, SETTLE)) == "clean"

@@ -180,6 +180,7 @@ class Datagrams:
         back = PathToPort(way.receiver, way.far_stack, way.sender, way.stack, source_port, link)
         if not (slot := self._slots.get(back)):
             if not (slot := self._reply_slots.pop(back, None)):
+                self._forget_closed_senders(back)
                 fresh = back.stack.make_socket(socket.SOCK_DGRAM)
                 slot = self._make_slot(
                     back, fresh, entry.channel, not entry.is_reply, entry.exchange
@@ -191,6 +192,12 @@ class Datagrams:
             if len(self._reply_slots) > _MOST_SENDERS:
                 self._reply_slots.popitem(last=False)[1].close()
         slot.write(data, envelope, way.port)
+
+    def _forget_closed_senders(self, back: PathToPort) -> None:
+        """Frees the port of a new sender, if it is held for another's socket that has closed."""
+        for way in [it for it in self._reply_slots if it.port == back.port]:
+            if way.stack is back.stack and not way.far_stack.far_stack.has_udp_port(way.port):
+                self._reply_slots.pop(way).close()
 
     def close(self) -> None:
         for slots in (self._slots, self._reply_slots):

@@ -7,7 +7,7 @@ call inside a process's network without ever entering it.
 import socket
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -62,6 +62,11 @@ class Stack:
             return self._ask(lambda kernel: netlink.waiting_ports(kernel, protocol))
         except OSError:
             return set()
+
+    def has_udp_port(self, port: int) -> bool:
+        with suppress(OSError):
+            return port in self._ask(lambda kernel: netlink.bound_ports(kernel, socket.IPPROTO_UDP))
+        return True
 
     def _ask(self, question: Callable[[socket.socket], _Answer]) -> _Answer:
         kind = socket.SOCK_RAW | socket.SOCK_NONBLOCK
