@@ -597,11 +597,14 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A night's log could outgrow one write](bugs/a-nights-log-outgrew-one-write.md)
 - [A backup deleted any folder named .draft-*](bugs/a-backup-deleted-a-users-draft.md)
 - [A copy of a bundle that had lost an empty folder stayed damaged](bugs/a-bundle-that-lost-an-empty-folder-stayed-damaged.md)
+- [A finished campaign waited for its check while long ones held the other machines](bugs/a-campaign-waited-for-its-check.md)
 - [A command could not be called back](bugs/a-command-could-not-be-called-back.md)
 - [A command with no path never ran in an image](bugs/a-command-with-no-path-never-ran-in-an-image.md)
 - [`init --from` changed a service in silence](bugs/a-compose-file-was-changed-in-silence.md)
 - [A log that rotated twice between two looks lost whole files](bugs/a-log-that-rotated-twice-lost-files.md)
+- [The loss of a machine made a failed start count against a correct build](bugs/a-lost-machine-blamed-a-build.md)
 - [A fuzz run that skipped time had misled passed](bugs/a-misled-fuzz-run-passed.md)
+- [A coordinator's pause of 2 s gave a run's cores to another run](bugs/a-pause-gave-a-runs-cores-away.md)
 - [Winnow's own switch took the controller's fixed port](bugs/a-switch-took-the-controllers-fixed-port.md)
 - [An exit on a full disk crashed Winnow if a thread had died first](bugs/an-excused-exit-crashed-winnow.md)
 - [An image's files lost their permissions](bugs/an-images-files-lost-their-permissions.md)
@@ -617,7 +620,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Images shared the machine's /dev/shm](bugs/images-shared-the-machines-memory.md)
 - [Logs were sought where the process did not write](bugs/logs-were-sought-where-the-process-did-not-write.md)
 - [`members` lost all but its last 40 lines](bugs/members-lost-its-first-lines.md)
+- [One unfit pool's failed starts counted against a correct build](bugs/one-unfit-pool-blamed-a-build.md)
 - [Other tools' topologies were misread in silence](bugs/other-tools-topologies-were-misread.md)
+- [A job of replays kept a revoked machine's answers](bugs/replays-of-a-revoked-machine-counted.md)
 - [A router's datagram came from another port](bugs/routers-datagrams-came-from-another-port.md)
 - [Routes were not judged as a stock kernel forwards by them](bugs/routes-were-not-judged-as-a-stock-kernel-forwards.md)
 - [Stopping Winnow was the controller's crash](bugs/stopping-winnow-was-the-controllers-crash.md)

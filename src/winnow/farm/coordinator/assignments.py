@@ -103,8 +103,8 @@ class KnownWorker:
     assignment: Assignment | None = None
     helps: Assignment | None = None  # another worker's, which has this one's core (crews.py)
     is_passed_over: bool = False  # it got no task last time, though some were waiting
-    last_job: str = ""  # the search that it last served, and when that task ended
-    freed_s: float = -math.inf
+    last_job: str = ""  # the latest that it served, of those that replay a trace
+    freed_s: float = -math.inf  # when that task ended, if it was a search's
 
 
 @dataclass(eq=False)

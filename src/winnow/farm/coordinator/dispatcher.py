@@ -24,6 +24,8 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from statistics import median_high
 
+from msgspec.structs import replace
+
 from winnow.farm import messages
 from winnow.farm.coordinator.assignments import (
     NO_WANTS,
@@ -42,9 +44,9 @@ from winnow.farm.coordinator.leases import MachineLease, MachineMarket
 from winnow.farm.coordinator.placement import Placer
 from winnow.farm.coordinator.plan_throttle import PlanThrottle
 from winnow.farm.coordinator.preemption import Preemption
-from winnow.farm.coordinator.scheduler import Scheduler
+from winnow.farm.coordinator.scheduler import PRE_EMPT_AGAIN_S, Scheduler
 from winnow.farm.coordinator.urgency import Urgency
-from winnow.farm.jobs import CAMPAIGNS, SAMPLES
+from winnow.farm.jobs import CAMPAIGNS, SAMPLES, Job
 from winnow.farm.messages import (
     PERMIT_S,
     Call,
@@ -68,6 +70,7 @@ STOP_PATIENCE_S = 10.0
 # Resting workers are woken one at a time, or they would starve each other of CPU again.
 WAKE_EVERY_S = 5.0
 _PRE_EMPTED = "it was pre-empted"
+_CHECKS = "checks"  # the group of the campaigns whose checks are overdue
 
 
 def _earned_s(outcome: Outcome) -> float:
@@ -115,13 +118,8 @@ class Dispatcher:
         at once.
         """
         job = run.job
-        night = night_of(job)
-        own_night = job.part_of or within(job.team, night)  # two teams may fuzz by the same plan
-        key = f"{own_night}-{job.priority}-{self._session}" if job.group == CAMPAIGNS else job.job
-        group = SAMPLES if job.lane in ("sample", "probing") else job.group
-        claim = self.scheduler.open_claim(key, group, job.lane, night)
+        claim = self._open_claim(job)
         claim.urgent += is_first_of_group
-        claim.cores, claim.team, claim.priority = job.cores, job.team, job.priority
         held_job = self._held_jobs[job.job] = HeldJob(
             run, claim, MachineLease(claim, self._market), is_first_of_group, now_s
         )
@@ -133,6 +131,44 @@ class Dispatcher:
             claim.urgent = max(claim.urgent, min(claim.waiting, 2))  # for both of its surveys
         self.place_idle(now_s)
 
+    def _open_claim(self, job: Job) -> Claim:
+        night = night_of(job)
+        own_night = job.part_of or within(job.team, night)  # two teams may fuzz by the same plan
+        key = f"{own_night}-{job.priority}-{self._session}" if job.group == CAMPAIGNS else job.job
+        group = SAMPLES if job.lane in ("sample", "probing") else job.group
+        claim = self.scheduler.open_claim(key, group, job.lane, night)
+        claim.cores, claim.team, claim.priority = job.cores, job.team, job.priority
+        return claim
+
+    def _leave_claim(self, held_job: HeldJob) -> None:
+        claim = held_job.claim
+        claim.waiting -= held_job.counted[0]
+        held_job.counted = 0, 0
+        if not any(it.claim is claim and it is not held_job for it in self._held_jobs.values()):
+            self.scheduler.close_claim(claim.key)
+            self._with_new_tasks.pop(claim.key, None)
+
+    def _hurry_an_overdue_check(self, held_job: HeldJob, now_s: float) -> None:
+        """Gives a campaign a claim of its own, for as long as the check of its run is overdue.
+
+        Fuzzing is never stopped for more fuzzing that is within its share, and may hold every
+        machine that could make the check for hours. This way, the check is served as a search is.
+        """
+        job, patience_s = held_job.run.job, held_job.run.patience_for_a_check_s
+        if held_job.claim.group == CAMPAIGNS:
+            # Tasks are stopped for a claim that lacks all its workers, but maybe on barred ones.
+            is_stopping_others = held_job.claim.lacking and not held_job.claim.running
+            if patience_s is None or now_s - held_job.served_s <= (
+                PRE_EMPT_AGAIN_S if is_stopping_others else max(patience_s, OVERDUE_S)
+            ):
+                return
+            job = replace(job, group=_CHECKS, cores=1)
+        elif patience_s is not None:
+            return
+        self._leave_claim(held_job)
+        held_job.claim, held_job.interrupted_s = self._open_claim(job), None
+        held_job.lease = MachineLease(held_job.claim, self._market)
+
     def drop(self, run: JobRun) -> None:
         """Stops serving a job that has ended or is no longer ours, and stops its tasks."""
         held_job = self._held_job_of(run)
@@ -143,10 +179,7 @@ class Dispatcher:
         del self._held_jobs[run.job.job]
         self.throttle.late.pop(run, None)
         self.throttle.under_way.pop(run, None)
-        held_job.claim.waiting -= held_job.counted[0]
-        if not any(other.claim is held_job.claim for other in self._held_jobs.values()):
-            self.scheduler.close_claim(held_job.claim.key)
-            self._with_new_tasks.pop(held_job.claim.key, None)
+        self._leave_claim(held_job)
 
     def saved(self, run: JobRun, count: int) -> None:
         """Notes that the job's first `count` log entries are now safely stored.
@@ -201,7 +234,8 @@ class Dispatcher:
             is_at_work = worker.assignment is not None
             if is_at_work and now_s - worker.heard_s > SILENT_AFTER_S:
                 self.urgency.note_loss(now_s)  # of its machine, or of the store that it calls by
-            if now_s - worker.heard_s > patience_s:
+            # A helper's core is in use for as long as the task that it helps, even if it is silent.
+            if now_s - worker.heard_s > patience_s and not worker.helps:
                 self._write_off(worker, now_s)
             elif worker.assignment is not None:
                 self._give_up_if_hung(worker.assignment, now_s)
@@ -266,8 +300,8 @@ class Dispatcher:
         """Notes whether a job wants workers and has none, and whether any would do."""
         claim = held_job.claim
         is_waiting = bool(held_job.counted[0]) and not held_job.assignments
+        held_job.served_s = held_job.served_s if is_waiting else now_s
         if claim.group != CAMPAIGNS:
-            held_job.served_s = held_job.served_s if is_waiting else now_s
             claim.stands_still = now_s - held_job.served_s > OVERDUE_S
         barred = held_job.barred if claim.group == CAMPAIGNS else claim.barred
         has_nobody = is_waiting and barred and not self.scheduler.census.has_others_than(barred)
@@ -371,6 +405,8 @@ class Dispatcher:
         was_planning = self.is_planning(run)
         if not was_planning:
             held_job.tell_the_run(now_s)
+        if run.job.group == CAMPAIGNS and not held_job.assignments:
+            self._hurry_an_overdue_check(held_job, now_s)
         held_job.claim.is_resuming = held_job.is_resuming
         held_job.claim.overdue_s = self.urgency.overdue_s(held_job, now_s)
         if isinstance(run, MinimizeRun):
@@ -502,11 +538,12 @@ class Dispatcher:
         """Frees a task's worker. Gives the task's job, unless that has been dropped meanwhile."""
         worker = assignment.worker
         worker.assignment = None
-        if isinstance(assignment.run, MinimizeRun) and assignment.stop_reason != _PRE_EMPTED:
-            worker.last_job, worker.freed_s = assignment.run.job.job, now_s
+        if isinstance(assignment.run, LoggedRun) and assignment.stop_reason != _PRE_EMPTED:
+            worker.last_job = assignment.run.job.job
+            worker.freed_s = now_s if isinstance(assignment.run, MinimizeRun) else -math.inf
         for helper in assignment.helpers:
             helper.helps = None
-            if self.workers.get(helper.call.worker) is helper and not helper.call.resting:
+            if now_s - helper.heard_s <= IDLE_TRUSTED_S and not helper.call.resting:
                 self._placer.note_idle(helper)
                 claims = self.scheduler.claims_on(helper.place.machine)
                 self._with_new_tasks |= {claim.key: claim for claim in claims}

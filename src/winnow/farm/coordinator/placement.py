@@ -132,7 +132,12 @@ class Placer:
         return pick.claim.group == CAMPAIGNS and self._scheduler.campaigns_surplus() >= 0
 
     def _pick(self, worker: KnownWorker, only_own: bool) -> Pick | None:
-        """A crew that has begun to gather on the worker's machine is completed first."""
+        """A job that needs this very worker again keeps it. Next, a crew that has begun to gather
+        on the worker's machine is completed.
+        """
+        last = self._jobs.get(worker.last_job)
+        if last and last.run.needs_just(worker.place) and last.claim.waits_for(worker.place):
+            return Pick(last.claim)
         for claim in self._crews.waiting_on(worker.place.machine):
             if claim.waits_for(worker.place) and claim.running < claim.share:
                 return Pick(claim)
@@ -144,7 +149,8 @@ class Placer:
             return 1
         for held_job in self._next_jobs_of(claim):
             if not place.is_among(held_job.barred):
-                most = max(self._scheduler.sizes[place.machine], 1)
+                # The size of a machine that has just come is not known until the next tick.
+                most = self._scheduler.sizes[place.machine] or claim.cores
                 return 1 if held_job.run.has_a_check_for(place) else min(claim.cores, most)
         return 0
 

@@ -31,7 +31,6 @@ from winnow.farm.storage.access.slim_traces import whole_trace
 from winnow.farm.teams import DEFAULT_TEAM, USUAL_COMMISSION, Commission
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.farm.vetting import vet
-from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
@@ -434,8 +433,7 @@ class Frontend:
     async def attempts(self, job: Job) -> list[Attempt]:
         """The record of each of the job's replays that has ended."""
         log = await read_history(self._storage, job.job)
-        entries = await asyncio.to_thread(lambda: [*map(history.decode, log)])
-        return [each.entry.attempt for each in entries if isinstance(each.entry, Ended)]
+        return await asyncio.to_thread(history.attempts_in, log)
 
     async def status(self, job_id: str, team: str | None = None) -> Job:
         """A job's latest record, freshly read from the stores. The start of its id is enough."""

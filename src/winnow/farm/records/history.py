@@ -13,7 +13,7 @@ from winnow.farm.messages import Place, Replayed, Timing
 from winnow.minimize import entries as search
 from winnow.minimize.certificate import decode_any_version
 from winnow.minimize.entries import Verdict
-from winnow.replay.attempt import Phases
+from winnow.replay.attempt import Attempt, Phases
 
 
 class FarmEntry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
@@ -165,7 +165,7 @@ class AttemptRow(Struct):
     log: str | None = None
     timing: Timing | None = None
     phases: Phases | None = None  # of `seconds`
-    voided: bool = False  # its worker was found faulty before its batch's verdict
+    voided: bool = False  # its worker was found faulty before the verdict that it was for
 
 
 class ChoreRow(Struct):
@@ -260,7 +260,22 @@ def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
     return history
 
 
+def attempts_in(log: Iterable[bytes]) -> list[Attempt]:
+    """The answers of a job's replays, without those that it has since taken back as lost."""
+    attempts: dict[int, Attempt] = {}
+    for stamped in map(decode, log):
+        match stamped.entry:
+            case search.Ended(number, attempt):
+                attempts[number] = attempt
+            case search.Lost(number):
+                attempts.pop(number, None)
+    return list(attempts.values())
+
+
 def _close(row: AttemptRow, entry: search.Ended | search.Lost, unix_s: float) -> None:
+    if isinstance(entry, search.Lost) and row.outcome not in ("running", "lost"):
+        row.voided = True
+        return
     row.ended_unix_s = unix_s
     if isinstance(entry, search.Lost):
         row.outcome, row.reason = "lost", entry.reason

@@ -148,7 +148,9 @@ class Agent:
     async def _call(self, workers: Iterable[Worker]) -> None:
         # Those that need a coordinator turn to the same one, which can then lease out all of them.
         choose, calls = cache(self._any_coordinator), defaultdict[str, list[msgspec.Raw]](list)
+        helpers = {helper for worker in self._workers.values() for helper in worker.helpers}
         for worker in workers:
+            worker.is_helping = worker.session in helpers
             if (call := worker.next_call(choose)) and worker.coordinator:
                 calls[worker.coordinator].append(messages.as_part(call))
         staying = sum(not worker.is_leaving for worker in self._workers.values())

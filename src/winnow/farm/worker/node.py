@@ -38,8 +38,8 @@ from winnow.trace.outcome import OutcomeTally
 
 logger = logging.getLogger(__name__)
 
-# How long a coordinator may be silent before a worker turns to another: if the worker has a task,
-# and if it has none.
+# How long a coordinator may be silent before a worker turns to another: if the worker has a task
+# or helps with one, and if it is free.
 ABANDON_S = 8.0
 MOVE_ON_S = 2.5
 REST_S = 0.5
@@ -106,6 +106,7 @@ class Worker:
         self.limits: JobLimits | None = None  # that its sandbox sets for a job
         self.coordinator: str | None = None
         self.has_news = False  # its next call should not wait for the agent's heartbeat
+        self.is_helping = False  # another worker's task has its core
         self.is_fit = True  # otherwise it drops its task and falls silent, so that others take over
         self._reach: Reach = "sound"
         self._chance = chance
@@ -128,6 +129,11 @@ class Worker:
     def holds_a_task(self) -> bool:
         """A task that has ended is held until a coordinator has taken its outcome."""
         return self._held is not None
+
+    @property
+    def helpers(self) -> tuple[str, ...]:
+        """The sessions of the workers whose cores its task uses."""
+        return self._held.task.helpers if self._held else ()
 
     async def serve(self, performer: Performer) -> None:
         """Has the performer carry out its tasks. If this is cancelled, it stops its task first."""
@@ -165,7 +171,7 @@ class Worker:
     def next_call(self, choose_coordinator: Callable[[], str | None]) -> Call | None:
         """The call to send to `coordinator` now. A worker that gets no answers turns to another."""
         self.has_news = False
-        patience_s = ABANDON_S if self._held else MOVE_ON_S
+        patience_s = ABANDON_S if self._held or self.is_helping else MOVE_ON_S
         is_unanswered = self.coordinator is None or _now_s() - self._answered_s >= patience_s
         if is_unanswered or not self.is_fit:
             self._let_go()

@@ -12,6 +12,7 @@ from winnow.farm.coordinator.health.setbacks import (
 )
 from winnow.farm.coordinator.health.stragglers import Stragglers
 from winnow.farm.jobs import HELD_UP
+from winnow.farm.machines.pools import voice_of
 from winnow.farm.messages import Failed, Place
 
 # A strike is a task that failed while its worker stayed alive, so the job is probably to blame.
@@ -120,8 +121,11 @@ class JobHealth:
             return False
         self.strikes += 1
         self.struck_on.add(place.machine)
-        has_others = self._census.may_have_others_than(self.struck_on | self._shunned())
-        may_be_the_machines = has_others and len(self.struck_on) <= MOST_SICK_MACHINES
+        may_be_the_machines = any(
+            len(some) <= MOST_SICK_MACHINES
+            and self._census.may_have_others_than(some | self._shunned())
+            for some in (self.struck_on, {*map(voice_of, self.struck_on)})
+        )
         return self.strikes >= STRIKES_TO_FAIL and not may_be_the_machines
 
     def note_hang(self, kind: Kind, place: Place, began_s: float, now_s: float) -> None:

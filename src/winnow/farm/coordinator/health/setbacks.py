@@ -9,6 +9,9 @@ has the trace loaded, so it would get each replay again, until the search gave u
 setbacks in a row A is a *suspect*. Its further setbacks do not count against the job, and after
 each it is *benched*: it gets none of the job's tasks for a while. One success clears it.
 
+The machines of a pool are mostly alike, and may be hundreds. So a whole pool is a suspect once
+three of its machines have been tried, if the latest task of each has come to nothing.
+
 If the job is at fault, every machine soon has setbacks in half of its latest tasks. Then none is a
 suspect, and all setbacks count again.
 """
@@ -48,6 +51,22 @@ class _RecentTasks:
             self.failing.add(name)
 
 
+class _Pools:
+    """How the latest task of one kind has ended on each machine of each pool."""
+
+    def __init__(self) -> None:
+        self._latest: defaultdict[str, dict[str, bool]] = defaultdict(dict)  # True for a setback
+        self.failing: set[str] = set()
+        self.troubled = self.failing
+
+    def note(self, place: Place, is_setback: bool) -> None:
+        latest = self._latest[place.voice]
+        latest[place.machine] = is_setback
+        self.failing.discard(place.voice)
+        if len(latest) >= IN_A_ROW and all(latest.values()):
+            self.failing.add(place.voice)
+
+
 class Setbacks:
     """Counts one job's setbacks by machine, since a machine can call under any number of workers'
     names, and by worker too, since one may be sick on a sound machine.
@@ -58,14 +77,17 @@ class Setbacks:
         self._has_others_than = has_others_than
         self._by_machine: defaultdict[Kind, _RecentTasks] = defaultdict(_RecentTasks)
         self._by_worker: defaultdict[Kind, _RecentTasks] = defaultdict(_RecentTasks)
-        self._latest_s: dict[str, float] = {}  # by the name of a machine or a worker
+        self._by_pool: defaultdict[Kind, _Pools] = defaultdict(_Pools)
+        self._latest_s: dict[str, float] = {}  # by the name of a pool, a machine or a worker
 
     def note_setback(self, kind: Kind, place: Place, now_s: float) -> None:
         self._by_machine[kind].note(place.machine, is_setback=True)
         self._by_worker[kind].note(place.worker, is_setback=True)
-        self._latest_s[place.machine] = self._latest_s[place.worker] = now_s
+        self._by_pool[kind].note(place, is_setback=True)
+        self._latest_s |= dict.fromkeys([place.voice, place.machine, place.worker], now_s)
 
     def note_success(self, kind: Kind, place: Place) -> None:
+        self._by_pool[kind].note(place, is_setback=False)
         if kind in self._by_machine:
             self._by_machine[kind].note(place.machine, is_setback=False)
             self._by_worker[kind].note(place.worker, is_setback=False)
@@ -87,8 +109,8 @@ class Setbacks:
 
     def _suspects_of(self, kind: Kind) -> frozenset[str]:
         machines, workers = self._by_machine[kind], self._by_worker[kind]
-        # On a farm of one machine, only its workers can be compared.
-        for records in ((machines, workers), (workers,)):
+        # On a farm of one pool, only its machines can be compared, and of one machine its workers.
+        for records in ((self._by_pool[kind], machines, workers), (machines, workers), (workers,)):
             failing = frozenset().union(*(each.failing for each in records))
             if failing and self._has_others_than(failing.union(*(it.troubled for it in records))):
                 return failing

@@ -55,8 +55,8 @@ class Stragglers:
         """If this task is a straggler, gives the answer that stands for it once it has stopped."""
         if ran_s < LEAST_PATIENCE_S or not (isinstance(work, Replay) and work.real_time):
             return None
-        kept, machines = work.subsequence, {each.machine for each in (*self.places, place)}
-        if len(machines) > MOST_SICK_MACHINES or self._stopped[kept] >= MOST_OF_ONE_TRACE:
+        kept, voices = work.subsequence, {each.voice for each in (*self.places, place)}
+        if len(voices) > MOST_SICK_MACHINES or self._stopped[kept] >= MOST_OF_ONE_TRACE:
             return None
         inputs, switches, gaps_s = _size_of(kept)
         others_s = [

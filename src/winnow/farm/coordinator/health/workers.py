@@ -57,12 +57,12 @@ class WorkerHealth:
 
     def usual_limits(self) -> JobLimits | None:
         """What a job may take on most machines. Each counts once, with its most generous worker, so
-        that no one machine can raise these.
+        that no one machine can raise these. So does a pool.
         """
         if self._usual is None and self._limits:
             by_machine = defaultdict(set)
             for place, (limits, _) in self._limits.items():
-                by_machine[place.machine].add(astuple(limits))
+                by_machine[place.voice].add(astuple(limits))
             highest = [map(max, zip(*each, strict=True)) for each in by_machine.values()]
             self._usual = JobLimits(*map(median_high, zip(*highest, strict=True)))
         return self._usual

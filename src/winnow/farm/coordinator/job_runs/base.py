@@ -265,6 +265,15 @@ class JobRun(ABC):
         audits = self._audits
         return any(not place.is_among(audits.barred_from_checking(it)) for it in audits.waiting)
 
+    @property
+    def patience_for_a_check_s(self) -> float | None:
+        """How long a campaign lets the check of its run wait. None if no such check is waiting."""
+        return None
+
+    def needs_just(self, place: Place) -> bool:
+        """Whether the job has a task that no other worker may do."""
+        return False
+
     def take_report(self, task: Task, runs: OutcomeTally, now_s: float) -> bool:
         """Takes the runs so far of a task that is fuzzing. True if the job's status has changed."""
         return False
@@ -291,10 +300,10 @@ class JobRun(ABC):
         """Takes a worker's answer to a task, which may be that the task failed."""
         kind, place = _KINDS[type(task.work)], self._places[task.id]
         setback = _setback_in(outcome)
-        if setback is not None and self.health.is_suspect(kind, place):
+        if setback is not None and self._is_suspect(kind, place):
             outcome = setback = Failed(setback.reason, "worker")
         if not isinstance(outcome, Failed) and not self._take_answer(task.work, outcome):
-            is_suspect = self.health.is_suspect(kind, place)
+            is_suspect = self._is_suspect(kind, place)
             reason = "a worker's answer did not fit its task"
             outcome = setback = Failed(reason, "worker" if is_suspect else "task")
         self.health.note_ending(kind, place, setback, began_s, now_s)
@@ -312,6 +321,10 @@ class JobRun(ABC):
         elif outcome.blame == "task" and self.health.strike(place, began_s, now_s):
             strikes = self.health.strikes
             self._give_up(f"{strikes} tasks in a row came to nothing; the last: {reason}", outcome)
+
+    def _is_suspect(self, kind: Kind, place: Place) -> bool:
+        """Whether a task that comes to nothing on this worker is not held against the job."""
+        return self.health.is_suspect(kind, place)
 
     def _give_up(self, why: str, last: Failed) -> None:
         """Ends a job whose tasks have failed on more machines than can be unhealthy."""

@@ -128,6 +128,11 @@ class CampaignRun(JobRun):
         shunned = self._audits.shunned | self.health.benched | self._accusers
         return self._audits.barred_from_all(()) | shunned, shunned
 
+    @property
+    def patience_for_a_check_s(self) -> float | None:
+        """Other runs like this one end within the time that it took, so none of them is stopped."""
+        return self._took_s if self._audits.waiting else None
+
     def _wants(self) -> tuple[int, int]:
         is_busy = self.tasks or self._undelivered or self._unconfirmed
         return int(not is_busy and not self.is_over and self._may_try("plan")), 0

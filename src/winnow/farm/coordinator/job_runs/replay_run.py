@@ -11,10 +11,11 @@ worker start the build as a control by itself, since every start of it must be i
 the answer is *held*, and that same worker is *retried*, in replays that never count:
 
     each retry comes to nothing too, until the worker is a suspect (setbacks.py)   it is dropped
-    a retry is judged, a third machine fails too, or the worker stays away         it counts
+    the worker is lost, which might as well have happened during that replay       it is dropped
+    a retry is judged, or a third machine fails too                                it counts
 
-Once one such answer has counted, all do. Held answers are in the job's log, so that a change of
-coordinator cannot make them vanish.
+A pool counts as one machine. Once one such answer has counted, all do. Held answers are in the
+job's log, so that a change of coordinator cannot make them vanish.
 """
 
 import math
@@ -24,11 +25,21 @@ from msgspec.structs import replace
 
 from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import MACHINES_TO_CERTIFY, Census
-from winnow.farm.coordinator.health.setbacks import IN_A_ROW, MOST_SICK_MACHINES
+from winnow.farm.coordinator.health.setbacks import IN_A_ROW, MOST_SICK_MACHINES, Kind
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.jobs import Job
 from winnow.farm.machines.pools import voice_of
-from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replayed, Work
+from winnow.farm.messages import (
+    Audit,
+    Audited,
+    Failed,
+    Outcome,
+    Place,
+    Replay,
+    Replayed,
+    Task,
+    Work,
+)
 from winnow.farm.records.history import Entry, Probed
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.replay.attempt import Attempt, Subsequence
@@ -38,7 +49,7 @@ from winnow.trace.outcome import Reason
 # installation of a build and a whole night's run. Whoever cannot wait for it cancels the job.
 REPLAY_LIMIT_S = 3600.0
 
-# A held answer counts once its worker has not come for a retry in this time.
+# A worker that has not come for its retry in this time is taken to be lost.
 RETRY_WITHIN_S = 120.0
 
 _WHOLE = Subsequence(())
@@ -66,16 +77,19 @@ class ReplayRun(LoggedRun):
         self._wanted = job.replaying
         self._next_number = 0
         self._running: set[int] = set()
-        self._ended: list[Attempt] = []
+        self._ended: dict[int, Attempt] = {}  # the answers that count, by their numbers
         self._held: dict[str, _Held] = {}  # by machine
         self._retries: dict[int, Place] = {}  # those that are running, by their numbers
-        self._doubted: set[str] = set()  # the machines that have ever had an answer held
-        self._is_build_blamed = False  # whether an answer against it has counted
+        self._doubted: set[str] = set()  # the voices that have ever had an answer held
         self._judging: set[Place] = set()  # the workers whose replays have come to a verdict
 
     @property
     def is_over(self) -> bool:
         return self.failure is not None or len(self._ended) >= self._wanted.times
+
+    @property
+    def _is_build_blamed(self) -> bool:
+        return any(it.outcome == "inconclusive" and it.is_unknown for it in self._ended.values())
 
     @property
     def orphans(self) -> list[int]:
@@ -98,6 +112,13 @@ class ReplayRun(LoggedRun):
     def _to_retry(self) -> list[Place]:
         return [it.place for it in self._held.values() if it.place not in self._retries.values()]
 
+    def needs_just(self, place: Place) -> bool:
+        return place in self._to_retry
+
+    def _is_suspect(self, kind: Kind, place: Place) -> bool:
+        is_explained = kind == "replay" and self._is_build_blamed and place.voice in self._doubted
+        return not is_explained and super()._is_suspect(kind, place)
+
     def _bars_of_other_tasks(self) -> list[frozenset[str]]:
         bars = [self._barred_from_replaying()] if self._missing else []
         return [*bars, *map(self._census.all_but, self._to_retry)]
@@ -117,6 +138,14 @@ class ReplayRun(LoggedRun):
         # A verdict on a fix is about the real thing, as a certificate is, so no time is skipped.
         replay = Replay(self._trace, number, _WHOLE, keep_log=True, is_whole=True, real_time=True)
         return replace(replay, build=self._wanted.build), REPLAY_LIMIT_S
+
+    def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
+        """Counts the retries that were made. One that was stopped or lacked a file was not."""
+        place = self._retries.get(task.work.number) if isinstance(task.work, Replay) else None
+        lacked_a_file = isinstance(outcome, Failed) and outcome.blame == "blob"
+        if place and place.machine in self._held and not lacked_a_file:
+            self._held[place.machine].retries += 1
+        super().finish(task, outcome, began_s, now_s)
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
@@ -143,10 +172,18 @@ class ReplayRun(LoggedRun):
         replay, replayed = checked.answer
         assert isinstance(replay, Replay) and isinstance(replayed, Replayed)
         self._discredit_faulty_workers()
+        self._forget_doubtful_answers()
         if verdict.objection:
             self._record(Lost(replay.number, verdict.objection))
         elif not self._discards(replay):
             self._end(replay, replayed)
+
+    def _forget_doubtful_answers(self) -> None:
+        """Has the replays of a machine that was outvoted or revoked made again by others."""
+        held = (number for each in self._held.values() for number in each.answers)
+        for number in [*self._ended, *held]:
+            if number in self._makers and self._audits.disbelieves(self._makers[number]):
+                self._record(Lost(number, "its worker was found to be faulty"))
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
         assert isinstance(work, Replay)
@@ -162,40 +199,50 @@ class ReplayRun(LoggedRun):
             self._record(Lost(work.number, reason))
 
     def _take_unjudged(self, replay: Replay, replayed: Replayed) -> None:
-        machine = self._makers[replay.number].machine
-        if replayed.attempt.is_unknown and self._may_spare(machine):
+        if replayed.attempt.is_unknown and self._may_spare(self._makers[replay.number]):
             self._record(Probed(replay.number, replayed))
         else:
             self._end(replay, replayed)
 
-    def _may_spare(self, machine: str) -> bool:
-        """Whether that machine may be sick. The others must be enough to make all the replays."""
-        others = {*map(voice_of, self._census.machines_but(machine) - self._doubted)}
+    def _may_spare(self, place: Place) -> bool:
+        """Whether that worker's machine may be sick, so that others should make its replays.
+
+        If too few others are there, the job waits for more, unless the farm trusts one machine.
+        """
+        doubted = self._doubted | {place.voice}
+        others = {*map(voice_of, self._census.machines)} - doubted
         has_enough = len(others) >= min(self._wanted.times, MACHINES_TO_CERTIFY)
-        is_among_few = len(self._doubted | {machine}) <= MOST_SICK_MACHINES
-        return machine in self._held or (has_enough and is_among_few and not self._is_build_blamed)
+        is_dispensable = has_enough or not self._census.trusts_one_machine
+        is_among_few = len(doubted) <= MOST_SICK_MACHINES and not self._is_build_blamed
+        return place.machine in self._held or (is_dispensable and is_among_few)
 
     def _end_retry(self, replay: Replay, is_judged: bool) -> None:
         place = self._retries.pop(replay.number)
         if is_judged:
             self._judging.add(place)
         if held := self._held.get(place.machine):
-            held.retries, held.since_s = held.retries + 1, self._now_s
+            held.since_s = self._now_s
         self._record(Lost(replay.number, "it only tested whether its machine is sick"))
 
     def tell_time(self, now_s: float) -> None:
         super().tell_time(now_s)
+        if not self.is_over:
+            self._forget_doubtful_answers()
         for held in list(self._held.values()):
             held.since_s = min(held.since_s, now_s)
             is_away = held.place in self._to_retry and now_s - held.since_s > RETRY_WITHIN_S
             if self._is_build_blamed or held.place in self._judging:
                 self._count(held)
             elif self.health.is_suspect("replay", held.place):
-                for number, replayed in list(held.answers.items()):
-                    why = f"{held.place.machine} keeps failing: {replayed.attempt.reason}"
-                    self._record(Lost(number, why))
-            elif is_away or held.retries > IN_A_ROW:
+                self._drop(held, "keeps failing")
+            elif held.retries > IN_A_ROW:
                 self._count(held)
+            elif is_away:
+                self._drop(held, "was lost before it could be tested")
+
+    def _drop(self, held: _Held, why: str) -> None:
+        for number, replayed in list(held.answers.items()):
+            self._record(Lost(number, f"{held.place.machine} {why}: {replayed.attempt.reason}"))
 
     def _count(self, held: _Held) -> None:
         for number, replayed in list(held.answers.items()):
@@ -210,17 +257,16 @@ class ReplayRun(LoggedRun):
             case Probed(number, Replayed() as answer):
                 place = self._makers[number]
                 self._held.setdefault(place.machine, _Held(place)).answers[number] = answer
-                self._doubted.add(place.machine)
+                self._doubted.add(place.voice)
             case Ended(number, attempt):
                 self._close(number)
-                self._ended.append(attempt)
-                is_unjudged = attempt.outcome == "inconclusive"
-                self._is_build_blamed |= is_unjudged and attempt.is_unknown
-                if not is_unjudged and number in self._makers:
+                self._ended[number] = attempt
+                if attempt.outcome != "inconclusive" and number in self._makers:
                     self._judging.add(self._makers[number])
             case Lost(number):  # it no longer counts against its machine's two in five
                 self._close(number)
                 self._makers.pop(number, None)
+                self._ended.pop(number, None)
 
     def _close(self, number: int) -> None:
         self._running.discard(number)
@@ -232,5 +278,5 @@ class ReplayRun(LoggedRun):
         replays = len(self._ended)
         if not self.is_over:
             return JobProgress(self._open_state(), replays=replays)
-        hits = sum(each.outcome == "reproduced" for each in self._ended)
+        hits = sum(each.outcome == "reproduced" for each in self._ended.values())
         return JobProgress("done", f"reproduced in {hits} of {replays} replays", replays=replays)
