@@ -1,6 +1,9 @@
 """Stores that go back in time with their memory, or that only look as if they had."""
 
 import asyncio
+import contextlib
+import itertools
+import shutil
 import signal
 from pathlib import Path
 
@@ -178,3 +181,23 @@ async def test_three_of_five_acknowledge_nothing(tmp_path: Path) -> None:
         names = await farm.whole()
         farm.cut_off(names[3:])
         assert not await farm.try_to_write(names[:3], "on three disks")
+
+
+@pytest.mark.xfail(reason="it looks like a restart", raises=AssertionError, strict=True)
+async def test_a_short_revert_beside_an_empty_disk_loses_nothing_to_two_laggards(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        leader, holder, reverted, wiped, *laggards = await farm.whole()
+        farm.cut_off(laggards)
+        await farm.write(leader, "before")
+        revert = farm.snapshot(reverted, is_noticed=False)
+        await farm.write(leader, "forgotten")
+        farm.cuts = {frozenset(pair) for pair in itertools.combinations(farm.names, 2)}
+        await farm.kill(wiped)
+        shutil.rmtree(farm.folder / wiped)
+        await farm.start(wiped)
+        await revert()
+        farm.cut_off([leader, holder])
+        with contextlib.suppress(TimeoutError):
+            assert await farm.entries(reverted, within_s=20) == ["before", "forgotten"]
