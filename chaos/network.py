@@ -114,6 +114,18 @@ def cut(flows: Iterable[Flow], port: int | None = None) -> Iterator[None]:
     _ip(f"rule del {rule}" for rule in rules)
 
 
+@contextmanager
+def losing_large_packets(address: str, namespace: Path) -> Iterator[None]:
+    """Silently drops the full-sized packets that a machine sends, as a misconfigured port does."""
+    cable = f"cable{address.split('.')[2]}"
+    # Otherwise the kernel hands on many segments as one packet, whose size nobody checks.
+    _ip(["link set eth0 gso_max_segs 1"], _inside(namespace))
+    _ip([f"link set {cable} mtu 1400"])
+    yield
+    _ip([f"link set {cable} mtu 1500"])
+    _ip(["link set eth0 gso_max_segs 65535"], _inside(namespace))
+
+
 def _ip(commands: Iterable[str], inside: tuple[str, ...] = ()) -> None:
     script = "".join(f"{command}\n" for command in commands)
     subprocess.run([*inside, "ip", "-batch", "-"], input=script, text=True, check=True)

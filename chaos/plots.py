@@ -264,6 +264,8 @@ PLOTS = {
     "cut-workers-from-the-blobs": Plot(half_lost.cut_workers_from_the_blobs, needs_root=True),
     "cut-coordinators-from-the-ledger": Plot(half_lost.cut_from_the_ledger, needs_root=True),
     "cut-coordinators-from-the-blobs": Plot(half_lost.cut_from_the_blobs, needs_root=True),
+    "lose-large-packets": Plot(half_lost.lose_the_leaders_large_packets, needs_root=True),
+    "restart-with-a-full-disk": Plot(half_lost.restart_with_a_full_disk, needs_root=True),
     "sicken-a-worker": Plot(half_lost.sicken_a_worker),
     "outlast-every-limit": Plot(half_lost.outlast_every_limit, needs_root=True, is_long=True),
     "lose-a-zone-and-more": Plot(zones.lose_a_zone_and_then_another_store),

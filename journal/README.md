@@ -119,6 +119,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [What the check found on the second storage](checking-the-second-storage.md)
 - [Stores that are stuck, and stores that go back in time](stuck-and-reverted-stores.md)
 - [Four of six, under a leader of our own](four-of-six.md)
+- [What four of six cannot bear](what-four-of-six-cannot-bear.md)
 - [An identity for each store](an-identity-for-each-store.md)
 - [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
 - [An independent check of four of six](a-check-of-four-of-six.md)

@@ -5,8 +5,9 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
+from chaos import network
 from chaos.aimed.nights import count_campaigns, running_nights
-from chaos.stage import Machines, Stage, image_of
+from chaos.stage import TWO_LOST_S, Machines, Stage, image_of
 
 _LASTING_S = 90
 # The longest limit in the farm is the 600 s that a task may take.
@@ -41,6 +42,25 @@ def sicken_a_worker(stage: Stage) -> None:
     with stage.killed([victim]):
         config.write_text(sound)
         marker.unlink()
+
+
+def lose_the_leaders_large_packets(stage: Stage) -> None:
+    stage.await_acknowledgement()
+    leader = stage.stores_led_by_the_leader()[0]
+    with network.losing_large_packets(leader.address, leader.namespace):
+        stage.note("lost-large-packets", [leader])
+        stage.hold_a_spell("two-lost", [leader], _LASTING_S)
+
+
+def restart_with_a_full_disk(stage: Stage) -> None:
+    """All stores are killed, the leader last, and its disk is full when they start again."""
+    leader, *others = stage.stores_led_by_the_leader()
+    stage.await_acknowledgement()
+    with stage.killed([*others, leader]):
+        image_of(leader).fill(leaving_bytes=0)
+    stage.note("full-disk", [leader])
+    stage.hold_a_spell("two-lost", [leader], TWO_LOST_S)
+    image_of(leader).make_room()
 
 
 def cut_from_the_ledger(stage: Stage) -> None:
