@@ -71,6 +71,16 @@ def test_a_copy_of_a_running_farm_is_not_taken_for_it(
         LocalFarm(copy).stop()
 
 
+def test_up_leaves_a_farm_alone_that_runs_another_release(folder: Path) -> None:
+    nodes = winnow("up", "--dir", folder, "--workers", 0, "--detach")["nodes"]
+    program = "import runpy; from winnow.farm.storage.access import calls; calls.PROTOCOL += 1; "
+    program += f"runpy.run_path({WINNOW!r}, run_name='__main__')"
+    command = [sys.executable, "-c", program, "up", "--dir", str(folder), "--workers", "1"]
+    ended = subprocess.run([*command, "--detach"], capture_output=True, text=True)
+    assert ended.returncode == 2 and "another release" in ended.stderr
+    assert len(LocalFarm(folder).nodes()) == len(nodes)
+
+
 def test_a_farm_that_lacks_its_stores_file_keeps_its_other_secrets(folder: Path) -> None:
     farm = LocalFarm(folder)
     farm.create_if_new(tls=True)

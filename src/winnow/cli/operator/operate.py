@@ -56,13 +56,14 @@ def up(
     import asyncio
 
     from winnow.farm.operate.local import LocalFarm
-    from winnow.farm.operate.readiness import NotReadyError, bring_up
+    from winnow.farm.operate.readiness import NotReadyError, bring_up, require_no_other_release
 
     if bucket_endpoint and not bucket:
         raise BadInputError("--bucket-endpoint needs --bucket")
     farm = LocalFarm(folder)
     farm.create_if_new(bucket=bucket_config(bucket, bucket_endpoint) if bucket else None)
     farm.require_no_running_twin()
+    asyncio.run(require_no_other_release(farm))
     kept = farm.config().store.bucket
     if bucket and (not kept or bucket != kept.url or bucket_endpoint not in (None, kept.endpoint)):
         raise BadInputError(f"the farm in {folder} keeps its blobs elsewhere: choose a new folder")

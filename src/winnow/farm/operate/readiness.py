@@ -14,6 +14,7 @@ from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.storage.access.calls import OTHER_RELEASE, Caller, Report
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.access.monitor import lack_of_room
+from winnow.trace.errors import BadInputError
 
 READY_S = 60.0
 # The stores check the ledger as they start, and the coordinators read it. They get time for that
@@ -71,6 +72,18 @@ def awaiting_a_restart(access: Access, reports: Mapping[str, Report]) -> list[st
         access.has_bucket and detail.startswith(_NO_WRITES) for detail in unwhole.values()
     )
     return list(unwhole) if all(is_curable) else None
+
+
+async def require_no_other_release(farm: LocalFarm) -> None:
+    """Raises BadInputError if the farm runs a release that could not read our configuration."""
+    access = farm.config().coordinator.access
+    async with contextlib.aclosing(Caller(access)) as caller:
+        reports = await caller.reports(access.stores) if farm.has_a_store_running() else {}
+    if any(report.detail == OTHER_RELEASE for report in reports.values()):
+        raise BadInputError(
+            f"the farm in {farm.folder} runs another release of Winnow"
+            f" (`winnow down --dir {farm.folder}` stops it)"
+        )
 
 
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:

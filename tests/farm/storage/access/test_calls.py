@@ -11,6 +11,7 @@ from aiohttp.test_utils import RawTestServer
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.storage.access.calls import (
     MOST_ASKINGS,
+    OTHER_RELEASE,
     PROTOCOL,
     REPORT_S,
     Caller,
@@ -54,6 +55,15 @@ async def test_another_program_on_a_stores_port_counts_as_a_store_that_fails(sta
         assert await caller.report(store) is None
         with pytest.raises(UnknownOutcomeError):
             await caller.ask(store, "call", LedgerCall(), Reply, 60)
+
+
+async def test_a_store_that_cannot_read_the_revisions_of_zones_is_of_another_release() -> None:
+    async def answer(_: web.BaseRequest) -> web.Response:
+        report = Report("store1", "serving", protocol=4, identity="store1/0/")
+        return web.Response(body=msgspec.msgpack.encode(report))
+
+    async with caller_of(answer) as caller:
+        assert (await caller.reports(caller.access.stores))["store1"].detail == OTHER_RELEASE
 
 
 @pytest.mark.parametrize("pauses_s", [[REPORT_S], [REPORT_S / 4] * 5], ids=["paused", "starved"])

@@ -7,7 +7,6 @@ other, or put a store's memory back.
 import asyncio
 import contextlib
 import copy
-import gc
 import itertools
 import logging
 import sqlite3
@@ -187,9 +186,6 @@ async def _nothing(*_: object) -> None:
 
 @contextlib.asynccontextmanager
 async def running_voters(folder: Path, count: int) -> AsyncIterator[Voters]:
-    # All voters share this process. A collection of what earlier tests have left would pause them
-    # all at once, which is a fault that the test has not asked for.
-    gc.freeze()
     logging.getLogger("winnow.farm.storage.ledger").setLevel(logging.INFO)  # shown on a failure
     farm = Voters(folder, count)
     try:
@@ -197,5 +193,4 @@ async def running_voters(folder: Path, count: int) -> AsyncIterator[Voters]:
         await farm.whole()
         yield farm
     finally:
-        gc.unfreeze()
         await farm.kill(*farm.voters)
