@@ -6,7 +6,7 @@
 
 **Cause.** The owner was noted as agreed by the call that asked for the assignee. The next run took the missing assignee for a person's change.
 
-**Fix.** The assignee is set by a call of its own, whose answer is checked.
+**Fix.** The assignee is set by a call of its own, whose answer is checked. An independent attempt to break that fix lost this answer, and a person's later assignee was then undone. So the call also notes in the issue whom it asks for, and who was assigned before.
 
 **Test.** `tests/farm/tickets/test_keeping.py::test_a_bug_keeps_an_owner_whom_github_drops_in_silence`.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A coordinator's memory grows with the records of the jobs that are not yet archived, also beyond 32 MiB.
 
-**Test.** `tests/farm/frontend/api/test_true_answers.py::test_the_catalog_of_jobs_needs_no_room_on_a_disk`.
+**Test.** `tests/farm/frontend/api/test_true_answers.py::test_the_catalog_of_jobs_needs_no_room_on_a_disk`. The case that first showed it was rerun with `configure --no-tls`, since it speaks plain HTTP.

@@ -1,5 +1,6 @@
 """Where namespaces are denied, `winnow up` runs nobody's controller but its owner's."""
 
+import json
 import os
 from pathlib import Path
 
@@ -58,3 +59,14 @@ def test_a_farm_whose_sandbox_has_worked_never_falls_back(tmp_path: Path) -> Non
     farm.create_if_new()
     assert not farm.settle_sandbox()
     assert farm.config().worker.sandbox == "auto"
+
+
+def test_it_adds_no_setting_that_running_nodes_may_not_know(tmp_path: Path) -> None:
+    farm = LocalFarm(tmp_path)
+    farm.create_if_new()
+    path = farm.config_folder / "coordinator.json"
+    settings = json.loads(path.read_text())
+    del settings["serves_only_its_owner"]
+    path.write_text(json.dumps(settings))
+    farm.settle_sandbox()
+    assert json.loads(path.read_text()) == settings

@@ -492,3 +492,23 @@ def test_a_note_that_is_saved_between_the_last_read_and_the_write_stays(
     team.story = "link 3-4 goes down"
     team.run()
     assert "My note." in issue["body"]
+
+
+def test_a_bug_gets_an_issue_of_its_own_once_it_no_longer_shares_anothers(team: Team) -> None:
+    team.set("a")
+    team.run()
+    team.set("b", merged=("a",), ticket=team.bugs.pop("a").ticket)
+    team.run()
+    team.set("b", merged=(), ticket="")
+    assert team.run() == ["filed"]
+
+
+def test_a_persons_assignee_stays_after_an_assignment_that_got_no_answer(team: Team) -> None:
+    team.set("a")
+    team.run()
+    team.set("a", owner="routing-lead")
+    team.github.answers_to_lose = 1
+    with pytest.raises(GitHubError):
+        team.run()
+    team.github.change(1, assignees=["store-lead"])
+    assert (team.run(), team.run()) == (["assigned to store-lead"], [])

@@ -8,6 +8,7 @@ nodes.json     the process of each node
 
 import contextlib
 import fcntl
+import json
 import os
 import signal
 import subprocess
@@ -164,23 +165,25 @@ class LocalFarm:
         """
         with self._locked(), tempfile.TemporaryDirectory() as scratch:
             farm, warning = self.config(), ""
-            before = farm.worker.sandbox, farm.coordinator.serves_only_its_owner
             if farm.worker.sandbox == "if-possible":
                 worker_file = self.config_folder / configure.WORKER_FILE
                 warning = sandbox_for(farm.worker, worker_file, Path(scratch)).warning
                 if not warning:
-                    farm.worker.sandbox = "auto"
+                    self._change(configure.WORKER_FILE, sandbox="auto")
             if warning and not farm.is_all_on_loopback:
                 raise BadInputError(
                     f"{warning}. So this farm may listen only on loopback (allow user namespaces, "
                     f"or choose a `sandbox` in {worker_file})"
                 )
             if farm.coordinator.serves_only_its_owner != bool(warning):
-                farm.coordinator.serves_only_its_owner = bool(warning)
                 self._stop([node for node in self.nodes() if node.role != "store"])
-            if (farm.worker.sandbox, bool(warning)) != before:
-                farm.save(self.config_folder)
+                self._change(configure.COORDINATOR_FILE, serves_only_its_owner=bool(warning))
             return bool(warning)
+
+    def _change(self, file: str, **settings: object) -> None:
+        path = self.config_folder / file
+        changed = msgspec.json.encode(json.loads(path.read_bytes()) | settings)
+        write_private(path, msgspec.json.format(changed) + b"\n")
 
     def folder_of(self, name: str) -> Path:
         return self.folder / "nodes" / name

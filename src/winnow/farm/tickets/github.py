@@ -93,18 +93,17 @@ class GitHub:
         fields = {"title": title, "body": body, "labels": [LABEL]}
         return msgspec.convert(self._call("POST", self._issues_url, fields).json(), Issue)
 
-    def update(self, issue: Issue, **fields: object) -> None:
-        """Raises EditedError, and writes nothing, if a person changes the issue during a pause."""
+    def update(self, issue: Issue, **fields: object) -> Issue:
+        """Returns the issue as it then is, since GitHub may drop assignees in silence.
+
+        Raises EditedError, and writes nothing, if a person changes the issue during a pause.
+        """
 
         def require_unchanged() -> None:
             if self.issue(issue.number) != issue:
                 raise EditedError(f"issue #{issue.number} was edited while the rate limit held")
 
-        self._call("PATCH", f"{self._issues_url}/{issue.number}", fields, require_unchanged)
-
-    def assign(self, issue: Issue, logins: list[str]) -> Issue:
-        """Returns the issue as it then is, since GitHub may drop assignees in silence."""
-        reply = self._call("PATCH", f"{self._issues_url}/{issue.number}", {"assignees": logins})
+        reply = self._call("PATCH", f"{self._issues_url}/{issue.number}", fields, require_unchanged)
         return msgspec.convert(reply.json(), Issue)
 
     def comment(self, issue: Issue, body: str) -> None:

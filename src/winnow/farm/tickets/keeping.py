@@ -12,6 +12,7 @@ hidden marker, by the very call that makes the turn, since the comment may fail 
 
 import re
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import lru_cache
 from typing import NamedTuple
 from urllib.parse import quote, unquote
@@ -27,6 +28,8 @@ _SECTION = re.compile(
     r"<!-- winnow bug=(\S+) owner=(\S*) -->(?:(?!<!-- winnow bug=).)*?<!-- /winnow -->", re.DOTALL
 )
 _LAST_TURN = re.compile(r"\s*(<!-- winnow turn=\S* fixed=\S* -->)")
+# An assignment that Winnow has asked for and not yet seen, with the assignees from before it.
+_ASKED = re.compile(r"\s*<!-- winnow asked=(\S*) had=(\S*) -->")
 # GitHub takes a title of 256 characters, and a text of 65,536.
 _LONGEST_TITLE = 200
 _LONGEST_STORY = 30_000
@@ -152,7 +155,7 @@ class TicketKeeper:
         """
         for each in self._github.issues_changed_since(bug.first_unix_s - _CLOCKS_DIFFER_BY_S):
             filed = _SECTION.match(each.body or "")
-            if filed and f"/bugs/{bug.bug})" in filed[0]:
+            if filed and filed[1] == bug.bug and f"/bugs/{bug.bug})" in filed[0]:
                 raise GitHubError(
                     f"issue #{each.number} seems to be this bug's, but lacks the label {LABEL!r} "
                     "(label it, or else delete its text; the token needs push access)"
@@ -200,10 +203,15 @@ class TicketKeeper:
         section = _SECTION.search(body)
         agreed = unquote(section[2]) if section else ""
         assignees = [each.login for each in issue.assignees]
+        if asked := _ASKED.search(body):
+            agreed = agreed if asked[2] == ",".join(assignees) else unquote(asked[1])
+            body = fields["body"] = _ASKED.sub("", body)
         if not _is_assigned_to(issue, bug.owner):
             if bug.owner != agreed:
-                done.append(f"assigned to {bug.owner or 'nobody'}")
-                return self._update(bug, self._assign(issue, bug.owner), done)
+                with suppress(EditedError):
+                    self._assign(issue, bug.owner)
+                    done.append(f"assigned to {bug.owner or 'nobody'}")
+                return self._update(bug, issue, done)
             bug = self._edit_bug(bug, BugEdit(owner=assignees[0] if assignees else ""))
             done.append(f"assigned to {bug.owner or 'nobody'}")
         ours = self._section_for(bug, story, section[1] if section else bug.bug, bug.owner)
@@ -224,15 +232,18 @@ class TicketKeeper:
             done += [] if done else ["updated"]
         return bug
 
-    def _assign(self, issue: Issue, owner: str) -> Issue:
+    def _assign(self, issue: Issue, owner: str) -> None:
         """Takes a call of its own, since the owner counts as agreed only once GitHub shows it."""
-        assigned = self._github.assign(issue, [owner] if owner else [])
+        had = ",".join(each.login for each in issue.assignees)
+        body = (
+            f"{_ASKED.sub('', issue.body or '')}\n\n<!-- winnow asked={quote(owner)} had={had} -->"
+        )
+        assigned = self._github.update(issue, assignees=[owner] if owner else [], body=body)
         if not _is_assigned_to(assigned, owner):
             raise GitHubError(
                 f"GitHub did not assign issue #{issue.number} to {owner or 'nobody'} "
                 "(the token needs push access, and the owner access to the repository)"
             )
-        return assigned
 
     def _section_for(self, bug: Bug, story: str, filed_for: str, owner: str) -> str:
         """The Markdown for the part of an issue that Winnow maintains.
