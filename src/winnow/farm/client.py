@@ -227,10 +227,14 @@ class Client:
         path = f"bugs/{_segment(bug)}/duplicates"
         return self._get(path, shapes.DuplicatePage, after=after, limit=limit)
 
-    def unpack_duplicates(self, bug: str) -> None:
-        """Gives the bug's packed duplicates jobs, or as many of them as the farm will."""
-        while self._post(f"bugs/{_segment(bug)}/unpack", {}, shapes.Unpacked, None).jobs:
-            pass
+    def unpack_duplicates(self, bug: str, deadline_s: float = float("inf")) -> bool:
+        """Gives the bug's packed duplicates jobs. False if that deadline, on the monotonic clock,
+        came first.
+        """
+        while time.monotonic() < deadline_s:
+            if not self._post(f"bugs/{_segment(bug)}/unpack", {}, shapes.Unpacked, None).jobs:
+                return True
+        return False
 
     def merge(self, bug: str, into: str, key: str | None = None) -> Bug:
         return self._post(f"bugs/{_segment(bug)}/merge", {"into": into}, Bug, key)

@@ -113,6 +113,19 @@ class NightTerms(Struct, frozen=True):
     untold: Annotated[
         dict[_Name, Annotated[str, Meta(max_length=LONGEST_UNTOLD)]], Meta(max_length=MOST_UNTOLD)
     ] = {}
+    absent: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()  # whose replays were clean
+
+    def with_replays_of(self, later: "NightTerms") -> "NightTerms":
+        """Adds what a repeated request has found out. That takes back nothing that was shown."""
+        present, absent = {*self.present, *later.present}, {*self.absent, *later.absent}
+        doubts = (later.untold | self.untold).items()
+        untold = [(bug, why) for bug, why in doubts if bug not in present and bug not in absent]
+        return replace(
+            self,
+            present=tuple(sorted(present)),
+            absent=tuple(sorted(absent - present)),
+            untold=dict(untold[:MOST_UNTOLD]),
+        )
 
 
 Span = tuple[float, float]  # from one time of the farm's clock to another
@@ -126,6 +139,7 @@ class LeaseAccount(Struct, frozen=True, omit_defaults=True):
     judged_s: float = 0.0  # the part of that which went to runs that were judged
     blame: Accusers | None = None  # who has reported the runs that blame the build
     spans: tuple[Span, ...] = ()  # in which some worker did work that it has reported
+    stalls: tuple[Span, ...] = ()  # in which the coordinator stood still
     setbacks: dict[str, int] = {}  # how many shifts have failed, for the commonest reasons
     faults: tuple[str, ...] = ()  # a few traces that show the build at fault
     shifts: int = 0  # that are under way
@@ -154,8 +168,11 @@ class Night(Struct, frozen=True, kw_only=True):
     runs: int = 0
     faults: int = 0
     situations: int = 0
-    failures: int = 0  # those that came in packs, or whose jobs have ended
+    failures: int = 0  # its failing traces
     terms: NightTerms = NightTerms()
+    # The open bugs of its project that no replay had decided when it was last asked for.
+    undecided: tuple[str, ...] = ()
+    awaits_sorting: bool = False  # a late failure is being searched, and it is then judged anew
     judged_failures: int = 0  # how many failing traces it had when it got its verdict
     announced: str = ""  # the name of the verdict that the webhook has accepted
     # Those below are of a night that is limited only by time, and so has a log of its own.
@@ -327,6 +344,13 @@ class Job(Struct, frozen=True, kw_only=True):
     def with_night(self, **changes: Any) -> "Job":
         assert self.night is not None
         return replace(self, night=replace(self.night, **changes))
+
+    def cancelled(self, by: str, now_unix_s: float) -> "Job":
+        """This job's record once a user has ended it. One that has ended stays as it is."""
+        if not self.is_open:
+            return self
+        reason = f"cancelled by {by}"
+        return replace(self, state="cancelled", reason=reason, owner=None, ended_unix_s=now_unix_s)
 
     def left_out(self, like: str | None, now_unix_s: float) -> "Job":
         """The record of this waiting failure once it has been ended without being minimized.

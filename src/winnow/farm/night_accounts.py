@@ -43,14 +43,13 @@ def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
     for each in accounts:
         outcomes.absorb(each.outcomes)
         setbacks.update(each.setbacks)
-    spans = merged(span for each in accounts for span in each.spans)
-    longest = sorted(spans, key=lambda span: span[0] - span[1])[:_MOST_SPANS]
     return LeaseAccount(
         outcomes=outcomes,
         spent_s=round(sum(each.spent_s for each in accounts), 1),
         judged_s=round(sum(each.judged_s for each in accounts), 1),
         blame=joined(each.blame for each in accounts),
-        spans=tuple(sorted(longest)),
+        spans=_longest(span for each in accounts for span in each.spans),
+        stalls=_longest(span for each in accounts for span in each.stalls),
         setbacks=dict(setbacks.most_common(MOST_EXAMPLES)),
         faults=tuple(trace for each in accounts for trace in each.faults)[:MOST_EXAMPLES],
         shifts=sum(each.shifts for each in accounts),
@@ -86,3 +85,17 @@ def merged(spans: Iterable[Span]) -> list[Span]:
         else:
             apart.append((began_unix_s, ended_unix_s))
     return apart
+
+
+def without(spans: Iterable[Span], gaps: Iterable[Span]) -> list[Span]:
+    """The parts of these stretches of time that lie in none of the gaps."""
+    left = list(spans)
+    for gap_began, gap_ended in gaps:
+        before = [(began, min(ended, gap_began)) for began, ended in left if began < gap_began]
+        after = [(max(began, gap_ended), ended) for began, ended in left if ended > gap_ended]
+        left = before + after
+    return sorted(left)
+
+
+def _longest(spans: Iterable[Span]) -> tuple[Span, ...]:
+    return tuple(sorted(sorted(merged(spans), key=lambda span: span[0] - span[1])[:_MOST_SPANS]))

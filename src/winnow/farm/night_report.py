@@ -9,12 +9,21 @@ from msgspec.structs import replace
 from winnow.farm.blame import weighed
 from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import Job, LeaseAccount, Span
-from winnow.farm.night_accounts import NIGHT_ENDED, account_of, cut_off, merged, spans_of, summed
+from winnow.farm.night_accounts import (
+    NIGHT_ENDED,
+    account_of,
+    cut_off,
+    merged,
+    spans_of,
+    summed,
+    without,
+)
 from winnow.farm.night_verdict import judge_night
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.run_tally import RunTally, tally_runs
 from winnow.farm.triage.records import Bug
 from winnow.farm.triage.service import Triage
+from winnow.farm.triage.sorting import Sorter
 from winnow.night.coverage import Coverage
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
@@ -32,7 +41,7 @@ def report_on(
     for failure, count in found.items():
         if bug_id := sorter.bug_of(failure):
             times[bug_id] += count
-    known = sorter.bugs(job.submitted_unix_s)
+    known = _as_news_to(job, sorter.bugs(job.submitted_unix_s), catalog)
     runs = list(catalog.jobs(part_of=job.job, kind="campaign"))
     account, tally = _account_of(job, runs), tally_runs(catalog, [job, *runs])
     outcomes = _outcomes_of(account, coverage, tally)
@@ -42,12 +51,12 @@ def report_on(
     judged_s = (
         account.judged_s if account.outcomes.total else coverage.fuzzing_s * bool(coverage.runs)
     )
-    at_work = merged([*account.spans, *spans_of(searches)])
+    at_work = merged([*account.spans, *without(spans_of(searches), account.stalls)])
     lost = sum(it.outcomes.runs.get(Reason.WORKER_LOST, 0) for it in job.night.leases.values())
     report = NightReport(
         job,
         coverage,
-        [(bug, times[bug.bug]) for bug in _bugs_of(job, known, times, catalog)],
+        [(bug, times[bug.bug]) for bug in _bugs_of(job, known, times, sorter)],
         unsettled=sum(
             len(catalog.records({"part_of": job.job, "kind": "minimize", "state": state}, None, -1))
             for state in ("queued", "running")
@@ -75,40 +84,46 @@ def report_on(
     return replace(report, verdict=job.verdict or judge_night(report, known))
 
 
-def is_known_in(bug: Bug, night: Job) -> bool:
-    """Whether the night's build has this bug, as far as the farm knows with no further replay."""
-    return bug.last_build == night.build and bug.state not in ("unsorted", "fixed")
-
-
-def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], catalog: Catalog) -> list[Bug]:
-    """The bugs that fuzzing found, and then the others that the build is known to have. Fuzzing
-    mostly misses those, since it steers round known bugs.
-
-    A bug is new if the night before could not yet tell that it was one: it had no result then, or
-    was still taken for part of another bug.
+def _as_news_to(night: Job, known: Sequence[Bug], catalog: Catalog) -> list[Bug]:
+    """Marks a bug as new if the night before could not yet tell that it was one: it had no result
+    then, or was still taken for part of another bug.
     """
-    assert night.night is not None
-    present = {*night.night.terms.present, *(night.verdict.alarms if night.verdict else ())}
-    ended_unix_s = night.ended_unix_s or math.inf
-    present.update(
-        bug.bug
-        for bug in known
-        if is_known_in(bug, night) and (bug.listed_unix_s or 0) <= ended_unix_s
-    )
-    bugs = [bug for bug in known if bug.bug in times or bug.bug in present]
-    ends = (
-        it.ended_unix_s
-        for it in catalog.nights()
-        if it.project == night.project and it.state == "done" and it.job != night.job
-    )
-    end = next((it for it in ends if it and it <= night.submitted_unix_s), -math.inf)
+    ends: list[float] = []  # back to the last night that ran its course, and so told of its bugs
+    told_unix_s = -math.inf
+    for other in catalog.nights():
+        end = other.ended_unix_s or math.inf
+        if (
+            other.project == night.project
+            and other.job != night.job
+            and end <= night.submitted_unix_s
+        ):
+            ends.append(end)
+            if other.state == "done":
+                told_unix_s = end
+                break
 
     def is_unreported(bug: Bug) -> bool:
-        was_unsorted = bug.first_unix_s <= end < (bug.listed_unix_s or 0)
-        return bug.state == "ongoing" and (was_unsorted or end < (bug.split_unix_s or -math.inf))
+        was_unsorted = any(bug.first_unix_s <= end < (bug.listed_unix_s or 0) for end in ends)
+        was_hidden = told_unix_s < (bug.split_unix_s or -math.inf)
+        return bug.state == "ongoing" and (was_unsorted or was_hidden)
 
-    bugs.sort(key=lambda bug: bug.bug not in times)
-    return [replace(bug, state="new") if is_unreported(bug) else bug for bug in bugs]
+    return [replace(bug, state="new") if is_unreported(bug) else bug for bug in known]
+
+
+def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], sorter: Sorter) -> list[Bug]:
+    """The bugs that fuzzing found, and then the others that the build is known to have. Fuzzing
+    mostly misses those, since it steers round known bugs.
+    """
+    assert night.night is not None
+    named = (*night.night.terms.present, *(night.verdict.alarms if night.verdict else ()))
+    present, ended_unix_s = {*times, *map(sorter.resolve, named)}, night.ended_unix_s or math.inf
+
+    def is_known_in_it(bug: Bug) -> bool:
+        is_listed = bug.state != "unsorted" and (bug.listed_unix_s or 0) <= ended_unix_s
+        return is_listed and sorter.was_seen_in(bug.bug, night.build)
+
+    bugs = [bug for bug in known if bug.bug in present or is_known_in_it(bug)]
+    return sorted(bugs, key=lambda bug: bug.bug not in times)
 
 
 def _account_of(night: Job, runs: list[Job]) -> LeaseAccount:

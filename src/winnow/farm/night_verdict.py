@@ -27,14 +27,16 @@ def judge_night(report: NightReport, known: Sequence[Bug] = ()) -> JobVerdict:
         for bug, _ in report.bugs
         if fails_a_night(bug, known, only_news and not _is_unheard_of(bug, report))
     ]
-    alarms = tuple(bug.bug for bug in failing if not _doubt_about(bug))
-    listed = {bug.bug for bug, times in report.bugs if times}
-    complaints = [*complaints_about(report, terms.asked), *filter(None, map(_doubt_about, failing))]
-    complaints += [
-        f"Whether this build has bug {bug.bug} could not be told: {terms.untold[bug.bug]}"
-        for bug in known
-        if bug.bug in terms.untold.keys() - listed and fails_a_night(bug, known, only_news)
-    ]
+    doubts = {bug.bug: _doubt_about(bug) or _wait_for(bug, report, known) for bug in failing}
+    alarms = tuple(bug for bug, doubt in doubts.items() if not doubt)
+    complaints = [*complaints_about(report, terms.asked), *filter(None, doubts.values())]
+    undecided = report.job.night.undecided if report.job.night else ()
+    untold = dict.fromkeys(undecided, "it was not replayed") | terms.untold
+    present = {bug.bug for bug, _ in report.bugs}
+    for bug in known:
+        why = next((untold[it] for it in (bug.bug, *bug.merged) if it in untold), None)
+        if why is not None and bug.bug not in present and fails_a_night(bug, known, only_news):
+            complaints.append(f"Whether this build has bug {bug.bug} could not be told: {why}")
 
     weighed = OutcomeTally()
     for reason, runs in report.outcomes.runs.items():
@@ -85,6 +87,16 @@ def _doubt_about(bug: Bug) -> str:
             f"The failures under {bug.bug} were all recorded while their machines stood still or "
             "were short of CPU, and no replay has shown whose doing they were."
         )
+    return ""
+
+
+def _wait_for(bug: Bug, report: NightReport, known: Sequence[Bug]) -> str:
+    """Why failures that came after the night's end do not fail it yet, if they may never do so."""
+    night = report.job.night
+    excused = ("muted", "ongoing") if report.terms.fail_on == "new" else ("muted",)
+    is_pending = night and night.awaits_sorting and bug.state == "unsorted" and bug.open_jobs
+    if is_pending and any(it.group == bug.group and it.state in excused for it in known):
+        return f"The failures under {bug.bug} may be of a known bug, and are still being sorted."
     return ""
 
 

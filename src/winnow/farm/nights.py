@@ -45,7 +45,7 @@ from winnow.farm.jobs import (
 )
 from winnow.farm.night_accounts import COORDINATOR_LOST, cut_off, summed
 from winnow.farm.night_books import Draft, book_of, name_of_book
-from winnow.farm.night_report import is_known_in, report_on
+from winnow.farm.night_report import report_on
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.records.job_archives import archive_jobs
@@ -146,7 +146,9 @@ class Nights:
         if job.night and job.night.is_timed:
             await self.log_of(job.job).archive()
             self.log_of(job.job).drop_index()
-        if self._late_work[job.job] == late_work:
+        latest = self._catalog.get(job.job)
+        awaits_sorting = latest and latest.night and latest.night.awaits_sorting
+        if self._late_work[job.job] == late_work and not awaits_sorting:
             self._unfinished.pop(job.job, None)
 
     async def archive_spot_checks(self) -> None:
@@ -244,6 +246,7 @@ class Nights:
             states=tuple(state.name for state in target.states),
             book=await blobs.put(pack(book)),
             turns=book.turns,
+            terms=wanted.terms,
         )
         job = Job(
             job=job_id,
@@ -277,22 +280,45 @@ class Nights:
         counted, triage = book.total.knowledge.failures, self._triage.of(job.team)
         return report_on(job, coverage, counted, self._catalog, triage)
 
-    def _with_terms(self, job: Job, terms: NightTerms) -> Job:
-        """Adds the bugs that the farm knows the build to have, since later builds hide that."""
+    async def cancel(self, job: Job, by: str) -> Job:
+        """Ends a night at once, with a verdict on what has been reported of it so far."""
+        while job.is_open:
+            await self.log_of(job.job).refresh()
+            await self._triage.refresh()
+            job = await self._take_reports(job, gone=())
+            ended = await self._with_verdict(job.cancelled(by, self._storage.ledger.unix_s()))
+            if job.is_open:
+                job = await self._catalog.update(job.job, partial(_swapped, job, ended))
+        return job
+
+    def _with_terms(self, job: Job, told: NightTerms) -> Job:
+        """Accounts for each open bug of the night's project, by what the client has told of its
+        replays and what the farm knows of the build. Later changes to the list cannot hide these.
+        """
         assert job.night is not None
-        known = (
-            bug.bug for bug in self._triage.of(job.team).sorter.bugs(0.0) if is_known_in(bug, job)
-        )
-        present = tuple(sorted({*terms.present, *known}))
-        return replace(job, night=replace(job.night, terms=replace(terms, present=present)))
+        sorter = self._triage.of(job.team).sorter
+        bugs = [bug for bug in sorter.bugs(0.0) if bug.state != "unsorted"]
+        seen = (bug.bug for bug in bugs if sorter.was_seen_in(bug.bug, job.build))
+        terms = job.night.terms.with_replays_of(replace(told, present=(*told.present, *seen)))
+        own = (bug for bug in bugs if bug.is_of(job.target) and bug.state != "fixed")
+        decided = {*terms.present, *terms.absent}
+        undecided = (it for bug in own if bug.bug not in decided for it in (bug.bug, *bug.merged))
+        return job.with_night(terms=terms, undecided=tuple(sorted(undecided)))
 
     async def _with_verdict(self, job: Job, book: Book | None = None) -> Job:
-        assert job.night is not None
+        """Every way of ending a night comes through here, so an ended night has a verdict."""
+        night, failures = job.night, self._catalog.count_failures_in(job)
+        assert night is not None
         if job.is_open:
             return job
-        failures = self._catalog.count_failures_in(job)
-        job = replace(job, verdict=None, night=replace(job.night, judged_failures=failures))
+        is_late = night.awaits_sorting or (job.verdict and failures != night.judged_failures)
+        job = replace(job, verdict=None).with_night(
+            failures=failures,
+            judged_failures=failures,
+            awaits_sorting=bool(is_late and self._open_in(job.job, "minimize")),
+        )
         report = await (self._report(job, book) if book else self.report(job))
+        job = job.with_night(runs=max(night.runs, report.outcomes.judged))
         return replace(job, verdict=report.verdict)
 
     async def _judge_again(self, job: Job, terms: NightTerms | None = None) -> Job:
@@ -341,7 +367,9 @@ class Nights:
         assert job.night is not None
         if not job.is_open:
             await self._cancel(self._open_in(night_id, "campaign"), OPEN_STATES, now_unix_s)
-            if job.verdict and job.night.judged_failures != self._catalog.count_failures_in(job):
+            has_more = job.night.judged_failures != self._catalog.count_failures_in(job)
+            is_sorted = job.night.awaits_sorting and not self._open_in(night_id, "minimize")
+            if job.verdict and (has_more or is_sorted):
                 await self._judge_again(job)
             return
         night, draft = job.night, await self._draft_of(job)
@@ -468,7 +496,7 @@ class Nights:
             runs=coverage.runs,
             faults=sum(coverage.faults.values()),
             situations=coverage.situations,
-            failures=sum(book.failures.values()) - book.unpacked + before.night.packed,
+            failures=self._catalog.count_failures_in(before),
         )
 
         after = replace(
@@ -533,6 +561,8 @@ def _if_it_is(wanted: NightRequest, plans: dict[str, str], job: Job) -> Job:
     """
     night, asked = job.night, (plans, wanted.seed, wanted.events, wanted.count)
     if night is None or (night.plans, night.seed, night.events, night.most_campaigns) != asked:
+        raise KeyInUseError(job)
+    if (night.terms.fail_on, night.terms.asked) != (wanted.terms.fail_on, wanted.terms.asked):
         raise KeyInUseError(job)
     return job
 

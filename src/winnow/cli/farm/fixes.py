@@ -253,7 +253,7 @@ def _tell_the_farm(
     It fails with a read-only token, for example. A fix is recorded only once the bug's other
     failures have been replayed. Returns the finding, which those replays may have overturned.
     """
-    from winnow.farm.client import FarmError, TokenError
+    from winnow.farm.client import FarmError
     from winnow.farm.rechecks.bug_traces import failing_jobs
     from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road
     from winnow.farm.triage.records import FixCheck
@@ -296,7 +296,7 @@ def _tell_the_farm(
             note(f"The fix is not recorded: {_why_it_stays_open(known, build)}.")
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
-        if has_workers is None and verdict == "fixed" and not isinstance(error, TokenError):
+        if has_workers is None and verdict == "fixed":
             reason = f"it passes here, but any other failures of the bug were not replayed: {error}"
             return replace(finding, verdict="inconclusive", reason=reason)
     return finding
@@ -310,9 +310,9 @@ def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> None
     note("The farm is replaying the bug's other failures on this build.")
     try:
         note(sort_leftovers(client, bug, target, FarmReplays(client)) or "None fails.")
-    except TokenError:
-        raise  # whoever may only read is still told what the replays here have shown
-    except FarmError as error:
+    except (FarmError, BadInputError) as error:
+        if isinstance(error, TokenError) and bug.state == "fixed":
+            raise  # they were replayed when it was closed
         reason = f"the bug's other failures could not be replayed: {error}"
         raise NotFixedError("inconclusive", reason) from error
 

@@ -1,6 +1,5 @@
 """`winnow night`: a night's fuzzing as one command, for cron."""
 
-import hashlib
 import os
 import random
 import sys
@@ -85,6 +84,7 @@ def night(
     """
     from winnow.farm.frontend.api.shapes import NightRequest
     from winnow.farm.rechecks.known_bugs import KnownBugs
+    from winnow.farm.records.encodings import lasting_id_of
     from winnow.night.topologies import with_smaller
     from winnow.trace.topologies.topology_file import load_topology
 
@@ -94,14 +94,16 @@ def night(
     specs = with_smaller(topology_specs) if smaller else topology_specs
     topologies = {spec[-200:]: load_topology(spec) for spec in specs}
     name = invocation.key = key or date.today().isoformat()
-    asked = (name, target, topologies, events, str(seed), count, hours)
-    digest = hashlib.sha256(msgspec.msgpack.encode(asked)).hexdigest()
+    asked = [spec[-200:] for spec in topology_specs]
+    digest = lasting_id_of(
+        (name, target, topologies, events, str(seed), count, hours, fail_on, asked)
+    )
     seed = random.Random(digest).randrange(10**9) if seed is None else seed
     client = connect()
     known = KnownBugs(client, target, f"night {digest}")
     rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
-    terms = _terms(fail_on, [spec[-200:] for spec in topology_specs], rechecks)
+    terms = _terms(fail_on, asked, rechecks)
     request = NightRequest(target, topologies, left_s, seed, events, count, terms)
     report = _follow(client, client.start_night(request, digest))
     fuzzed = [bug for bug, times in report.bugs if times]
@@ -136,13 +138,14 @@ def _terms(
     fail_on: Literal["any", "new"], asked: list[str], rechecks: list["Recheck"]
 ) -> NightTerms:
     present = (each.bug.bug for each in rechecks if each.finding in ("back", "still-there"))
+    absent = (each.bug.bug for each in rechecks if each.finding in ("gone", "still-fixed"))
     untold = [each for each in rechecks if each.finding == "inconclusive"]
     # One is enough to cost the night its verdict, so those that can do so most surely are kept.
     untold.sort(
         key=lambda each: (bool(each.bug.muted), each.bug.state not in ("fixed", "came-back"))
     )
     reasons = {each.bug.bug: each.reason[:LONGEST_UNTOLD] for each in untold[:MOST_UNTOLD]}
-    return NightTerms(fail_on, tuple(dict.fromkeys(asked)), tuple(present), reasons)
+    return NightTerms(fail_on, tuple(dict.fromkeys(asked)), tuple(present), reasons, tuple(absent))
 
 
 def _follow(client: "Client", job: Job) -> "NightReport":
@@ -211,16 +214,19 @@ def _describe(
 def _write_junit(path: Path, report: "NightReport", verdict: JobVerdict, seconds: float) -> None:
     from winnow.report.junit import Case, junit_of
 
-    # A bug's case has the same name every night, so that a CI server can show its history.
-    cases = [
-        Case(
-            f"{bug.bug} {bug.invariant}: {bug.mistake or bug.shape or 'not sorted'}",
-            (FAILED if bug.bug in verdict.alarms else PASSED).junit,
-            bug.symptom,
-            f"{bug.state}; {times:,} tonight, {bug.failures:,} in all\n{_page_of(bug)}",
-        )
-        for bug, times in report.bugs
-    ]
+    # The list of bugs may have changed since the verdict, which alone says what has failed.
+    cases, alarms = [], set(verdict.alarms)
+    for bug, times in report.bugs:
+        is_alarm = not alarms.isdisjoint(ids := {bug.bug, *bug.merged})
+        alarms -= ids
+        if is_alarm or (bug.listed_unix_s or 0) <= (report.job.ended_unix_s or 0):
+            # A bug's case has the same name every night, so that a CI server can show its history.
+            name = f"{bug.bug} {bug.invariant}: {bug.mistake or bug.shape or 'not sorted'}"
+            details = f"{bug.state}; {times:,} tonight, {bug.failures:,} in all\n{_page_of(bug)}"
+            cases.append(Case(name, (FAILED if is_alarm else PASSED).junit, bug.symptom, details))
+    for alarm in sorted(alarms):
+        details = f"Its failures have been sorted since.\n{_address()}/jobs/{report.job.job}"
+        cases.append(Case(f"{alarm}: not sorted", FAILED.junit, verdict.headline, details))
     if complaints := verdict.complaints:
         is_at_fault = Reason.BUILD_AT_FAULT in report.outcomes.runs
         ending = (FAILED if is_at_fault else UNJUDGED).junit

@@ -217,6 +217,8 @@ class Backlog:
         elif self._explanations.take_job(job):
             pile.fruitless.discard(job.job)
             pile.results_s[job.job] = job.worker_s
+        elif job.state in ("done", "cancelled") and job.first_guess:
+            pile.fruitless.discard(job.job)  # it explains no other, and yet was not in vain
         elif job.lane == "front" or (job.unpacked_from and not job.first_guess):
             pile.fruitless.add(job.job)
         alike = pile.waiting.setdefault(traits, {})

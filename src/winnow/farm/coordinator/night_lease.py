@@ -19,9 +19,10 @@ from msgspec.structs import replace
 from winnow.diagnosis.record import digest
 from winnow.farm.coordinator.job_runs.night_run import NightRun
 from winnow.farm.coordinator.tenure import insist
-from winnow.farm.jobs import Job, LeaseAccount
-from winnow.farm.night_accounts import COORDINATOR_LOST, cut_off, summed
+from winnow.farm.jobs import Job, LeaseAccount, Span
+from winnow.farm.night_accounts import COORDINATOR_LOST, cut_off, summed, without
 from winnow.farm.records.night_log import EndedShift, Worked
+from winnow.farm.tasks import start_watched
 
 if TYPE_CHECKING:
     from winnow.farm.coordinator.node import Coordinator
@@ -31,6 +32,7 @@ LOOK_EVERY_S = 0.5
 REPORT_AFTER_S = (2.0, 30.0)
 _SLACK = 1.25  # times an even part of the farm's workers, for which a lease may have shifts
 _MOST_SHIFTS_IN_A_REPORT = 100
+_SHORTEST_STALL_S = 5.0
 
 
 class NightLease:
@@ -47,18 +49,35 @@ class NightLease:
         self._earlier = self._reported = cut_off(earlier, COORDINATOR_LOST)
         self._ended: list[EndedShift] = []
         self._reported_s = -math.inf
+        self._stalls: list[Span] = []
+        self._awake_unix_s = farm.storage.ledger.unix_s()
 
     async def keep(self) -> None:
         """Runs until the night has ended."""
+        watching = start_watched(self._watch_for_stalls())
         try:
             while (job := self._farm.catalog.get(self._night_id)) and job.is_open:
                 await self._look(job)
                 await asyncio.sleep(LOOK_EVERY_S)
         finally:
+            watching.cancel()
             self.give_up_workers()
         if not self._reported.is_closed:  # it was cancelled, or could wait no longer
             await self._report(is_closed=True)
             self._farm.nights.note_late_work(self._night_id)
+
+    async def _watch_for_stalls(self) -> None:
+        """A shift counts from its start to its end, though nobody has seen it work meanwhile if
+        this coordinator stood still.
+        """
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            self._note_any_stall()
+
+    def _note_any_stall(self) -> None:
+        before_unix_s, self._awake_unix_s = self._awake_unix_s, self._farm.storage.ledger.unix_s()
+        if self._awake_unix_s - before_unix_s > _SHORTEST_STALL_S:
+            self._stalls.append((before_unix_s, self._awake_unix_s))
 
     def give_up_workers(self) -> None:
         """Stops every shift, as a coordinator must that cannot save what they report."""
@@ -112,13 +131,16 @@ class NightLease:
 
     async def _report(self, *, is_closed: bool) -> None:
         """Adds a report to the night's log, however long that takes."""
-        accounts = [self._earlier]
+        self._note_any_stall()
+        accounts = [self._earlier, LeaseAccount(stalls=tuple(self._stalls))]
         unsaved_among = partial(self._farm.nights.unsaved_among, self._night_id)
         if self._run:
             self._run.has_shifts_news = self._run.has_bad_news = False
             self._run.forget_saved_traces(unsaved_among)
             accounts.append(self._run.account())
-        account = replace(summed(accounts), is_closed=is_closed)
+        account = summed(accounts)
+        spans = tuple(without(account.spans, account.stalls))
+        account = replace(account, spans=spans, is_closed=is_closed)
         account.outcomes.unsaved = unsaved_among(account.outcomes.unsaved)
         ended = tuple(self._ended[:_MOST_SHIFTS_IN_A_REPORT])
         del self._ended[: len(ended)]

@@ -256,7 +256,15 @@ class Tenure:
                 shown, counted_s = progress, loop.time()
             if is_over:
                 return
+            # Counts that were held back are saved even if the job has lost all its workers.
+            alarm = (
+                loop.call_at(counted_s + most_s + 0.01, self.wake.set)
+                if progress != shown
+                else None
+            )
             await self.wake.wait()
+            if alarm:
+                alarm.cancel()
 
     async def _save(self, run: JobRun) -> None:
         entries, run.unsaved, recorded = run.unsaved, [], run.recorded

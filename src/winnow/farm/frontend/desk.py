@@ -31,6 +31,7 @@ from winnow.farm.storage.access.slim_traces import whole_trace
 from winnow.farm.teams import DEFAULT_TEAM, USUAL_COMMISSION, Commission
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.farm.vetting import vet
+from winnow.minimize.entries import Ended, Started
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
@@ -42,6 +43,8 @@ from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _PAUSES_FOR_A_CLEAN_RUN_S = [2.0**doublings for doublings in range(17)]  # a day and a half in all
 _MOST_TURNED_AWAY = 8  # traces that a job's record names
+_PAGE_OF_A_HISTORY = 200
+_TRIES_TO_CLOSE = 5  # the owner of a busy job may always write first
 _LOST_BUNDLE = b'{"type":"Lost"}'
 
 CREATE_AT_ONCE = 32
@@ -448,18 +451,37 @@ class Frontend:
         return job
 
     async def cancel(self, job_id: str, by: str) -> Job:
-        """Ends a job. One that has ended already stays as it is."""
+        """Ends a job that is still open. A night needs a verdict, so `Nights.cancel` ends that."""
+        found = await self.status(job_id)
+        if not found.is_open:
+            return found
+        with _nothing_changed():
+            replays = await self._close_history(found.job) if found.trace and found.tenure else 0
 
         def change(job: Job) -> Job:
-            if not job.is_open:
-                return job
-            reason = f"cancelled by {by}"
-            return replace(
-                job, state="cancelled", reason=reason, owner=None, ended_unix_s=self._farm_time()
-            )
+            counted = replace(job, replays=max(job.replays, replays)) if job.is_open else job
+            return counted.cancelled(by, self._farm_time())
 
-        found = await self.status(job_id)
-        return await self._catalog.update(found.job, change) if found.is_open else found
+        return await self._catalog.update(found.job, change)
+
+    async def _close_history(self, job_id: str) -> int:
+        """Keeps the job's owner from logging further replays, and counts those that it has."""
+        ledger, log = self._storage.ledger, f"search.{job_id}"
+        closing = history.encode(history.Cancelled(), self._farm_time())
+        version, replays, tries = store.EMPTY, 0, 0
+        while tries < _TRIES_TO_CLOSE:
+            page = await ledger.read(log, version, _PAGE_OF_A_HISTORY)
+            entries = [history.decode(each).entry for each in page.entries]
+            version = page.version
+            replays += sum(isinstance(each, Started) for each in entries)
+            if any(isinstance(each, history.Archived) for each in entries):
+                break
+            if len(page.appends) < _PAGE_OF_A_HISTORY:
+                tries += 1
+                with suppress(store.ConflictError):
+                    await ledger.append(log, [closing], version)
+                    break
+        return replays
 
     async def history(self, job: Job) -> history.JobHistory:
         log = await read_history(self._storage, job.job)

@@ -10,9 +10,6 @@ from winnow.farm.jobs import Job
 from winnow.farm.triage.service import Triage
 from winnow.trace.errors import BadInputError
 
-# The check of a fix replays a bug's failures by their jobs. At most so many packed ones get a job
-# for that, since each costs two replays. Fuzzing the fixed build finds whatever hides in the rest.
-MOST_UNPACKED_FOR_A_CHECK = 1000
 _UNPACK_AT_ONCE = 20
 
 
@@ -53,10 +50,7 @@ async def unpack_duplicates(farm: Coordinator, bugs: Triage, bug: str) -> int:
     """
     nights = {like.part_of or "" for like in _classes_of(farm, bugs, bug)}
     unpacked = {it.like.job: it.listed for at in nights for it in bugs.packed.classes_of(at)}
-    failures = bugs.sorter.failures(bug)
-    unexamined = (farm.catalog.get(it.job) for it in failures if it.is_unexamined)
-    room = MOST_UNPACKED_FOR_A_CHECK - sum(bool(job and job.unpacked_from) for job in unexamined)
-    room, made = min(room, _UNPACK_AT_ONCE), 0
+    room, made = _UNPACK_AT_ONCE, 0
     classes = sorted(_classes_of(farm, bugs, bug), key=lambda like: unpacked[like.job])
     for like in classes:
         if made >= room:

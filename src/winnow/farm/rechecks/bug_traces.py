@@ -10,6 +10,7 @@ from winnow.fixes.replaying import FailingTrace
 from winnow.fixes.reports import FixReport, Source
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.projects import is_one_project
 from winnow.trace.targets.target import Target
 
 # Any of a bug's other shapes may be another bug, so the check of a fix replays them too.
@@ -42,8 +43,15 @@ def traces_of_bug(
         raise BadInputError(f"{bug.bug} may be several bugs (give it a trace of one, as a file)")
     job = client.status(bug.job)
     first, name = (job.result, "minimal trace") if job.result else (job.trace, "original")
-    assert first is not None
-    yield FailingTrace(name, client.fetch(first), first)
+    best = (
+        FailingTrace(name, client.fetch(first), first) if first else _packed_trace_of(client, bug)
+    )
+    # A merge may have joined the bugs of two projects, and the other's traces can still be tried.
+    gone = []
+    if to_check and bug.other_targets and (obstacle := _obstacle(best, to_check)):
+        gone.append(f"its {name} cannot be replayed: {obstacle} (`winnow split` undoes the merge)")
+    else:
+        yield best
     blobs = {"original": job.trace} if with_original and job.result else {}
     failures = client.bug(bug.bug).failures if bug.failures > 1 else []
     failures = [each for each in failures if not each.is_packed]
@@ -67,7 +75,6 @@ def traces_of_bug(
             is_other_road = bool(its.result) and its.shape != bug.shape
             name = f"{'result' if is_other_road else 'failure'} of job {its.job}"
             blobs[name], sources[name] = blob, Source(its.job, is_other_road)
-    gone = []
     for name, blob in blobs.items():
         if not blob:
             continue
@@ -92,8 +99,18 @@ def traces_of_bug(
         raise BadInputError(gone[0])
 
 
+def _packed_trace_of(client: Client, bug: Bug) -> FailingTrace:
+    """A failure of a bug that was split off with nothing but packed ones."""
+    for trace in client.duplicates(bug.bug, limit=1).traces:
+        return FailingTrace("original", client.fetch(trace))
+    raise BadInputError(f"the retention has deleted every trace of bug {bug.bug}")
+
+
 def _obstacle(trace: FailingTrace, build: Target) -> str:
-    return misfit(trace.cover.header.target, build)
+    recorded = trace.cover.header.target
+    if recorded.project and build.project and not is_one_project(recorded, build):
+        return f'it is of the project "{recorded.project}"'
+    return misfit(recorded, build)
 
 
 def failing_jobs(report: FixReport, bug: Bug) -> list[str]:

@@ -76,7 +76,7 @@ class FarmReplays:
         self._client = client
         self._tell = tell
         self._key = key or uuid.uuid4().hex
-        self._deadline_s = deadline_s
+        self.deadline_s = deadline_s
         self._builds: dict[Build, StoredBuild] = {each.build: each for each in stored}
         self._blobs: dict[Replayable, str] = {}
         self._sending_files = threading.Lock()
@@ -122,7 +122,7 @@ class FarmReplays:
                     runs = [self._attempts_of(self._ended(jobs[name, it]), times) for it in stored]
                     attempts = (worst_of(each, None)[1] for each in zip(*runs, strict=True))
                     outcomes[name].update(self._outcome_of(it, blobs[name]) for it in attempts)
-            if time.monotonic() > self._deadline_s:
+            if time.monotonic() > self.deadline_s:
                 break
             waiting = [*filter(is_unjudged, waiting)]
             unreplayable.update(it for it in waiting if not self._can_replay(blobs[it], build))
@@ -200,7 +200,7 @@ class FarmReplays:
         return self._client.submit(data, minimize=False).trace
 
     def _run_jobs(self, requests: list[ReplayRequest]) -> list[list[Attempt]]:
-        if time.monotonic() > self._deadline_s:
+        if time.monotonic() > self.deadline_s:
             return [[_not_made("there was no time left")] * each.times for each in requests]
         jobs: dict[int, Job] = {}
         answers: dict[int, list[Attempt]] = {}
@@ -243,7 +243,7 @@ class FarmReplays:
         while len(witnesses := set(voices("reproduced"))) == 1:
             present = (each for each in self._client.workers().workers if each.state == "present")
             has_others = any(voice_of(each.machine) not in witnesses for each in present)
-            if not (more_times and has_others) or time.monotonic() > self._deadline_s:
+            if not (more_times and has_others) or time.monotonic() > self.deadline_s:
                 return sum(each not in witnesses for each in voices("missed")) >= _MISSES_TO_DOUBT
             more = self._ended(self._start(replace(request, times=more_times.pop(0))))
             rows += self._client.history(more.job).attempts
@@ -273,7 +273,7 @@ class FarmReplays:
             if not job.is_open:
                 pause_s = _SHORTEST_PAUSE_S
                 yield key, job
-            elif time.monotonic() > self._deadline_s:
+            elif time.monotonic() > self.deadline_s:
                 yield key, self._client.cancel(job.job)
             else:
                 # One that has begun may be a long one, and those behind it may end first.

@@ -24,7 +24,7 @@ from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road, sort_leftovers
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.rechecks.other_projects import may_have, report_if_shown
-from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
+from winnow.farm.triage.records import Bug, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import as_judged_in, check_build
@@ -77,24 +77,32 @@ class KnownBugs:
         It also replays those that this controller has had under its former names, or under any
         other while this name has no bug. It records nothing of them, since it may be a branch's.
         """
-        listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
-        bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
-        others = [
-            bug
-            for bug in self._client.bugs().bugs
-            if bug.target != self._stored.target and bug.state not in ("unsorted", "muted")
-        ]
-        if others and any(bug.state != "unsorted" for bug in listing.bugs):
+        name, listed = self._stored.target, self._sorted_bugs()
+        others = [bug for bug in listed if not bug.is_of(name) and bug.state != "muted"]
+        if others and any(bug.is_of(name) for bug in listed):
             others = self._of_former_names(others)
 
         def recheck(bug: Bug) -> Recheck | None:
-            is_own = bug.target == self._stored.target
+            is_own = bug.is_of(self._stored.target)
             try:
                 return (self._recheck if is_own else self._try)(bug, self._site(bug, deadline_s))
             except BadInputError as error:  # such as a trace that is gone
                 return Recheck(bug, "inconclusive", str(error))
 
-        return [*filter(None, _for_each([*bugs, *others], recheck, deadline_s))]
+        # A check may split a bug, and others may be listed while it runs.
+        found: dict[str, Recheck | None] = {}
+        due = [*filter(self._is_in_doubt, listed), *others]
+        while due:
+            found.update(
+                zip((it.bug for it in due), _for_each(due, recheck, deadline_s), strict=True)
+            )
+            due = [
+                it for it in self._sorted_bugs() if it.bug not in found and self._is_in_doubt(it)
+            ]
+        return [*filter(None, found.values())]
+
+    def _sorted_bugs(self) -> list[Bug]:
+        return [bug for bug in self._client.bugs().bugs if bug.state != "unsorted"]
 
     def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
         """Finds which stored build brought in each bug that was first seen in this build."""
@@ -111,18 +119,20 @@ class KnownBugs:
         return _for_each(new, origin_of, deadline_s) if len(builds) > 1 else []
 
     def _is_in_doubt(self, bug: Bug) -> bool:
-        """Whether a known bug needs replaying on this build.
+        """Whether this is a bug of this controller that needs replaying on this build.
 
         An unfixed one last seen in it does not.
         """
-        return bug.state == "fixed" or bug.last_build != self._stored.build
+        is_known = bug.state != "fixed" and bug.last_build == self._stored.build
+        return bug.is_of(self._stored.target) and not is_known
 
     def _of_former_names(self, bugs: Sequence[Bug]) -> list[Bug]:
         """Those that are older than this name's first night, if their name has had no night since.
 
         One that has is of a living branch, whose own nights look after its bugs.
         """
-        nights = [(job.submitted_unix_s, job.target) for job in self._client.jobs(kind="night")]
+        jobs = self._client.jobs(kind="night", own_team="true")
+        nights = [(job.submitted_unix_s, job.target) for job in jobs]
         own = (at_unix_s for at_unix_s, name in nights if name == self._stored.target)
         since_unix_s = min(own, default=math.inf)
         living = {name for at_unix_s, name in nights if at_unix_s > since_unix_s}
@@ -160,7 +170,7 @@ class KnownBugs:
                 self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
-        is_own = bug.target == self._stored.target
+        is_own = bug.is_of(self._stored.target)
         if not was_fixed and is_gone_by_its_own_road(report):
             try:
                 judged = as_judged_in(report, self._target)

@@ -12,14 +12,17 @@ the fixed build:
   bug too. To keep the first one open for them would close no common bug until all were fixed.
 """
 
-from collections.abc import Sequence
+import time
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, FixCheck, FixVerdict
+from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, Failure, FixCheck, FixVerdict
+from winnow.farm.triage.splits import TRACE_DIGITS
 from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
 from winnow.trace.words import counted
@@ -28,6 +31,10 @@ from winnow.trace.words import counted
 _REPLAYS_OF_A_ROAD = 5
 # There may be thousands of these. One that is missed is found again by fuzzing the fixed build.
 _REPLAYS_OF_AN_ORIGINAL = 2
+_NO_TIME_FOR_PACKS = (
+    "the time ran out before the bug's packed failures were replayed (`winnow fixed` replays them "
+    "with no time limit)"
+)
 
 
 class NotFixedError(Exception):
@@ -62,78 +69,151 @@ def sort_leftovers(
     bug, as when they are all that it had before a merge, or if one got no verdict. Without
     `may_split` they always stay, and the list of bugs is not changed.
     """
-    build, told = build_of(fixed), []
-    owed: list[str] = []
-    cut_short_ones: list[str] = []
-
-    def set_apart(
-        blobs: dict[str, str], times: int, what: str, stand_ins: dict[str, str] | None = None
-    ) -> list[str]:
-        jobs, unjudged, unreplayable, cut_short = site.still_failing(blobs, fixed, times)
-        owed.extend(unjudged)
-        if instead := {job: blob for job, blob in (stand_ins or {}).items() if job in unreplayable}:
-            more = site.still_failing(instead, fixed, _REPLAYS_OF_A_ROAD)
-            jobs, cut_short = [*jobs, *more.failing], [*cut_short, *more.cut_short]
-            owed.extend(more.unjudged)
-            unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
-        if jobs and not may_split:
-            raise NotFixedError("still-there", f"the failure of job {jobs[0]} still fails", jobs)
-        if jobs:
-            key = f"leftovers {what} {jobs[0]}"
-            try:
-                made = client.split(
-                    bug.bug, jobs[:MAX_SPLIT_JOBS], key, what == "road", is_news=True
-                )
-            except BadInputError as error:
-                raise NotFixedError(
-                    "still-there",
-                    f"the failure of job {jobs[0]} still fails, and cannot be split off (if it is "
-                    f"another bug, `winnow split {bug.bug}` undoes the merge)",
-                    jobs,
-                ) from error
-            reason = f"it still fails, now that bug {bug.bug} is fixed"
-            check = FixCheck("still-there", build.label, reason, build.digest)
-            client.note_check(made.bug, check, key)
-            told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
-        if unreplayable:
-            told.append(f"Deleted, or not comparable with it: {counted(len(unreplayable), what)}.")
-        cut_short_ones.extend(cut_short)
-        return jobs
-
+    sorting = _Sorting(client, bug, fixed, site, may_split)
+    if may_split and any(each.is_packed for each in client.bug(bug.bug).failures):
+        sorting.unpack()
     failures = client.bug(bug.bug).failures
     roads = {each.shape: each.job for each in failures if each.shape not in (None, bug.shape)}
     results = {job: client.status(job).result or "" for job in roads.values()}
-    set_apart(results, _REPLAYS_OF_A_ROAD, "road")
+    # A split may leave duplicates unsorted, so all that were listed before it are replayed.
+    sorting.set_apart(results, _REPLAYS_OF_A_ROAD, "road")
+    sorting.replay_originals(failures)
+    sorting.replay_originals(client.bug(bug.bug).failures)  # those that have come meanwhile
+    sorting.replay_what_stays_packed()
+    sorting.require_verdicts()
+    return " ".join(sorting.told)
 
-    if may_split and any(each.is_packed for each in failures):
-        client.unpack_duplicates(bug.bug)
-    left = client.bug(bug.bug)
-    with_jobs = (each.job for each in left.failures if not each.is_packed)
-    others = {job: client.status(job) for job in with_jobs if job != left.bug.job}
-    if in_packs := sum(each.count for each in left.failures if each.is_packed):
-        told.append(f"Left in packs, and not replayed: {counted(in_packs, 'duplicate')}.")
-    traces = {job.job: job.trace or "" for job in others.values()}
-    # The retention may have deleted an original, but it keeps every result.
-    kept = {job.job: job.result for job in others.values() if job.result}
-    for job in set_apart(traces, _REPLAYS_OF_AN_ORIGINAL, "original", kept):
-        if others[job].state == "duplicate":
-            with suppress(BadInputError):  # only its result is left
-                client.submit(client.fetch(traces[job]), f"leftover {job}")
-    untested = sorted({*owed} & {each.job for each in client.bug(bug.bug).failures})
-    # While any other is owed a verdict the bug stays open, and these may as well stay in it.
-    if untested and may_split and {*untested} <= {*cut_short_ones}:
-        with suppress(BadInputError):  # they may be all that the bug had before a merge
-            made = client.split(bug.bug, untested[:MAX_SPLIT_JOBS], f"untested {untested[0]}")
-            failures_left = counted(len(untested[:MAX_SPLIT_JOBS]), "failure")
-            told.append(
-                f"Cut short by another bug, and left open as bug {made.bug}: {failures_left}."
+
+class _Sorting:
+    def __init__(
+        self, client: Client, bug: Bug, fixed: Target, site: FarmReplays, may_split: bool
+    ) -> None:
+        self.told: list[str] = []
+        self._client = client
+        self._bug = bug.bug
+        self._fixed = fixed
+        self._site = site
+        self._may_split = may_split
+        self._handled = {bug.job}  # the jobs that were replayed, or have gone to an open bug
+        self._owed: set[str] = set()  # those that got no verdict
+        self._cut_short: set[str] = set()
+        self._traces = {client.status(bug.job).trace or ""}  # that were replayed
+
+    def unpack(self) -> None:
+        if not self._client.unpack_duplicates(self._bug, self._site.deadline_s):
+            raise NotFixedError("inconclusive", _NO_TIME_FOR_PACKS)
+
+    def set_apart(
+        self, blobs: dict[str, str], times: int, what: str, stand_ins: dict[str, str] | None = None
+    ) -> list[str]:
+        """Replays these jobs' traces, and makes a bug of those that fail. Returns their jobs."""
+        site = self._site
+        jobs, unjudged, unreplayable, cut_short = site.still_failing(blobs, self._fixed, times)
+        if instead := {job: blob for job, blob in (stand_ins or {}).items() if job in unreplayable}:
+            more = site.still_failing(instead, self._fixed, _REPLAYS_OF_A_ROAD)
+            jobs, cut_short = [*jobs, *more.failing], [*cut_short, *more.cut_short]
+            unjudged = [*unjudged, *more.unjudged]
+            unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
+        self._owed.update(unjudged)
+        self._cut_short.update(cut_short)
+        if jobs and not self._may_split:
+            raise NotFixedError("still-there", f"the failure of job {jobs[0]} still fails", jobs)
+        for start in range(0, len(jobs), MAX_SPLIT_JOBS):
+            self._split_off(jobs[start : start + MAX_SPLIT_JOBS], what)
+        if unreplayable:
+            lacking = counted(len(unreplayable), what)
+            self.told.append(f"Deleted, or not comparable with it: {lacking}.")
+        return jobs
+
+    def _split_off(self, jobs: list[str], what: str) -> None:
+        client, key, build = self._client, f"leftovers {what} {jobs[0]}", build_of(self._fixed)
+        try:
+            made = client.split(self._bug, jobs, key, what == "road", is_news=True)
+        except BadInputError as error:
+            raise NotFixedError(
+                "still-there",
+                f"the failure of job {jobs[0]} still fails, and cannot be split off (if it is "
+                f"another bug, `winnow split {self._bug}` undoes the merge)",
+                jobs,
+            ) from error
+        reason = f"it still fails, now that bug {self._bug} is fixed"
+        client.note_check(made.bug, FixCheck("still-there", build.label, reason, build.digest), key)
+        self._handled.update(each.job for each in client.bug(made.bug).failures)
+        self.told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
+
+    def replay_originals(self, failures: Sequence[Failure]) -> None:
+        client = self._client
+        due = (it.job for it in failures if not it.is_packed and it.job not in self._handled)
+        jobs = {job: client.status(job) for job in due}
+        if not jobs:
+            return
+        traces = {job.job: job.trace or "" for job in jobs.values()}
+        self._handled.update(jobs)
+        self._traces.update(traces.values())
+        # The retention may have deleted an original, but it keeps every result.
+        kept = {job.job: job.result for job in jobs.values() if job.result}
+        for job in self.set_apart(traces, _REPLAYS_OF_AN_ORIGINAL, "original", kept):
+            if jobs[job].state == "duplicate":
+                with suppress(BadInputError):  # only its result is left
+                    client.submit(client.fetch(traces[job]), f"leftover {job}")
+
+    def replay_what_stays_packed(self) -> None:
+        """Replays the packed failures that the bug lists no job for, such as its spot checks."""
+        client, blobs = self._client, dict[str, str]()
+        in_packs = sum(each.count for each in client.bug(self._bug).failures if each.is_packed)
+        for packed in self._unreplayed_packed_ids() if in_packs else ():
+            if time.monotonic() > self._site.deadline_s:
+                raise NotFixedError("inconclusive", _NO_TIME_FOR_PACKS)
+            blobs[packed] = client.submit(client.fetch(packed), minimize=False).trace
+        if in_packs > len(blobs):
+            self.told.append(f"Deleted: {counted(in_packs - len(blobs), 'packed duplicate')}.")
+        if not blobs:
+            return
+        left = self._site.still_failing(blobs, self._fixed, _REPLAYS_OF_AN_ORIGINAL)
+        for packed in [*left.failing, *left.cut_short] if self._may_split else ():
+            client.submit(client.fetch(packed), f"leftover {packed}")
+        if left.failing:
+            advice = " (it has a job now, which the next check splits off)" * self._may_split
+            reason = f"the packed trace {left.failing[0]} still fails{advice}"
+            # To note it as seen in this build would keep that from ever fixing the bug.
+            raise NotFixedError("inconclusive" if self._may_split else "still-there", reason)
+        if left.unjudged:
+            reason = f"the packed trace {left.unjudged[0]} got no verdict on this build"
+            raise NotFixedError("inconclusive", reason)
+
+    def _unreplayed_packed_ids(self) -> Iterator[str]:
+        replayed, after = {trace[:TRACE_DIGITS] for trace in self._traces}, None
+        while True:
+            page = self._client.duplicates(self._bug, after)
+            for packed in page.traces:
+                if packed.rpartition("-")[2] not in replayed and not self._is_listed(packed):
+                    yield packed
+            if (after := page.next) is None:
+                return
+
+    def _is_listed(self, packed: str) -> bool:
+        """Whether this packed trace has a job under another bug, which then looks after it."""
+        for job in self._client.jobs(kind="minimize", trace=blob_id(self._client.fetch(packed))):
+            with suppress(BadInputError):  # it is a spot check, which no bug lists
+                return self._client.bug(job.job).bug.bug != self._bug
+        return False
+
+    def require_verdicts(self) -> None:
+        untested = sorted(self._owed)
+        # While any other is owed a verdict the bug stays open, and these may as well stay in it.
+        if untested and self._may_split and self._owed <= self._cut_short:
+            with suppress(BadInputError):  # they may be all that the bug had before a merge
+                some = untested[:MAX_SPLIT_JOBS]
+                made = self._client.split(self._bug, some, f"untested {some[0]}")
+                left = counted(len(some), "failure")
+                self.told.append(
+                    f"Cut short by another bug, and left open as bug {made.bug}: {left}."
+                )
+                untested = untested[MAX_SPLIT_JOBS:]
+        if untested:
+            reason = (
+                f"{counted(len(untested), 'other failure')} of the bug got no verdict on this "
+                f"build, such as that of job {untested[0]} (`winnow fixed` replays them with no "
+                "time limit, and `winnow split` takes one out)"
             )
-            untested = untested[MAX_SPLIT_JOBS:]
-    if untested:
-        reason = (
-            f"{counted(len(untested), 'other failure')} of the bug got no verdict on this build, "
-            f"such as that of job {untested[0]} (`winnow fixed` replays them with no time limit, "
-            "and `winnow split` takes one out)"
-        )
-        raise NotFixedError("inconclusive", ". ".join([reason, *told]).rstrip("."))
-    return " ".join(told)
+            raise NotFixedError("inconclusive", ". ".join([reason, *self.told]).rstrip("."))

@@ -23,6 +23,10 @@ class FarmEntry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
     """
 
 
+class Cancelled(FarmEntry, frozen=True):
+    """A user is ending the job. Every write is a compare-and-set, so its owner can log no more."""
+
+
 class Claimed(FarmEntry, frozen=True):
     """A log entry: a coordinator took the job over.
 
@@ -119,6 +123,7 @@ Entry = (
     search.Entry
     | Discredited
     | Archived
+    | Cancelled
     | Claimed
     | Outlined
     | Permitted

@@ -29,6 +29,7 @@ FixVerdict = Literal["fixed", "still-there", "inconclusive"]
 Id = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,128}\Z")]
 BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Words = Annotated[str, Meta(max_length=1000)]
+RoadInPile = tuple[str, str | None]  # the pile of a result's pattern, and its inputs in words
 
 
 class Failure(Struct, frozen=True, gc=False):
@@ -127,6 +128,10 @@ class Bug(Struct, frozen=True, kw_only=True):
     is_by_skipping: bool = False
     freeze: Freeze = ""  # only if it is unsorted, and that holds of all its failures
     repeat: int = 1  # for how many rounds its best result is played at most
+    other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
+
+    def is_of(self, target: str) -> bool:
+        return target == self.target or target in self.other_targets
 
     @property
     def name(self) -> str:
@@ -151,7 +156,7 @@ class BugFilter(Struct, frozen=True):
         return (
             all("".join(term) in text for term in _TERM.findall(self.search.casefold()))
             and self.state in (None, bug.state)
-            and self.target in ("", bug.target)
+            and (not self.target or bug.is_of(self.target))
             and self.invariant in ("", bug.invariant)
             and (not self.build.strip() or any(map(self._is_build, filter(None, builds))))
         )
@@ -238,6 +243,12 @@ class Split(Struct, frozen=True, tag=True):
     with_roads: bool = False
     out_of: str = ""  # the bug that they were in; an earlier version did not note it
     is_news: bool = False
+    # The roads that go with them, as they were then. An earlier version noted only `with_roads`.
+    roads: tuple[RoadInPile, ...] = ()
+    # A fix has set these unexamined traces apart, named by the starts of their ids. Their later
+    # results go too, and so do the roads of those, unless the old bug has them among `roads_left`.
+    traces: tuple[str, ...] = ()
+    roads_left: tuple[RoadInPile, ...] = ()
 
 
 class Checked(Struct, frozen=True, tag=True):

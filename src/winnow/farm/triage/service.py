@@ -139,20 +139,22 @@ class Triage:
                 raise BadInputError(
                     f"nothing was merged into bug {bug} (name the jobs to split off)"
                 )
+            if not jobs:
+                return records.Unmerged(found.bug)
             for job in whole:
-                if self.sorter.bug_of(job) != found.bug:
+                if not self.sorter.may_be_of(found.bug, job):
                     raise BadInputError(f"job {job} is not a failure of bug {bug}")
-            is_sorted = found.state != "unsorted"
-            roads_go = with_roads and self.sorter.has_the_roads_of(found.bug, whole)
-            if jobs and is_sorted and not self.sorter.keeps_a_failure(found.bug, whole, roads_go):
+                if job in self._catalog.stand_ins:
+                    raise BadInputError(
+                        f"{job} stands for failures that have no jobs (`winnow duplicates {job}` "
+                        "lists them, and `winnow submit` gives one a job)"
+                    )
+            split = self.sorter.split_of(digest(key), found.bug, whole, with_roads, is_news)
+            if found.state != "unsorted" and not self.sorter.keeps_a_failure(split):
                 raise BadInputError(
                     f"bug {bug} would have no failure of its own (leave it one that was minimized)"
                 )
-            return (
-                records.Split(digest(key), whole, roads_go, found.bug, is_news)
-                if jobs
-                else records.Unmerged(found.bug)
-            )
+            return split
 
         decision = await self._record(decide, key, by)
         assert isinstance(decision, records.Split | records.Unmerged)

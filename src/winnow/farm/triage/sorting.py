@@ -11,7 +11,7 @@ Failures lie in *piles*, and a bug is one pile together with those that users ha
 3. A failure that was never minimized joins the results that explain it, once there are two (one,
    for a crash with a stack). If they are of different bugs it stays unsorted, unless nine in ten of
    twenty or more agree. If its trace is minimized after all, it goes with that result.
-4. A failure that has been split off stays in the pile that was made for it.
+4. A failure that has been split off stays in the pile that was made for it (`splits.py`).
 
 The answer depends on the jobs' records and on the log of users' decisions, each in the order in
 which it was written, and not on how the two are interleaved. So every coordinator gives the same
@@ -33,6 +33,7 @@ from winnow.farm.jobs import OPEN_STATES, Freeze, Job, NotFoundError
 from winnow.farm.triage import records
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 from winnow.farm.triage.records import Bug, BugState, Entry, Failure, News
+from winnow.farm.triage.splits import TRACE_DIGITS, Splits
 from winnow.farm.triage.states import BugStates
 from winnow.trace.targets.build import Build
 
@@ -78,10 +79,9 @@ class _Summary(NamedTuple):
 class Sorter:
     def __init__(self) -> None:
         self.states = BugStates()
-        self._members: dict[str, _Member] = {}  # these three by job
+        self._members: dict[str, _Member] = {}  # these two by job
         self._pile_of: dict[str, str] = {}
-        self._split_to: dict[str, str] = {}
-        self._roads_split_to: dict[tuple[str, str | None], str] = {}  # by pile and road
+        self._splits = Splits()
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._merged_into: dict[str, str] = {}
         self._explanations = Explanations()
@@ -108,8 +108,10 @@ class Sorter:
         self._explanations.take_job(job)
         self._known_looks.add((member.target, member.look_alikes.signature))
         self._minimized_by.setdefault(member.trace, job.job)
+        has_new_road = self._splits.take_result(member.trace, member.road)
         self._file([job.job])
-        self._file(self._ended[member.look_alikes], are_unchanged=True)
+        others = self._members if has_new_road else self._ended[member.look_alikes]
+        self._file(others, are_unchanged=True)
 
     def take_packed(self, like: Job, count: int) -> None:
         """Counts so many failures that lie in packs, in place of any earlier count of them.
@@ -144,14 +146,60 @@ class Sorter:
                 self._merged_into[self.resolve(bug)] = self.resolve(into)
             case records.Unmerged(bug):
                 self._merged_into = {it: to for it, to in self._merged_into.items() if to != bug}
-            case records.Split(bug, jobs, with_roads, is_news=is_news):
-                if not is_news:
-                    self._announced.add(bug)  # whoever made it knows of it
-                self._split_to |= dict.fromkeys(jobs, bug)
-                roads = (self._members[job].road for job in jobs if with_roads)
-                self._roads_split_to |= dict.fromkeys(roads, bug)
+            case records.Split() as split:
+                self._take_split(split, entry.unix_s)
         if isinstance(entry.decision, records.Merged | records.Unmerged | records.Split):
             self._file(self._members)
+
+    def _take_split(self, split: records.Split, unix_s: float) -> None:
+        if not split.is_news:
+            self._announced.add(split.bug)  # whoever made it knows of it
+        if split.with_roads and not split.roads:
+            named = filter(None, map(self._members.get, split.jobs))
+            done = (it for it in named if it.failure.shape and it.failure.ended_unix_s <= unix_s)
+            split = replace(split, roads=tuple(each.road for each in done))
+        self._splits.take_split(split)
+        for each in self._members.values() if split.traces else ():
+            if each.failure.shape and not each.failure.is_in_doubt:
+                self._splits.take_result(each.trace, each.road)
+
+    def split_of(
+        self, made: str, bug: str, jobs: tuple[str, ...], with_roads: bool, is_news: bool
+    ) -> records.Split:
+        """The decision that makes a bug of these jobs, with all that they stand for just now."""
+        named = [self._members[job] for job in jobs]
+        roads = tuple(dict.fromkeys(it.road for it in named if with_roads and it.failure.shape))
+        # A job that a user has moved here may be of a road that leads to another bug.
+        if any(self.resolve(self._splits.pile_of_road(it) or it[0]) != bug for it in roads):
+            roads = ()
+        traces = tuple(
+            each.trace[:TRACE_DIGITS]
+            for each in named
+            if is_news
+            and each.failure.state == "duplicate"
+            and each.trace not in self._minimized_by
+        )
+        results = (each.job for each in self.failures(bug) if traces and each.shape)
+        left = tuple(dict.fromkeys(self._members[job].road for job in results))
+        return records.Split(made, jobs, bool(roads), bug, is_news, roads, traces, left)
+
+    def may_be_of(self, bug: str, job: str) -> bool:
+        """Whether the failure is listed under the bug, or is unsorted though the bug explains it.
+
+        A duplicate becomes unsorted when a fix splits the results that explained it.
+        """
+        member = self._members.get(job)
+        if member and member.failure.state == "duplicate" and self._pile_of[job] == member.group:
+            explaining = self._explanations.of(member.look_alikes, member.traits)
+            return bug in (member.group, *map(self.bug_of, explaining))
+        return self.bug_of(job) == bug
+
+    def runs_since(self, since_unix_s: float) -> int:
+        """Counts the failing runs of that time. One that has had several searches counts once."""
+        recent = (
+            it for it in self._members.values() if it.failure.submitted_unix_s >= since_unix_s
+        )
+        return sum({it.trace or it.failure.job: it.failure.count for it in recent}.values())
 
     def resolve(self, bug: str) -> str:
         """The current id of a bug.
@@ -213,31 +261,30 @@ class Sorter:
         """The failures that belong to a bug, the newest first."""
         return self._summary(bug).failures[::-1]
 
+    def was_seen_in(self, bug: str, build: Build | None) -> bool:
+        """Whether a failure or a check has shown the bug in this program, under any label."""
+        return build is not None and self.states.is_shown_in(
+            build, self.resolve(bug), self._summary(bug).failures
+        )
+
     def is_best_of_a_part(self, job: str) -> bool:
         """Whether this is the best job of its bug, or would be that of a bug which is made by
         undoing a merge or by splitting off a road.
         """
         return job in self._members and job in self._summary(self._pile_of[job]).best_of_parts()
 
-    def has_the_roads_of(self, bug: str, jobs: Iterable[str]) -> bool:
-        """Whether these jobs' roads lead to this bug. One that a user has moved here may be of a
-        road that leads to another."""
-        roads = (self._members[job].road for job in jobs)
-        return all(self.resolve(self._roads_split_to.get(it, it[0])) == bug for it in roads)
-
-    def keeps_a_failure(self, bug: str, split_off: Collection[str], with_roads: bool) -> bool:
-        """Whether a failure is sure to stay in the bug's own pile if these jobs are split off.
+    def keeps_a_failure(self, split: records.Split) -> bool:
+        """Whether a failure is sure to stay in the own pile of the bug that is split.
 
         A duplicate is not, since it follows the results that explain it.
         """
-        roads = {self._members[job].road for job in split_off if with_roads}
         return any(
-            job in self._split_to
+            job in self._splits.of_jobs
             or (
                 self._members[job].failure.state != "duplicate"
-                and self._members[job].road not in roads
+                and self._members[job].road not in split.roads
             )
-            for job in self._piles.get(bug, set()) - set(split_off)
+            for job in self._piles.get(split.out_of, set()) - set(split.jobs)
         )
 
     def news(self) -> list[News]:
@@ -263,7 +310,7 @@ class Sorter:
         explained_by = cache(self._pile_that_explains)
         for job in sorted(jobs, key=lambda each: self._members[each].failure.shape is None):
             member = self._members[job]
-            pile = self._split_to.get(job) or self._roads_split_to.get(member.road)
+            pile = self._splits.pile_of(job, member.trace, member.road)
             if member.failure.state == "duplicate":
                 pile = pile or self._pile_of.get(self._minimized_by.get(member.trace, ""))
                 pile = pile or self._pile_of.get(member.duplicate_of)
@@ -278,6 +325,8 @@ class Sorter:
         The minimized failures that account for it must be enough, and must agree.
         """
         jobs = self._explanations.of(look_alikes, traits)
+        # A trace that a fix has set apart differs from its look-alikes, since those have passed.
+        jobs = [job for job in jobs if not self._splits.has_trace(self._members[job].trace)]
         return self._common_pile(jobs) if self._explanations.are_enough(jobs) else None
 
     def _common_pile(self, jobs: Iterable[str]) -> str | None:
@@ -376,6 +425,7 @@ class Sorter:
             bug=bug,
             state="unsorted" if bug == best.group else "ongoing",
             target=best.target,
+            other_targets=tuple(sorted({each.target for each in members} - {best.target})),
             invariant=best.invariant,
             symptom=best.symptom,
             shape=best.failure.shape,

@@ -219,6 +219,12 @@ class BugStates:
         )
         return completed, news
 
+    def is_shown_in(self, build: Build, bug: str, failures: Sequence[Failure]) -> bool:
+        checks = chain(*self._checks_by_pile(bug).values(), self._checks_that_reproduced(failures))
+        found_in = (check.checked_build for check, _ in checks if check.verdict == "still-there")
+        builds = {*found_in, *(each.build for each in failures)}
+        return any(each and each.digest == build.digest for each in builds)
+
     def adds_nothing(self, failure: Failure, earlier: Failure) -> bool:
         """Whether a failure with no result cannot change the state of a bug that has the `earlier`.
 

@@ -44,10 +44,12 @@ async def list_jobs(
     trace: IdFilter = None,
     before: IdFilter = None,
     limit: Annotated[int, Query(ge=1, le=10_000)] = 1000,
+    own_team: bool = False,
 ) -> shapes.JobPage:
-    """One page of jobs, newest first."""
+    """One page of jobs, newest first. An operator gets all teams' jobs, unless `own_team`."""
     await farm.prove(farm.coordinator.catalog.refresh())
     filters = {"state": state, "kind": kind, "job_group": group, "trace": trace}
+    filters["team"] = own.holder.team if own_team else None
     found = own.records({name: each for name, each in filters.items() if each}, before, limit)
     jobs = [msgspec.json.decode(record, type=Job) for _, record in found]
     return shapes.JobPage(jobs, next=found[-1][0] if len(found) == limit else None)
@@ -62,6 +64,8 @@ async def status(found: NamedJob) -> Job:
 @router.post("/jobs/{job}/cancel")
 async def cancel(farm: Farm, token: Submitter, found: NamedJob) -> Job:
     """End a job. Its best result stays. A job that has already ended stays as it is."""
+    if found.night:
+        return await farm.coordinator.nights.cancel(found, token.name)
     return await farm.frontend.cancel(found.job, token.name)
 
 

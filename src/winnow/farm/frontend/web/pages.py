@@ -70,6 +70,7 @@ async def night(
         visitor=visitor,
         bugs=bugs,
         runs=own.tally_since(since_unix_s),
+        failing_runs=triage.sorter.runs_since(since_unix_s),
         nights=nights,
         replayed_builds=own.replayed_builds(),
         last_nights=[await summary_of(farm, job) for job in latest.values()],
