@@ -456,7 +456,7 @@ class Frontend:
         if not found.is_open:
             return found
         with _nothing_changed():
-            replays = await self._close_history(found.job) if found.trace and found.tenure else 0
+            replays = await self._close_history(found) if found.trace and found.tenure else 0
 
         def change(job: Job) -> Job:
             counted = replace(job, replays=max(job.replays, replays)) if job.is_open else job
@@ -464,16 +464,17 @@ class Frontend:
 
         return await self._catalog.update(found.job, change)
 
-    async def _close_history(self, job_id: str) -> int:
+    async def _close_history(self, job: Job) -> int:
         """Keeps the job's owner from logging further replays, and counts those that it has."""
-        ledger, log = self._storage.ledger, f"search.{job_id}"
+        ledger, log = self._storage.ledger, history.log_name(job.job)
+        counted = Ended if job.replaying else Started
         closing = history.encode(history.Cancelled(), self._farm_time())
         version, replays, tries = store.EMPTY, 0, 0
         while tries < _TRIES_TO_CLOSE:
             page = await ledger.read(log, version, _PAGE_OF_A_HISTORY)
             entries = [history.decode(each).entry for each in page.entries]
             version = page.version
-            replays += sum(isinstance(each, Started) for each in entries)
+            replays += sum(isinstance(each, counted) for each in entries)
             if any(isinstance(each, history.Archived) for each in entries):
                 break
             if len(page.appends) < _PAGE_OF_A_HISTORY:
