@@ -12,6 +12,8 @@ from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.frontend.desk import Frontend, KeyInUseError
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.encodings import holds_the_same, lasting_id_of
+from winnow.trace.targets.target import DEFAULT_INVARIANTS
 
 
 def test_a_campaign_keeps_its_key_though_an_earlier_release_encoded_its_plan() -> None:
@@ -35,3 +37,26 @@ def test_a_campaign_keeps_its_key_though_an_earlier_release_encoded_its_plan() -
             await frontend.start_campaign(other, range(2), 100, "key", "ci")
 
     asyncio.run(story())
+
+
+def test_a_plan_is_the_same_though_it_has_the_default_invariants_of_an_earlier_release() -> None:
+    def plan_with(*invariants: str) -> bytes:
+        target = replace(TARGET, check=replace(TARGET.check, invariants=invariants))
+        return msgspec.msgpack.encode(CampaignPlan(target, TOPOLOGY))
+
+    async def is_todays(earlier: bytes) -> bool:
+        blobs, todays = MemoryStorage().blobs, plan_with(*DEFAULT_INVARIANTS)
+        return await holds_the_same(blobs, await blobs.put(earlier), todays, CampaignPlan)
+
+    assert asyncio.run(
+        is_todays(plan_with(*(it for it in DEFAULT_INVARIANTS if it != "exception")))
+    )
+    assert not asyncio.run(is_todays(plan_with("crash")))
+
+
+def test_a_nights_key_stays_the_same_when_its_records_get_further_fields() -> None:
+    earlier = msgspec.defstruct("Check", [("grace_s", float, 2.0)])
+    later = msgspec.defstruct("Check", [("strict", bool, False), ("grace_s", float, 2.0)])
+    key = lasting_id_of({"check": [earlier(grace_s=5.0)]})
+    assert key == lasting_id_of({"check": [later(grace_s=5.0)]})
+    assert key != lasting_id_of({"check": [later(grace_s=5.0, strict=True)]})

@@ -1,0 +1,123 @@
+"""A project whose builds' bugs are known, on the real API. The truth answers its replays."""
+
+import asyncio
+import time
+from collections.abc import Iterator, Mapping
+from typing import Any, Literal
+
+import pytest
+
+from bench.farm.standin import TOPOLOGY
+from tests.farm.coordinator.waiting import diagnosis
+from tests.farm.frontend.api.served import WITH_AN_OPERATOR, served
+from tests.farm.storage.access.memory import Contents, MemoryStorage
+from tests.farm.triage.failures import failure, save
+from winnow.cli.farm.night import _terms
+from winnow.farm.client import Client
+from winnow.farm.frontend.api.shapes import NightRequest
+from winnow.farm.jobs import Job, JobVerdict, NightTerms
+from winnow.farm.rechecks import known_bugs
+from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.triage.records import Bug, FixCheck, FixVerdict
+from winnow.farm.triage.service import Triage
+from winnow.fixes.counts import Counts
+from winnow.fixes.replaying import FailingTrace
+from winnow.fixes.reports import BuildComparison, FixReport
+from winnow.trace.hashing import blob_id
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import Target
+
+
+def build(label: str, *causes: str, name: str = "sample") -> Target:
+    """Its command lists the causes of the failures that it has."""
+    return Target(name, ("run", "{openflow_port}", label, *causes), label=label)
+
+
+def is_clean(verdict: JobVerdict) -> bool:
+    """Whether no bug speaks against a night. These nights make no runs, so none passes."""
+    return not verdict.alarms and not any("has bug" in each for each in verdict.complaints)
+
+
+class Project:
+    def __init__(self, contents: Contents, url: str) -> None:
+        self.client = Client([url], "a")
+        self.url = url
+        self.cause_of: dict[str, str] = {}  # by job, trace and result
+        self._contents = contents
+        self._found_in: dict[str, Target] = {}  # by trace
+
+    def save(self, *jobs: Job) -> None:
+        asyncio.run(save(MemoryStorage(self._contents).ledger, *jobs))
+
+    def fail(self, target: Target, cause: str, is_duplicate: bool = False, trace: str = "") -> str:
+        """Adds a failure. Causes with one initial have one pattern, and are listed as one bug."""
+        name = f"job{len(self.cause_of):04}"
+        trace, result = trace or blob_id(name.encode()), blob_id(f"result of {name}".encode())
+        self.cause_of |= dict.fromkeys((name, trace, result), cause)
+        self._found_in[trace] = target
+        fields: dict[str, Any] = {"target": target.name, "build": build_of(target), "trace": trace}
+        fields |= {"first_guess": diagnosis("takeover"), "ended_unix_s": time.time()}
+        done = {"pattern": cause[0], "result": result, "diagnosis": diagnosis("takeover")}
+        fields |= {"state": "duplicate"} if is_duplicate else done
+        self.save(failure(name, None if is_duplicate else cause, time.time(), **fields))
+        return name
+
+    def bug(self, job: str) -> Bug:
+        return self.client.bug(job).bug
+
+    def note_check(self, job: str, verdict: FixVerdict, target: Target) -> None:
+        self.client.note_check(job, FixCheck(verdict, target.label, "", build_of(target).digest))
+
+    def recheck(self, target: Target, fail_on: Literal["any", "new"] = "any") -> NightTerms:
+        known = known_bugs.KnownBugs(self.client, target, f"night {time.time()}")
+        return _terms(fail_on, [], known.recheck(time.monotonic() + 600))
+
+    def start(self, target: Target, terms: NightTerms, key: str | None = None) -> str:
+        request = NightRequest(target, {"ring": TOPOLOGY}, 600, seed=1, terms=terms)
+        return self.client.start_night(request, key).job
+
+    def end(self, night: str) -> JobVerdict:
+        self.client.cancel(night)
+        verdict = self.client.night(night).verdict
+        assert verdict is not None
+        return verdict
+
+    def night(self, target: Target, fail_on: Literal["any", "new"] = "any") -> JobVerdict:
+        return self.end(self.start(target, self.recheck(target, fail_on)))
+
+    def restarted(self) -> Triage:
+        ledger = MemoryStorage(self._contents).ledger
+        triage = Triage(ledger, Catalog(ledger))
+        asyncio.run(triage.refresh())
+        return triage
+
+    def check_build(self, traces: Iterator[FailingTrace], target: Target, *_: object) -> FixReport:
+        rows = []
+        for trace in traces:
+            new = Counts(reproduced=int(self.cause_of[trace.data.decode()] in target.command))
+            rows.append(BuildComparison(trace.name, Counts(reproduced=1), new, trace.source))
+        is_there = any(each.new.reproduced for each in rows)
+        return FixReport("still-there" if is_there else "fixed", "it was replayed", rows)
+
+    def still_failing(self, blobs: Mapping[str, str], target: Target, _times: int) -> Leftovers:
+        return Leftovers([it for it in blobs if self.cause_of[blobs[it]] in target.command], [])
+
+    def minimize(self, data: bytes, _key: str) -> None:
+        trace = data.decode()
+        self.fail(self._found_in[trace], self.cause_of[trace], trace=trace)
+
+
+@pytest.fixture
+def project(monkeypatch: pytest.MonkeyPatch) -> Iterator[Project]:
+    with served(contents := Contents(), WITH_AN_OPERATOR) as farm:
+        made = Project(contents, farm.url)
+        monkeypatch.setattr(made.client, "fetch", str.encode)
+        monkeypatch.setattr(FailingTrace, "__post_init__", lambda _: None)
+        monkeypatch.setattr(made.client, "submit", made.minimize)
+        monkeypatch.setattr(FarmReplays, "still_failing", made.still_failing)
+        monkeypatch.setattr(known_bugs, "BUGS_AT_ONCE", 1)  # the storage in memory has no locks
+        monkeypatch.setattr(known_bugs, "check_build", made.check_build)
+        monkeypatch.setattr(known_bugs, "after_a_glance_at_originals", lambda *given: given[2])
+        monkeypatch.setattr("winnow.farm.rechecks.bug_traces._obstacle", lambda *_: "")
+        yield made

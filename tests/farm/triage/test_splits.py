@@ -1,0 +1,67 @@
+"""A split or a fix moves only the failures that it meant, and closes none that was not replayed."""
+
+import time
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from tests.farm.triage.failures import failure
+from tests.farm.triage.project import Project, build, project  # noqa: F401 (a fixture)
+from tests.farm.triage.test_sorting import members, sorted_from
+from winnow.cli.farm import fixes
+from winnow.farm.client import Client
+from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.triage.records import Split
+from winnow.fixes.reports import FixReport
+
+# ruff: noqa: F811
+
+V1 = build("v1", "a1", "a2", "a3")
+ON_THE_FARM = FarmReplays.still_failing
+
+
+def test_a_fix_that_splits_a_road_off_still_replays_the_duplicates(project: Project) -> None:
+    for cause in ("a1", "a1", "a2"):
+        project.fail(V1, cause)
+    hidden = project.fail(V1, "a3", is_duplicate=True)
+    project.night(build("v2", "a2", "a3"))
+    assert project.night(build("v3", "a3")).alarms == (project.bug(hidden).bug,)
+
+
+def test_the_results_of_a_leftover_do_not_bring_the_fixed_bug_back(project: Project) -> None:
+    fixed = [project.fail(V1, "a1", is_duplicate) for is_duplicate in (False, False, True)]
+    hidden, v2 = project.fail(V1, "a3", is_duplicate=True), build("v2", "a3")
+    project.night(v2)
+    found_again = project.fail(v2, "a3")
+    assert project.night(v2).alarms == (project.bug(hidden).bug,) == (project.bug(found_again).bug,)
+    assert {project.bug(job).state for job in fixed} == {"fixed"}
+
+
+def test_a_split_with_roads_means_the_same_after_a_restart(project: Project) -> None:
+    project.save(failure("one", None), failure("two", None))
+    project.client.split("one", ["one"], with_roads=True)
+    project.save(*(failure(job, "flap", ended_unix_s=time.time()) for job in ("one", "two")))
+    assert members(project.restarted().sorter) == {project.bug(it).bug: it for it in ("one", "two")}
+
+
+def test_a_stored_split_may_name_packed_failures_that_are_read_after_it() -> None:
+    sorter = sorted_from(failure("a", "flap"), Split("mine", ("p",), with_roads=True))
+    sorter.take_packed(failure("p", None, state="duplicate"), 10)
+    assert members(sorter)["mine"] == "p"
+
+
+def test_a_token_that_cannot_replay_the_other_failures_is_not_told_that_they_are_fixed(
+    project: Project, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job, _ = (project.fail(V1, "a1") for _ in range(2))
+    monkeypatch.setattr(FarmReplays, "still_failing", ON_THE_FARM)
+    monkeypatch.setattr(Client, "farm", lambda _: SimpleNamespace(workers=1))
+    monkeypatch.setattr(fixes, "connect", lambda: Client([project.url], "r"))
+    assert fixes._tell_the_farm(job, FixReport("fixed", ""), build("v2")).verdict == "inconclusive"
+
+
+def test_a_run_that_is_searched_twice_counts_once() -> None:
+    first = failure("a", "flap", doubt="It may be another bug")
+    sorter = sorted_from(first, replace(first, job="again", shape="crash"), failure("b", "flap"))
+    assert sorter.runs_since(0.0) == 2

@@ -1,0 +1,126 @@
+"""Nothing that another command, branch, project or team does changes a night's verdict."""
+
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.farm.triage.failures import failure
+from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
+from winnow.cli.farm.night import _write_junit
+from winnow.farm.jobs import NightTerms
+from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
+from winnow.farm.triage.records import BugEdit
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import build_of
+
+# ruff: noqa: F811
+
+V1, V2 = build("v1", "a1"), build("v2", "a1")
+
+
+def test_a_second_request_cannot_loosen_a_nights_terms(project: Project) -> None:
+    project.fail(V1, "a1")
+    night = project.start(V1, NightTerms("any"), "key")
+    with pytest.raises(BadInputError, match="key was used"):
+        project.start(V1, NightTerms("new"), "key")
+    assert project.end(night).name == "failed"
+
+
+def test_a_second_request_cannot_take_back_what_replays_have_shown(project: Project) -> None:
+    bug = project.bug(project.fail(build("v1", "a1", name="former"), "a1")).bug
+    project.start(V2, NightTerms(present=(bug,)), "key")
+    assert project.end(project.start(V2, NightTerms(), "key")).alarms == (bug,)
+
+
+def test_an_open_bug_that_nobody_has_replayed_costs_a_night_its_verdict(project: Project) -> None:
+    project.fail(V1, "a1")
+    assert not is_clean(project.end(project.start(V2, NightTerms())))
+
+
+@pytest.mark.parametrize("is_fixed_there", [False, True])
+def test_a_check_on_a_branch_hides_no_bug_from_a_night_that_is_starting(
+    project: Project, is_fixed_there: bool
+) -> None:
+    job = project.fail(V1, "a1")
+    terms = project.recheck(V1)
+    project.note_check(job, "fixed" if is_fixed_there else "still-there", build("branch"))
+    assert project.end(project.start(V1, terms)).name == "failed"
+
+
+def test_a_merge_across_projects_hides_the_bug_from_neither(project: Project) -> None:
+    names = "main", "stable"
+    one, other = (project.fail(build("v1", "a1", name=name), "a1") for name in names)
+    project.client.merge(one, other)
+    assert [project.night(build("v2", "a1", name=it)).name for it in names] == ["failed"] * 2
+
+
+def test_a_merge_during_a_night_drops_no_doubt_about_a_bug(project: Project) -> None:
+    one, other = (project.bug(project.fail(V1, cause)).bug for cause in ("a1", "b1"))
+    project.note_check(other, "fixed", V2)
+    night = project.start(V2, NightTerms(untold={one: "it hung"}))
+    project.client.merge(one, other)
+    assert not is_clean(project.end(night))
+
+
+def test_another_teams_night_hides_no_bug_of_a_former_name(
+    project: Project, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    other = project.client.status(project.start(build("v0", name="other"), NightTerms()))
+    project.save(replace(other, job="theirs", team="storage", target="sample"))
+    former = project.bug(project.fail(build("v1", "a1", name="former"), "a1"))
+    project.fail(V2, "b1")
+    tried = []
+    monkeypatch.setattr(
+        "winnow.farm.rechecks.known_bugs.KnownBugs._try", lambda _, bug, __: tried.append(bug.bug)
+    )
+    project.recheck(V2)
+    assert tried == [former.bug]
+
+
+def test_a_night_replays_the_bug_that_its_own_check_has_left_open(
+    project: Project, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    project.fail(V1, "a1")
+    cut_short = project.fail(V1, "a1")
+    monkeypatch.setattr(
+        FarmReplays, "still_failing", lambda _, blobs, *__: Leftovers([], [*blobs], [], [*blobs])
+    )
+    assert project.bug(cut_short).bug != (project.recheck(build("v2")).absent[-1])
+    assert project.bug(cut_short).check is not None
+
+
+def test_a_cancelled_night_keeps_its_verdict_and_counts_its_failures(project: Project) -> None:
+    night = project.start(V1, NightTerms())
+    ours = {"part_of": night, "submitted_by": f"campaign {night}"}
+    project.save(failure("one", "flap", 1.0, **ours), failure("two", "flap", 2.0, **ours))
+    verdict = project.end(night)
+    project.client.edit("one", BugEdit(muted="it can wait"))
+    job = project.client.status(night)
+    assert job.verdict == project.client.night(night).verdict == verdict
+    assert job.night and (verdict.name, job.night.runs, job.night.failures) == ("failed", 2, 2)
+
+
+def _end_before_the_result(project: Project) -> str:
+    night = project.start(V1, NightTerms("new"))
+    found = failure("found", None, time.time(), part_of=night, build=build_of(V1))
+    project.save(found)
+    assert project.end(night).name == "failed"
+    project.save(replace(found, state="done", version=2, shape="flap", ended_unix_s=time.time()))
+    return night
+
+
+def test_the_bug_of_a_cancelled_night_is_new_in_the_next(project: Project) -> None:
+    _end_before_the_result(project)
+    assert project.night(V1, "new").name == "failed"
+
+
+def test_the_junit_file_of_a_failed_night_fails_though_its_failure_was_sorted_since(
+    project: Project, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_URL", project.url)
+    report = project.client.night(_end_before_the_result(project))
+    assert report.verdict is not None
+    _write_junit(tmp_path / "night.xml", report, report.verdict, 1.0)
+    assert "<failure" in (tmp_path / "night.xml").read_text()
