@@ -258,6 +258,7 @@ class Fuzz(_Tagged, frozen=True):
     control: str | None = None  # the plan of another build of this controller, which starts
     usual_limits: JobLimits | None = None  # a run that passes lower ones is lost
     keeps_failed_start: bool = False  # a lost start may end the job, so its trace is wanted too
+    must_prove_start: bool = False  # the build did not start elsewhere, and may seldom do so
 
 
 Work = Survey | Replay | Assemble | Audit | Fuzz

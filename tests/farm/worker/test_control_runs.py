@@ -102,6 +102,22 @@ def test_a_first_build_that_fails_four_starts_in_a_row_is_left_to_the_other_work
 @pytest.mark.parametrize(
     ("script", "expected"),
     [
+        ("new:clean new:clean new:exits responder:clean", "1 build-at-fault"),
+        ("new:clean " * 13, "1 invariants-held"),
+    ],
+    ids=["it seldom starts", "the other machine lacks a library"],
+)
+def test_and_there_it_must_start_many_times_in_a_row(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, script: str, expected: str
+) -> None:
+    left = script_runs(monkeypatch, script)
+    (outcome,) = fuzz_each([NEW], tmp_path, must_prove_start=True)
+    assert (_in_short(outcome), left) == (expected, [])
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
         ("new:clean new:clean new:stopped", "2 invariants-held"),
         ("new:clean new:exits responder:clean new:clean", "2 invariants-held, 1 build-at-fault"),
         ("new:clean new:hangs responder:exits", "1 invariants-held, 1 control-failed"),

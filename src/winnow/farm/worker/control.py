@@ -9,11 +9,14 @@ controller that is known to be good, in a new sandbox and with no input.
 2. A run that went wrong before its first input needs a control that uses the same libraries. That
    is an earlier build of the same controller, or else the build itself. If neither starts, this
    machine may be unable to run that controller. The run is lost, and is made on another worker.
+   The build may also be one that seldom starts, so that worker first starts it again and again.
 
 If the controls are fine, the run stands, and is never made again.
 """
 
 import asyncio
+import time
+from collections.abc import AsyncIterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -40,6 +43,9 @@ _LIMIT_S = 600.0
 _LOOKS_FOR_ROOM = 8
 # A build is a weak control for itself, since one that seldom starts may fail again by chance.
 _STARTS_OF_THE_BUILD_ITSELF = 3
+# Whatever share of its starts fail, a build fails four in a row and then makes so many and its run
+# less than once in 10,000 times. One that is slow to start gets fewer.
+_STARTS_OF_A_PROOF, _PROOF_WITHIN_S = 12, 120.0
 
 
 class CannotStartError(ChildFailedError):
@@ -82,6 +88,13 @@ class Controls:
             if (answer := await self._start(plan)).outcome.is_judged:
                 return Confirmation(trouble, answer.file)
         raise CannotStartError(unknown.detail)
+
+    async def prove_start(self, plan: CampaignPlan) -> AsyncIterator[ChildAnswer]:
+        """Starts a build again and again that another machine could not start."""
+        end_s = time.monotonic() + _PROOF_WITHIN_S
+        for _ in range(_STARTS_OF_A_PROOF):
+            if time.monotonic() < end_s:
+                yield await self._start(plan)
 
     async def _wait_for_room(self) -> None:
         """A disk that a run has filled can take a moment to free the room of its removed files."""

@@ -118,6 +118,8 @@ class Fuzzing:
         await worker.installer.provide(plan.target)
         with suppress(StoreError):  # then it fuzzes without what the night has learned
             book = await worker.cache.get(work.book) if work.book else None
+        if work.must_prove_start and not await self._always_starts(plan):
+            return
         self._end_s = time.monotonic() + work.seconds
         while await self._make_runs_in_one_child(plan, book):
             if work.is_one_run or not self._has_started or time.monotonic() >= self._end_s:
@@ -127,6 +129,15 @@ class Fuzzing:
             # This counts against the job, which so ends if no machine can bear its controller.
             raise ChildFailedError(f"no verdict: {self._runs[-1].detail}")
         self._answer = replace(self._answer, is_cut_short=is_early and not work.is_one_run)
+
+    async def _always_starts(self, plan: CampaignPlan) -> bool:
+        """The first start that goes wrong counts as the task's run."""
+        async for started in self._worker.controls.prove_start(plan):
+            if started.outcome.ending in ("unknown", "violated"):
+                await self._take(started, plan)
+                return False
+            self._has_started |= started.outcome.is_judged
+        return True
 
     async def _make_runs_in_one_child(self, plan: CampaignPlan, book: bytes | None) -> bool:
         """Returns True if a run has cost the child, so that the shift needs another."""

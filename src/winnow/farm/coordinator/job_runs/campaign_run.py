@@ -88,6 +88,7 @@ class CampaignRun(JobRun):
         self._blame = job.blame
         self._accusation = Fuzzed(0)  # the latest answer that has blamed the build
         self._rejected_runs = 0
+        self._has_lost_a_start = False
         self._took_s = 0.0  # by the latest task
         self._answer: Fuzzed | None = None  # the one that ends the job
         self._undelivered: Fuzzed | None = None  # an answer that counts once its trace has a job
@@ -149,6 +150,7 @@ class CampaignRun(JobRun):
         control = self._catalog.good_builds.control_for(self.job)
         work = Fuzz(campaign, control=control, usual_limits=self._census.health.usual_limits())
         work = replace(work, keeps_failed_start=self.health.strikes + 1 >= STRIKES_TO_FAIL)
+        work = replace(work, must_prove_start=self._has_lost_a_start and self._is_one_run)
         # The night is looked up only now, since it may have learned more while this job waited.
         if (night := self._night()) and night.night:
             seconds = shift_seconds(night, self._farm_time())
@@ -169,6 +171,7 @@ class CampaignRun(JobRun):
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         self._took_s, self._now_s, self._worked_s = now_s - began_s, now_s, now_s
+        self._has_lost_a_start |= isinstance(outcome, Failed) and outcome.is_failed_start
         # A worker fails a task only if it has no run to tell of, whatever it has reported before.
         runs = outcome.outcomes if isinstance(outcome, Fuzzed) else OutcomeTally()
         self.take_report(task, runs, now_s)
