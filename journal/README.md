@@ -636,3 +636,22 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [With `tls`, Winnow lent a certificate, and dropped the caller's name and protocol](bugs/tls-lent-a-certificate-and-dropped-a-name.md)
 - [Too few file descriptors were an internal error](bugs/too-few-descriptors-were-an-internal-error.md)
 - [Two stores on each of three machines were accepted](bugs/two-stores-on-each-of-three-machines.md)
+- [A second command made a failing night pass](bugs/a-second-command-changed-a-nights-terms.md)
+- [A check on a branch hid a bug from a night](bugs/a-branch-hid-a-bug-from-a-night.md)
+- [A merge across projects hid a bug from one project's nights](bugs/a-merge-hid-a-bug-from-a-project.md)
+- [A night passed the bug that its own replays had left open](bugs/a-night-passed-the-bug-that-it-left-open.md)
+- [A cancelled night had no lasting verdict, and its bug was never new](bugs/a-cancelled-night-had-no-verdict.md)
+- [A late failure of a muted bug failed its night](bugs/a-late-muted-failure-failed-its-night.md)
+- [The JUnit file of a failed night was all green](bugs/a-failed-nights-junit-file-passed.md)
+- [A night passed though its whole farm stood still](bugs/a-night-passed-though-its-farm-stood-still.md)
+- [Another team's night made a night pass](bugs/another-teams-night-hid-a-bug.md)
+- [The keys of campaigns and nights did not outlast an upgrade](bugs/keys-changed-with-an-upgrade.md)
+- [A fix that split a road off never replayed the bug's duplicates](bugs/a-fix-dropped-its-bugs-duplicates.md)
+- [A fixed bug came back by the leftover that its own check had split off](bugs/a-leftover-brought-a-fixed-bug-back.md)
+- [After a split of packed failures, `winnow night` crashed](bugs/a-split-of-packed-failures-crashed-nights.md)
+- [After a split with roads, coordinators gave different lists of bugs](bugs/a-split-differed-after-a-restart.md)
+- [Certified searches counted as searches in vain](bugs/certified-searches-counted-as-in-vain.md)
+- [A fix closed failures that were never replayed](bugs/a-fix-closed-failures-that-were-not-replayed.md)
+- [A first build that seldom starts could pass](bugs/a-build-that-seldom-starts-passed.md)
+- [A cancelled search's `replays` stayed too low](bugs/a-cancelled-search-miscounted-its-replays.md)
+- [The pages miscounted a night's failures](bugs/the-pages-miscounted-a-nights-failures.md)

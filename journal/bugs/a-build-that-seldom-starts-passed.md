@@ -1,0 +1,11 @@
+# A first build that seldom starts could pass
+
+**Found by** a reading of the known issues at 8c64a323. After four failed starts, its run went to another worker, where one good start was enough.
+
+**Cause.** A correct build gives the same four starts on a machine that lacks a library. To leave such a campaign unjudged would let one sick machine spoil them all.
+
+**Fix.** The next worker first starts the build 12 times. A failure after a good start stands, since that machine can run it.
+
+**Cost, and what is left.** Up to two minutes for each run that a sick machine has lost. A coordinator that takes the job over does not know of the lost start. A timed night relies on its many runs.
+
+**Test.** `test_and_there_it_must_start_many_times_in_a_row`.

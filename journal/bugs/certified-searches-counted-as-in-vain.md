@@ -1,0 +1,11 @@
+# Certified searches counted as searches in vain
+
+**Found by** an independent check of nights at 8c64a323. After three, later failures of a muted bug ended `not-certified` with no search, and failed the night.
+
+**Cause.** A search was fruitless unless its result could explain other failures.
+
+**Fix.** One that is done or cancelled is not fruitless.
+
+**Cost, and what is left.** Every failure of such a bug is searched, so a flood of them can outlast its night.
+
+**Test.** `test_such_results_do_not_count_as_searches_in_vain`.
