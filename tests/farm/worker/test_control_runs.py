@@ -2,7 +2,9 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,9 +13,13 @@ from tests.farm.worker.scripted_runs import KINDS, NEW, OLD, fuzz_each, script_r
 from tests.farm.worker.test_performer import _performer, _permit
 from tests.night.toys import toy_target
 from winnow.farm.config import JobLimits
-from winnow.farm.messages import Failed, Fuzzed, Outcome, Replay, Replayed, Task
+from winnow.farm.jobs import Campaign, CampaignPlan
+from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Replay, Replayed, Task
+from winnow.farm.tasks import stop
 from winnow.farm.worker.child_requests import Greet
 from winnow.farm.worker.children import Children
+from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.replay.attempt import Subsequence
@@ -21,6 +27,7 @@ from winnow.trace.file import parse_cover
 from winnow.trace.outcome import Reason
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.generators import generate
 
 
 def _in_short(outcome: Outcome) -> str:
@@ -213,3 +220,35 @@ def test_no_start_fails_because_a_waiting_sandbox_shows_a_folder_that_was_replac
     monkeypatch.setattr(Children, "enter_afresh", enter_after_an_upgrade)
     (outcome,) = fuzz_each([target], folder)
     assert isinstance(outcome, Failed) and "it is there" in outcome.reason
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_failing_trace_outlasts_an_agent_that_ends_while_it_reads_the_build_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_killed: bool
+) -> None:
+    is_reading, blobs = asyncio.Event(), MemoryStorage().blobs
+
+    async def read_for_ever(*_: object) -> None:
+        is_reading.set()
+        await asyncio.Event().wait()
+
+    async def story() -> None:
+        plan = CampaignPlan(load_target(toy_target(tmp_path / "toy", "crash")), generate("ring:4"))
+        work = Fuzz(Campaign(await blobs.put(msgspec.msgpack.encode(plan)), 1, 10_000))
+        performer = _performer(blobs, tmp_path)
+        fuzzing = asyncio.create_task(performer.perform(Task("task", "job", work, 300), _permit))
+        try:
+            await asyncio.wait_for(is_reading.wait(), 200)
+            if is_killed:
+                Outbox(tmp_path / "outbox", blobs, AsyncMock())
+            else:
+                await asyncio.wait(
+                    [asyncio.create_task(performer._outbox.hand_in_all())], timeout=1
+                )
+            assert len([*tmp_path.glob("outbox/*.trace")]) == 1
+        finally:
+            await stop(fuzzing)
+            await performer.close()
+
+    monkeypatch.setattr(Installer, "require_undamaged", read_for_ever)
+    asyncio.run(story())

@@ -182,7 +182,7 @@ def test_a_campaign_that_is_stopped_while_it_hands_in_a_failure_ends_if_it_can(
     receipt = Receipt("trace", "its job")
 
     async def stopped_by_its_own_failure() -> Outcome:
-        async def send(_outbox: Outbox, _campaign: str, _trace: bytes) -> Receipt:
+        async def send(*_given: object) -> Receipt:
             fuzzing.cancel()
             await asyncio.sleep(0.05 if is_taken else math.inf)
             return receipt
@@ -204,7 +204,7 @@ def test_a_shift_whose_worker_is_wanted_for_a_search_still_reports_its_runs(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def stopped_by_its_own_failure() -> Outcome:
-        async def send(_outbox: Outbox, _campaign: str, _trace: bytes) -> Receipt:
+        async def send(*_given: object) -> Receipt:
             fuzzing.cancel()
             await asyncio.sleep(0.05)
             return Receipt("trace", "its job")

@@ -205,7 +205,7 @@ class OneProcessNight:
         lines = []
         if self.failures:
             lines.append(f"It has {counted(len(self.failures), 'failure')} of this build so far.")
-        unsaved = [*scratch.glob("*/outbox/*.trace"), *scratch.glob("*/outbox/*.refused")]
+        unsaved = [path for path in scratch.glob("*/outbox/*") if path.suffix != ".draft"]
         if self.first_failure:
             try:
                 save(scratch / "first", self.first_failure)
@@ -256,7 +256,7 @@ class OneProcessNight:
 
     async def _take_what_is_left(self, scratch: Path) -> None:
         """Takes the failing traces that the workers had no time to hand in as they stopped."""
-        for path in scratch.glob("*/outbox/*.trace"):
+        for path in [*scratch.glob("*/outbox/*.trace"), *scratch.glob("*/outbox/*.unchecked")]:
             if night := self.coordinator.catalog.get(path.name.partition(".")[0]):
                 trace = await self._storage.blobs.put(path)
                 await self.coordinator.frontend.take_finding(night.job, trace)

@@ -7,8 +7,8 @@ answers with what it has.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -235,18 +235,27 @@ class Fuzzing:
         self._worker.outbox.expect(self._handing_in)
         await asyncio.shield(self._handing_in)
 
-    async def _hand_in(self, trace: bytes) -> None:
+    @contextmanager
+    def _withdrawn_at_an_error(self) -> Iterator[None]:
+        """For a check of the latest failure, which was none if that check fails."""
         try:
-            summary = (await vet(parse_cover, trace)).summary
-            if summary.violation is None:
-                raise ChildFailedError("its failing trace has no violation")
-            await self._worker.installer.require_undamaged()
+            yield
         except _ERRORS as error:
             self._runs[-1] = RunOutcome(Reason.TESTBED_FAILED, str(error))
             self._answer = replace(self._answer, is_undelivered=False)
             self._counts[-1] = ShiftCounts()  # or the night would wait for this failure
             raise
-        receipt = await self._worker.outbox.send(self._task.job, trace)
+
+    async def _check_the_build(self) -> None:
+        with self._withdrawn_at_an_error():
+            await self._worker.installer.require_undamaged()
+
+    async def _hand_in(self, trace: bytes) -> None:
+        with self._withdrawn_at_an_error():
+            summary = (await vet(parse_cover, trace)).summary
+            if summary.violation is None:
+                raise ChildFailedError("its failing trace has no violation")
+        receipt = await self._worker.outbox.send(self._task.job, trace, self._check_the_build)
         self._answer = replace(self._answer, is_undelivered=receipt is None)
         if receipt and not self._answer.receipt:
             self._answer = replace(

@@ -6,7 +6,8 @@ traces that have gathered during one delivery share the next, as a pack.
 
     JOB.TIME.trace       a trace that is to get a job
     NIGHT.TIME.packable  one that goes in a pack. It never goes alone, or it might count twice
-    ....refused          either of those while it is in quarantine
+    JOB.TIME.unchecked   one whose worker is still checking that its build was not damaged
+    ....refused          one of the first two while it is in quarantine
 """
 
 import asyncio
@@ -40,6 +41,7 @@ RECEIPT_PATIENCE_S = 60.0
 PACK_BYTES = 16 * 2**20
 
 Offer = Callable[[str, str], Awaitable[Taken | None]]
+Check = Callable[[], Awaitable[None]]
 PackOffer = Callable[[str, str, bytes], Awaitable[Taken | None]]
 
 
@@ -74,7 +76,9 @@ class Outbox:
         self._turn_of_job: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         for cut_short in folder.glob("*.draft"):
             cut_short.unlink()
-        self._has_mail = asyncio.Event()
+        for unchecked in folder.glob("*.unchecked"):
+            unchecked.rename(unchecked.with_suffix(".trace"))
+        self._has_mail, self._is_leaving = asyncio.Event(), asyncio.Event()
         self._answers: dict[Path, asyncio.Future[Taken]] = {}
         self._quarantines_s: dict[Path, float] = {}
         for refused in [*folder.glob("*.refused")]:
@@ -82,17 +86,18 @@ class Outbox:
         for pack in [*folder.glob("*.pack.*")]:
             _take_apart(pack)
 
-    async def send(self, campaign: str, trace: bytes) -> Receipt | None:
+    async def send(self, campaign: str, trace: bytes, check: Check | None = None) -> Receipt | None:
         """Saves a failing trace on this worker's disk, and returns once the farm has acknowledged
         it. Gives None if that takes long, as it does while the stores are nearly full.
 
-        It is delivered all the same, and even if this is cancelled.
+        It is delivered all the same, and even if this is cancelled. Only if `check` raises is it
+        dropped. That may take minutes, so it is done without if the agent leaves or dies meanwhile.
         """
         kind = "packable" if self._is_for_a_pack(campaign, len(trace)) else "trace"
         path = self._folder / f"{campaign}.{time.time_ns()}.{kind}"
         answer = self._answers[path.with_suffix("")] = asyncio.get_running_loop().create_future()
         try:
-            await asyncio.shield(self._keep(path, trace))
+            await asyncio.shield(self._keep(path, trace, check))
             await asyncio.wait([answer], timeout=RECEIPT_PATIENCE_S)
         finally:
             del self._answers[path.with_suffix("")]
@@ -110,9 +115,9 @@ class Outbox:
 
     async def hand_in_all(self) -> None:
         """Returns once the farm has taken or refused every trace. `deliver` must be running."""
-        while self._expected or any(
-            each.suffix in (".draft", ".trace", ".packable") for each in self._folder.iterdir()
-        ):
+        self._is_leaving.set()
+        waiting = ".draft", ".unchecked", ".trace", ".packable"
+        while self._expected or any(each.suffix in waiting for each in self._folder.iterdir()):
             await asyncio.sleep(0.05)
 
     async def deliver(self, at_once: int = 1) -> None:
@@ -134,11 +139,30 @@ class Outbox:
     def _is_for_a_pack(self, campaign: str, size_bytes: int) -> bool:
         return campaign in self._flooded and size_bytes < PACK_BYTES
 
-    async def _keep(self, path: Path, trace: bytes) -> None:
+    async def _keep(self, path: Path, trace: bytes, check: Check | None) -> None:
+        unchecked = path.with_suffix(".unchecked")
+        await asyncio.to_thread(write_private, unchecked, trace)
+        try:
+            if check:
+                await self._unless_leaving(check)
+        except Exception:
+            unchecked.unlink()
+            raise
         if path.suffix == ".trace":
             self._untried.add(path)
-        await asyncio.to_thread(write_private, path, trace)
+        unchecked.rename(path)
         self._has_mail.set()
+
+    async def _unless_leaving(self, check: Check) -> None:
+        checking = asyncio.ensure_future(check())
+        leaving = asyncio.ensure_future(self._is_leaving.wait())
+        try:
+            await asyncio.wait([checking, leaving], return_when=asyncio.FIRST_COMPLETED)
+            if checking.done():
+                checking.result()
+        finally:
+            checking.cancel()
+            leaving.cancel()
 
     async def _deliver_a_pack(self, night: str) -> None:
         try:
