@@ -14,5 +14,7 @@ def describe_bug(bug: Bug) -> str:
         what += f" ({bug.shapes} triggers)"
     if bug.doubt:
         what += " (in doubt: its result may show another bug than its failure did)"
+    if bug.second_searches:
+        what += f" ({counted(bug.second_searches, 'run')} listed twice, for a second search)"
     failures = counted(bug.failures, "failure")
     return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"

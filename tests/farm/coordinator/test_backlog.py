@@ -1,5 +1,6 @@
 from typing import Any
 
+import pytest
 from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import backlog_of, diagnosis, job_in, result
@@ -49,6 +50,12 @@ def test_such_results_do_not_count_as_searches_in_vain() -> None:
     guess, over = diagnosis(), replace(diagnosis(), earlier=("takeover",))
     done = [result("flood", job, first_guess=guess, diagnosis=over, lane="front") for job in "abcd"]
     assert _in_front(*done, found("next")) == ["next"]
+
+
+@pytest.mark.xfail(strict=True, reason="only a sample is searched, and the others stay unsorted")
+def test_a_failure_is_searched_though_three_like_it_were_searched_in_vain() -> None:
+    in_vain = [found(job, state="not-certified", tenure=1, lane="front") for job in "abc"]
+    assert _sorted(*in_vain, found("next"))[1] == []
 
 
 def test_look_alikes_wait_for_the_first_search_unless_that_takes_long() -> None:

@@ -26,6 +26,7 @@ from winnow.farm.rechecks.farm_replays import Leftovers
 from winnow.farm.rechecks.leftovers import NotFixedError, sort_leftovers
 from winnow.farm.storage.access.interface import EMPTY
 from winnow.minimize.search import Limits
+from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
 
 GUESS = diagnosis("takeover")

@@ -6,13 +6,14 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.triage.failures import failure
 from tests.farm.triage.project import Project, build, project  # noqa: F401 (a fixture)
 from tests.farm.triage.test_sorting import members, sorted_from
 from winnow.cli.farm import fixes
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import Split
+from winnow.farm.triage.records import BugEdit, Split
 from winnow.fixes.reports import FixReport
 
 # ruff: noqa: F811
@@ -63,5 +64,18 @@ def test_a_token_that_cannot_replay_the_other_failures_is_not_told_that_they_are
 
 def test_a_run_that_is_searched_twice_counts_once() -> None:
     first = failure("a", "flap", doubt="It may be another bug")
-    sorter = sorted_from(first, replace(first, job="again", shape="crash"), failure("b", "flap"))
+    second = replace(first, job="again", doubt=None, shape="crash", rules_out=diagnosis())
+    sorter = sorted_from(first, second, failure("b", "flap"))
     assert sorter.runs_since(0.0) == 2
+    assert sum(bug.failures - bug.second_searches for bug in sorter.bugs(0.0)) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="only a fix tells two bugs with one diagnosis apart")
+@pytest.mark.parametrize("is_duplicate", [False, True])
+def test_muting_a_bug_mutes_no_other_that_looks_just_like_it(
+    project: Project, is_duplicate: bool
+) -> None:
+    common, _ = (project.fail(V1, "a1") for _ in range(2))
+    project.client.edit(common, BugEdit(muted="it can wait"))
+    project.fail(V1, "a2", is_duplicate)
+    assert project.night(V1).alarms

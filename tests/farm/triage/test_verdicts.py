@@ -5,7 +5,10 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from playwright.sync_api import expect
 
+from tests.browsing import browsing
+from tests.farm.frontend.web.test_pages import sign_in
 from tests.farm.triage.failures import failure
 from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
 from winnow.cli.farm.night import _write_junit
@@ -124,3 +127,19 @@ def test_the_junit_file_of_a_failed_night_fails_though_its_failure_was_sorted_si
     assert report.verdict is not None
     _write_junit(tmp_path / "night.xml", report, report.verdict, 1.0)
     assert "<failure" in (tmp_path / "night.xml").read_text()
+
+
+def test_the_morning_page_counts_each_failing_run_of_a_night_once(project: Project) -> None:
+    night = project.start(V1, NightTerms())
+    one, two = (
+        failure(job, None, time.time(), part_of=night, submitted_by=f"campaign {night}")
+        for job in ("one", "two")
+    )
+    project.save(one, two, replace(two, job="again", submitted_by="job two"))
+    project.end(night)
+    with browsing(project.url) as page:
+        sign_in(page, project.url)
+        expect(page.locator("#nights td")).to_contain_text(
+            ["At its verdict", "2 runs", "2 failures"]
+        )
+        expect(page.locator(".tile", has_text="failing runs").locator("b")).to_have_text("2")

@@ -373,7 +373,7 @@ class Sorter:
         all of a night's duplicates and results have an earlier one that is just alike.
         """
         summary, failure = self._summaries.get(self.resolve(pile)), self._members[job].failure
-        if summary is None or failure.is_by_skipping:
+        if summary is None or failure.is_by_skipping or failure.is_second_search:
             return False
         bug, failures = summary.bug, summary.failures
         if bug.is_by_skipping or bug.freeze:
@@ -432,6 +432,7 @@ class Sorter:
             group=best.group,
             failures=sum(each.count for each in failures),
             unexamined=sum(each.count for each in failures if each.is_unexamined),
+            second_searches=sum(each.is_second_search for each in failures),
             mistake=best.mistake,
             shapes=len(roads),
             roads=_commonest(roads),
@@ -500,6 +501,7 @@ def _member_of(job: Job) -> _Member:
         is_by_skipping=job.is_by_skipping,
         freeze=job.freeze,
         repeat=job.repeat,
+        is_second_search=job.rules_out is not None,
     )
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""

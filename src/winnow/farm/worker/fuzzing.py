@@ -134,6 +134,7 @@ class Fuzzing:
         """The first start that goes wrong counts as the task's run."""
         async for started in self._worker.controls.prove_start(plan):
             if started.outcome.ending in ("unknown", "violated"):
+                self._counts.append(ShiftCounts())
                 await self._take(started, plan)
                 return False
             self._has_started |= started.outcome.is_judged
