@@ -318,7 +318,8 @@ class Nights:
             awaits_sorting=bool(is_late and self._open_in(job.job, "minimize")),
         )
         report = await (self._report(job, book) if book else self.report(job))
-        job = job.with_night(runs=max(night.runs, report.outcomes.judged))
+        runs = report.clean_runs + report.outcomes.runs.get(Reason.VIOLATION, 0)
+        job = job.with_night(runs=max(night.runs, runs))
         return replace(job, verdict=report.verdict)
 
     async def _judge_again(self, job: Job, terms: NightTerms | None = None) -> Job:
