@@ -656,3 +656,4 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A cancelled search's `replays` stayed too low](bugs/a-cancelled-search-miscounted-its-replays.md)
 - [The pages miscounted a night's failures](bugs/the-pages-miscounted-a-nights-failures.md)
 - [A failing trace was lost while its worker read the bundle back](bugs/a-trace-was-lost-while-its-bundle-was-read.md)
+- [Faults of the farm spoilt two kinds of night](bugs/faults-of-the-farm-spoilt-two-kinds-of-night.md)

@@ -76,3 +76,8 @@ def test_an_invariant_that_judged_nothing_all_night_is_a_complaint() -> None:
     both, one = (replace(SOUND, idle_invariants=names) for names in (("a", "b"), ("b",)))
     (complaint,) = complaints_about(report_of(one, _starved(1), both, small=both))
     assert '"b" had nothing to judge' in complaint
+
+
+def test_a_lost_run_that_was_made_again_is_no_complaint_in_a_night_of_one_run() -> None:
+    report = report_of(ShiftCounts(runs=1), _starved(1), small=ShiftCounts())
+    assert not complaints_about(replace(report, job=JOB.with_night(most_campaigns=1)))

@@ -310,7 +310,9 @@ class Job(Struct, frozen=True, kw_only=True):
     @property
     def freeze(self) -> Freeze:
         has_failed_again = self.lead or self.result or self.other_violations == "some"
-        if not self.recording_doubt or has_failed_again or self.state == "duplicate":
+        # A record with no trace stands for packed failures, whether or not a result explains them.
+        is_explained = self.state == "duplicate" and self.trace
+        if not self.recording_doubt or has_failed_again or is_explained:
             return ""
         # To blame a mere shortage of CPU would excuse every rare bug on a loaded farm.
         is_refuted = self.state == "not-certified" and self.other_violations == "none"

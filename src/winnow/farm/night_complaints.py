@@ -104,7 +104,7 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
 def _about_a_topology(share: TopologyShare, night: Night) -> Iterator[str]:
     if not share.runs:
         yield f"No run on {share.topology} came to a verdict."
-    elif share.unjudged >= share.runs:
+    elif share.unjudged >= share.runs and night.is_timed:  # otherwise each run must have a verdict
         yield f"Half of the runs on {share.topology}, or more, came to no verdict."
     elif night.events and share.without_input >= share.runs:
         yield (

@@ -286,8 +286,13 @@ class Nights:
             await self.log_of(job.job).refresh()
             await self._triage.refresh()
             job = await self._take_reports(job, gone=())
-            ended = await self._with_verdict(job.cancelled(by, self._storage.ledger.unix_s()))
+            assert job.night is not None
+            book = Book.opened(list(job.night.plans))
+            with suppress(StoreError):  # its totals may be out of reach, and it cannot pass anyway
+                book = await book_of(job, self._storage.blobs)
             if job.is_open:
+                ended = job.cancelled(by, self._storage.ledger.unix_s())
+                ended = await self._with_verdict(ended, book)
                 job = await self._catalog.update(job.job, partial(_swapped, job, ended))
         return job
 

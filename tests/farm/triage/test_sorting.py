@@ -337,3 +337,9 @@ def test_a_rare_look_alike_has_its_entry_and_leaves_a_floods_duplicates_where_th
     sorter = sorted_from(_unexamined("c", "takeover"), *results)
     assert sorter.bug_of("c") == (sorter.bug_of("u0") if is_filed else "dead-link")
     assert sorter.bug(digest("dead-link", "odd"), 0).failures == rare
+
+
+def test_failures_that_a_pause_has_caused_are_blamed_on_it_in_packs_too() -> None:
+    sorter = sorted_from(failure("a", None, **FROZEN | REFUTED))
+    sorter.take_packed(failure("p", None, state="duplicate", trace=None, **FROZEN), 100)
+    assert [bug.freeze for bug in sorter.bugs(0)] == ["blamed"]

@@ -455,8 +455,10 @@ class Frontend:
         found = await self.status(job_id)
         if not found.is_open:
             return found
-        with _nothing_changed():
-            replays = await self._close_history(found) if found.trace and found.tenure else 0
+        replays = 0
+        if found.trace and found.tenure:
+            with _nothing_changed(), suppress(msgspec.DecodeError):
+                replays = await self._close_history(found)
 
         def change(job: Job) -> Job:
             counted = replace(job, replays=max(job.replays, replays)) if job.is_open else job
