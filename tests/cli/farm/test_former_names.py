@@ -17,7 +17,7 @@ def test_a_former_name_is_told_from_a_living_branch(
 ) -> None:
     jobs = [SimpleNamespace(submitted_unix_s=at, target=name) for at, name in enumerate(nights, 1)]
     client: Any = SimpleNamespace(
-        store_build=lambda *_: SimpleNamespace(target="new"), jobs=lambda kind: reversed(jobs)
+        store_build=lambda *_: SimpleNamespace(target="new"), jobs=lambda **_: reversed(jobs)
     )
     bug: Any = SimpleNamespace(target="old", first_unix_s=found_unix_s)
     assert bool(KnownBugs(client, cast(Any, None), "key")._of_former_names([bug])) == is_replayed
