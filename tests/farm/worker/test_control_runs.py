@@ -243,7 +243,7 @@ def test_a_failing_trace_outlasts_an_agent_that_ends_while_it_reads_the_build_ba
                 Outbox(tmp_path / "outbox", blobs, AsyncMock())
             else:
                 await asyncio.wait(
-                    [asyncio.create_task(performer._outbox.hand_in_all())], timeout=1
+                    [asyncio.create_task(performer._equipment.outbox.hand_in_all())], timeout=1
                 )
             assert len([*tmp_path.glob("outbox/*.trace")]) == 1
         finally:
