@@ -8,4 +8,4 @@
 
 **Test.** `test_a_failure_that_its_worker_is_still_checking_when_the_night_ends_is_kept`.
 
-**After SIGKILL or a second Ctrl-C,** the folder keeps a link to the workers' temporary folder, and the next command takes what lies in those outboxes (`test_the_next_command_takes_a_trace_that_a_killed_one_had_in_an_outbox`).
+**After SIGKILL or a second Ctrl-C,** the folder keeps a link to the workers' temporary folder, and the next command takes what lies in those outboxes (`test_the_next_command_takes_a_trace_that_a_killed_one_had_in_an_outbox`). An independent attempt to break that fix showed that a second Ctrl-C still removed the temporary folder. It now stays while it holds a trace (`test_a_second_ctrl_c_deletes_no_trace_that_lies_in_an_outbox`).

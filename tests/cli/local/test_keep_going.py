@@ -34,6 +34,7 @@ from winnow.trace.events import Summary
 from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import Reason, RunOutcome
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -142,6 +143,22 @@ def test_the_next_command_takes_a_trace_that_a_killed_one_had_in_an_outbox(tmp_p
     trace = blob_id(record_cuts(toy, left, (1, 2)))
     (folder / ".winnow-workers").symlink_to(tmp_path / "killed")
     assert run()[1] == {trace}
+
+
+def test_a_second_ctrl_c_deletes_no_trace_that_lies_in_an_outbox(tmp_path: Path) -> None:
+    target, folder = load_target(toy_target(tmp_path / "toy")), tmp_path / "night"
+    request = NightRequest(target, {"ring:4": load_topology("ring:4")}, 600, seed=1)
+    left = folder / ".winnow-workers" / "another" / "outbox" / "night.1.trace"
+
+    def interrupt(_job: object) -> bool:
+        left.parent.mkdir(parents=True)
+        left.write_bytes(b"a failure")
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        asyncio.run(OneProcessNight(folder, lambda _: None).run(request, 0, interrupt))
+    assert left.read_bytes() == b"a failure"
+    remove_folder(left.resolve().parents[2])
 
 
 def _latest_records(folder: Path) -> dict[str, Any]:

@@ -22,8 +22,8 @@ import sqlite3
 import sys
 import tempfile
 import uuid
-from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -40,6 +40,7 @@ from winnow.farm.worker.sandbox import Sandbox
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import is_trace_file, parse_cover
+from winnow.trace.removal import remove_folder
 from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
@@ -166,7 +167,7 @@ class OneProcessNight:
         with (
             self._lock,
             closing(self._storage.ledger.database),
-            tempfile.TemporaryDirectory(prefix="winnow-") as scratch,
+            _workers_folder() as scratch,
         ):
             async with asyncio.TaskGroup() as tasks:
                 nodes = [tasks.create_task(self.coordinator.serve())]
@@ -280,6 +281,17 @@ class OneProcessNight:
                 with suppress(StoreError), self._storage.writing():
                     link.unlink(missing_ok=True)
                     link.symlink_to(Path("..", "blobs", blob))
+
+
+@contextmanager
+def _workers_folder() -> Iterator[str]:
+    """A temporary folder. It stays, for the next command, if it still holds a failing trace."""
+    scratch = Path(tempfile.mkdtemp(prefix="winnow-"))
+    try:
+        yield str(scratch)
+    finally:
+        if not any(scratch.glob("*/outbox/*")):
+            remove_folder(scratch)
 
 
 def _out_of_time(job: Job) -> Job:
