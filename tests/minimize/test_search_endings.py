@@ -48,7 +48,8 @@ def test_a_search_carries_on_once_its_controller_starts_again(
     names_a_folder: bool, tmp_path: Path
 ) -> None:
     outage = tmp_path / "outage"
-    target = make_target(tmp_path / "toy", crashing_after(outage, {7}))
+    # With a bug of one input, the first 12 replays can be the whole search.
+    target = make_target(tmp_path / "toy", crashing_after(outage, {3, 7}))
     command = ["minimize", failure(tmp_path, target), "-o", tmp_path / "m.trace"]
     command += ["--jobs", 2, *(["--work", tmp_path / "work"] if names_a_folder else [])]
     winnow(*command, "--max-replays", 12)
