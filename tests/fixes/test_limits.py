@@ -61,10 +61,12 @@ def test_the_verdict_names_the_invariants_that_judged_a_build_with_a_deadlocked_
 def test_the_verdict_lists_the_inputs_whose_commands_failed_as_they_did_in_the_recording(
     tmp_path: Path,
 ) -> None:
-    old = with_a_client(tmp_path / "old", "touch acl; exit 1")
+    """It passes only if their client is unchanged, since a broken one can fail alike."""
+    trace = record(with_a_client(tmp_path / "old", "touch acl; exit 1"), DENY, DOWN)
     buggy = with_a_client(tmp_path / "buggy", "toch acl 2>/dev/null; exit 1")
-    fixed = with_a_client(tmp_path / "fixed", "[ $1 != 23 ]", "pass")
-    assert "the command of input 0 failed on both" in claim_on(buggy, fixed, old, {**DENY}, DOWN)
+    assert quickly_checked(trace, buggy).verdict == "inconclusive"
+    report = quickly_checked(trace, with_a_client(tmp_path / "fixed", "touch acl; exit 1", "pass"))
+    assert report.verdict == "fixed" and "the command of input 0 failed on both" in report.reason
 
 
 def test_the_verdict_says_that_a_command_takes_the_controllers_own_output_as_it_is(

@@ -343,6 +343,12 @@ class BugCheck:
         why = count(new).complaint or count(old).complaint
         if passed < times:
             return f"only {passed} replays of the {trial.name} were conclusive ({why})"
+        for number in sorted(trial.changed_clients):
+            if all(number in each.tally.failed_inputs for each in new if each.outcome == "missed"):
+                return (
+                    f"the command of input {number} always failed, and the new build has changed "
+                    "its client, which may be broken (list the client under `[judge] files`)"
+                )
         if trial.is_measured and trial.has_more_troubles:
             return f"the new build spoils the {trial.name} more often than the old one ({why})"
         if trial.result is None and (lack := evidence.lack_of_delivery(hits, new)):

@@ -15,6 +15,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from winnow.fixes.checking import Assurance, BugCheck
+from winnow.fixes.clients import inputs_with_changed_clients
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.judging import control_for, judged_by, runs_for, under_each_judge, worst_of
 from winnow.fixes.neighbourhood import (
@@ -102,7 +103,10 @@ def _compare(
         for trace, trial in _with_neighbours(iter(traces)):
             if trial.result is None:
                 recorded = trace.cover.header.target
-                trial.check = comparable_build(recorded, build).check  # which may refuse it
+                judged = comparable_build(recorded, build)  # which may refuse it
+                trial.check = judged.check
+                if trace.cover.summary.failed_inputs and not trial.is_original:
+                    trial.changed_clients = inputs_with_changed_clients(trace.decoded, judged)
                 control = control_for(trace.cover, build)
             else:
                 control = orders[trial.result, True].build

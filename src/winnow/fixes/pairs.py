@@ -47,6 +47,7 @@ class PairedReplays:
     is_original: bool = False  # the result was cut from it, and it may have ended in two bugs
     source: Source = Source()  # noqa: RUF009 (frozen)
     check: Check = Check(())  # noqa: RUF009 (frozen); the judge's
+    changed_clients: frozenset[int] = frozenset()  # of the result: see clients.py
     old: list[Attempt] = field(default_factory=list)
     new: list[Attempt] = field(default_factory=list)
     has_troubled_its_own_judge: bool = False  # even that could not judge a run of the new build
