@@ -11,3 +11,5 @@
 **Test.** `test_a_cut_counts_no_violation_under_more_than_the_target_or_the_recording_allows` in `tests/trace/scenarios/test_fairness.py`.
 
 **Cost.** A result can keep a recovery that its bug does not need.
+
+**Afterwards.** Of 13 fuzzed failures of Kestrel and Heron (seeds 77001 to 77008, 90 s each on one busy core), 12 were certified. None failed in 3 replays on the correct build. Eleven were of the recorded bug, and one could be put down to no planted bug, like its recording. Eleven came back in 10 of 10 replays with idle time skipped. Kestrel's 77006, whose time had run out, came back in 0 of 2, which was not looked into.
