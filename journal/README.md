@@ -604,6 +604,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A command could not be called back](bugs/a-command-could-not-be-called-back.md)
 - [A command with no path never ran in an image](bugs/a-command-with-no-path-never-ran-in-an-image.md)
 - [`init --from` changed a service in silence](bugs/a-compose-file-was-changed-in-silence.md)
+- [A job could stand still without saying for what](bugs/a-job-waited-without-saying-for-what.md)
 - [A log that rotated twice between two looks lost whole files](bugs/a-log-that-rotated-twice-lost-files.md)
 - [The loss of a machine made a failed start count against a correct build](bugs/a-lost-machine-blamed-a-build.md)
 - [A fuzz run that skipped time had misled passed](bugs/a-misled-fuzz-run-passed.md)

@@ -39,6 +39,8 @@ NIGHT_IS_OVER = "its night has no more time for it"
 
 # How the reason of an open job begins if other jobs would fare no better in its place.
 HELD_UP = "the farm holds it up"
+# So begins the reason of a job that has made no progress for a while, with no fault in sight.
+WAITS_FOR = "it waits for"
 
 # The `recorded_unix_s` of a trace whose date cannot be believed. It counts as older than any fix,
 # so such a trace cannot reopen a bug by its date.
@@ -305,7 +307,7 @@ class Job(Struct, frozen=True, kw_only=True):
 
         It cannot while it waits for a file that no store has, or pauses after losing many workers.
         """
-        return self.is_open and (not self.reason or self.reason.startswith(HELD_UP))
+        return self.is_open and (not self.reason or self.reason.startswith((HELD_UP, WAITS_FOR)))
 
     @property
     def freeze(self) -> Freeze:

@@ -6,10 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer
+from tests.farm.simulation.test_crowding import CAUSE, starve, submit
 from tests.farm.simulation.world import World
+from winnow.farm.coordinator.health.stragglers import Stragglers
+from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.jobs import CampaignPlan
-from winnow.farm.messages import Fuzz, Outcome, Task
-from winnow.farm.worker.node import Permit
+from winnow.farm.messages import Fuzz, Outcome, Place, Replay, Replayed, Task
+from winnow.farm.worker.node import LONGEST_GIVING_WAY_S, Permit
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.outcome import Reason
 
 ENDLESS = 10**6
 
@@ -86,4 +91,95 @@ def test_a_run_keeps_its_cores_while_its_coordinator_is_paused(
         await asyncio.sleep(25)
         assert [len(each.helpers) for each in fuzzing] == [1]
 
+    world.run(story())
+
+
+def test_a_job_says_that_it_waits_for_a_free_worker(fuzzing: list[Task]) -> None:
+    world = World(seed=1)
+    world.trusts_one_machine = True
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        jobs = await _fuzz(world, 2, 100)
+        await asyncio.sleep(90)
+        (waiting,) = {*jobs} - {fuzzing[0].job}
+        assert world.job(waiting).reason == "it waits for a free worker"
+        assert world.job(waiting).is_active and not world.job(fuzzing[0].job).reason
+        await asyncio.sleep(30)
+        assert (world.job(waiting).state, world.job(waiting).reason) == ("running", "")
+
+    world.run(story())
+
+
+def test_a_search_names_the_worker_whose_replay_it_waits_for(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, quick = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await quick(self, task, permit)
+        await asyncio.sleep(max(100 - world.now_s, 0) * isinstance(task.work, Replay))
+        return outcome
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        job = await submit(world, "look")
+        await asyncio.sleep(40)
+        worker = next(each.worker for each in world.sightings if each.replay.number == 0)
+        assert world.job(job).reason == f"it waits for a replay on {worker}"
+        await asyncio.sleep(60)
+        assert (world.job(job).state, world.job(job).reason) == ("running", "")
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_as_many_hung_replays_are_stopped_as_a_certificate_can_bear() -> None:
+    stragglers, replay = Stragglers(), Replay("trace", 0, Subsequence((1,)), True, real_time=True)
+    for _ in range(3):
+        stragglers.note_answer(replay, Replayed(Attempt("reproduced", "", seconds=2.0)))
+    answers = [stragglers.give_up_on(replay, Place(it, it), ran_s=16) for it in "aabb"]
+    assert [each is not None for each in answers] == [True, True, True, False]
+
+
+def test_no_worker_rests_for_over_two_minutes_after_a_shortage_of_cpu(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, until_s = World(seed=1), 300
+    starve(monkeypatch, lambda _: world.now_s < until_s)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=8)
+        await submit(world, "look")
+        await asyncio.sleep(until_s - world.now_s)
+        coordinator = world.coordinators[0].coordinator
+        assert coordinator is not None and view_of(coordinator).resting_workers
+        await asyncio.sleep(LONGEST_GIVING_WAY_S + 5)
+        assert not view_of(coordinator).resting_workers
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("least_inputs", [0, 1], ids=["all replays", "all that have inputs"])
+def test_a_search_outlasts_a_load_that_spoils_replays_and_is_too_mild_to_starve_them(
+    monkeypatch: pytest.MonkeyPatch, least_inputs: int
+) -> None:
+    world, unloaded = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome, work = await unloaded(self, task, permit), task.work
+        is_loaded = world.now_s < 600
+        if is_loaded and isinstance(work, Replay) and len(work.subsequence.inputs) >= least_inputs:
+            spoilt = Attempt("inconclusive", work.subsequence.identity(), reason="it lacked CPU")
+            return Replayed(replace(spoilt, cause=Reason.SHORT_OF_CPU))
+        return outcome
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        job = await submit(world, "look")
+        await world.until(lambda: not world.job(job).is_open, within_s=1200)
+        ended = world.job(job)
+        assert (ended.state, ended.inputs) == ("done", len(CAUSE)), ended.reason
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())

@@ -13,7 +13,7 @@ from winnow.farm.coordinator.claims import Claim, HeadCount
 from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.leases import MachineLease
 from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import CALL_EVERY_S, Call, Place, Replay, Replayed, Task
+from winnow.farm.messages import CALL_EVERY_S, Call, Fuzz, Place, Replay, Replayed, Task
 
 # A job that went before the others must get as far as starting a replay, even if more jobs are in
 # a hurry than there are workers. So its task cannot be pre-empted for the first of these times, nor
@@ -29,6 +29,8 @@ LONG_OVERDUE_S, CROWDED_ROUND_S = 18.0, 12.0
 PREPARATION_S = 1200.0
 # A worker that has not called for this long is probably lost, though its permit may still hold.
 SILENT_AFTER_S = 2.5 * CALL_EVERY_S
+# A job says what it waits for once it has stood still for this long.
+WAITS_QUIETLY_S = 30.0
 
 NO_WANTS = (0, 0), (frozenset[str](), frozenset[str]())
 
@@ -177,6 +179,15 @@ class HeldJob:
         return (
             waited_s if waited_s > OVERDUE_S and is_search and not self._has_a_replay_out() else 0.0
         )
+
+    def awaited(self, now_s: float) -> str:
+        """What the job has been waiting for, in words, if that has taken long."""
+        if not (tasks := list(self.assignments.values())):
+            return "a free worker" if now_s - self.served_s > WAITS_QUIETLY_S else ""
+        oldest, youngest = tasks[0], tasks[-1]
+        if isinstance(oldest.task.work, Fuzz) or now_s - youngest.began_s <= WAITS_QUIETLY_S:
+            return ""
+        return f"{'a replay' if oldest.is_replay else 'a task'} on {oldest.worker.place.worker}"
 
     def _has_a_replay_out(self) -> bool:
         return any(

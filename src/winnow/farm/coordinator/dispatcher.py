@@ -297,7 +297,7 @@ class Dispatcher:
                 self._stop(assignment, stand_in.attempt.reason)
 
     def _note_standstill(self, held_job: HeldJob, now_s: float) -> None:
-        """Notes whether a job wants workers and has none, and whether any would do."""
+        """Notes what a job waits for, and whether any worker could do its tasks."""
         claim = held_job.claim
         is_waiting = bool(held_job.counted[0]) and not held_job.assignments
         held_job.served_s = held_job.served_s if is_waiting else now_s
@@ -305,9 +305,10 @@ class Dispatcher:
             claim.stands_still = now_s - held_job.served_s > OVERDUE_S
         barred = held_job.barred if claim.group == CAMPAIGNS else claim.barred
         has_nobody = is_waiting and barred and not self.scheduler.census.has_others_than(barred)
-        is_blocked = held_job.run.health.note_blocked(bool(has_nobody))
-        if is_blocked != held_job.is_blocked:
-            held_job.is_blocked = is_blocked
+        health = held_job.run.health
+        waits = health.note_blocked(bool(has_nobody)), held_job.awaited(now_s)
+        if waits != (held_job.is_blocked, health.awaited):
+            held_job.is_blocked, health.awaited = waits
             self.changed.add(held_job.run.job.job)
 
     def _head_count(self) -> HeadCount:

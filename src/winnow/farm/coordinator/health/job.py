@@ -11,7 +11,7 @@ from winnow.farm.coordinator.health.setbacks import (
     Setbacks,
 )
 from winnow.farm.coordinator.health.stragglers import Stragglers
-from winnow.farm.jobs import HELD_UP
+from winnow.farm.jobs import HELD_UP, WAITS_FOR
 from winnow.farm.machines.pools import voice_of
 from winnow.farm.messages import Failed, Place
 
@@ -40,6 +40,7 @@ class JobHealth:
         self.benched: frozenset[str] = frozenset()  # who gets none of the job's tasks just now
         self.is_resting = False  # the job starts no task just now
         self.are_workers_silent = False  # whether most of those with its tasks have stopped calling
+        self.awaited = ""  # the worker or task for which it has long been waiting, in words
         self.strikes = 0
         self.stragglers = Stragglers()
         self._census = census
@@ -179,7 +180,7 @@ class JobHealth:
             suspects = ", ".join(sorted(self._setbacks.suspects())[:4])
             sick = f", and its tasks keep coming to nothing on {suspects}" if suspects else ""
             return f"{HELD_UP}: it needs a worker on another machine than those that it has{sick}"
-        return ""
+        return f"{WAITS_FOR} {self.awaited}" if self.awaited else ""
 
     @property
     def _is_blocked(self) -> bool:

@@ -6,7 +6,7 @@ after 2 s, and the fifth would wait out the target's `startup`, while its search
 
 The controller may just as well hang now and then on any machine. So a straggler counts against its
 certificate, as one more replay that did not show the bug. To stop it can then pass no batch that
-would have failed. Nor can it fail a dependable bug, since five hits of seven are enough.
+would have failed. Nor can it fail a dependable bug, since five hits of eight are enough.
 """
 
 import math
@@ -21,7 +21,7 @@ from winnow.trace.outcome import Reason
 LEAST_PATIENCE_S = 15.0
 TIMES_THE_SLOWEST = 3
 LEAST_TO_COMPARE = 3
-MOST_OF_ONE_TRACE = 2
+MOST_OF_ONE_TRACE = 3
 
 
 class _Judged(NamedTuple):

@@ -25,7 +25,7 @@ from winnow.farm.coordinator.audits import Unchecked, without_answers
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.coordinator.job_runs.surveys import Account, Surveys
-from winnow.farm.jobs import HELD_UP, Job
+from winnow.farm.jobs import HELD_UP, WAITS_FOR, Job
 from winnow.farm.messages import Assemble, Audit, Outcome, Place, Replay, Replayed, Survey, Work
 from winnow.farm.records import history
 from winnow.minimize import entries
@@ -406,7 +406,9 @@ class MinimizeRun(LoggedRun):
 
     def _why_it_waits(self) -> str:
         stalled = self._search.why_stalled if self._search else ""
-        return super()._why_it_waits() or (stalled and f"{HELD_UP}: {stalled}")
+        why = super()._why_it_waits()
+        has_a_cause = why and not why.startswith(WAITS_FOR)
+        return f"{HELD_UP}: {stalled}" if stalled and not has_a_cause else why
 
     def _progress(self) -> JobProgress:
         if self._search is None:
