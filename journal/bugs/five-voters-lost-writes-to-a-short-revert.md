@@ -16,3 +16,4 @@ A store that is reverted to before its fence then revives the old epoch with two
 
 **Tests.** `test_three_of_five_acknowledge_nothing`, and the model's `THE_FOURTH_OF_FIVE` and `PROOF_FOR_A_MAJORITY`.
 The tests that lost two of five voters now lose the same two of six. Two expected failures about three of five went with that mode.
+The model now shows that the saved list of members is needed on six voters with two replacements. With the list, those bounds lose nothing in 1.8 million states.
