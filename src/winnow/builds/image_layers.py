@@ -61,7 +61,7 @@ class MergedLayers:
                 raise ValueError(f"{path} is a link to {source}, which is no file of the image")
             siblings[path.name] = linked
         elif member.isfile() or member.issym():
-            mode = 0o777 if member.issym() else member.mode & 0o777 | stat.S_IRUSR
+            mode = 0o755 if member.issym() else member.mode & 0o777 | stat.S_IRUSR
             siblings[path.name] = _Node(member, layer, mode=mode)
 
     def _folder(self, path: PurePosixPath, follows_last: bool = True) -> _Node:

@@ -61,8 +61,10 @@ def test_tls_without_keys_is_pointed_out(tmp_path: Path) -> None:
 
 
 def test_a_framing_that_keeps_the_controller_from_starting_is_blamed(tmp_path: Path) -> None:
-    error = as_json("check", write_counters(tmp_path, "u32"), status=2)["error"]
-    assert 'is `framing = "u32"` right?' in error and "peers are" in error
+    path = write_counters(tmp_path, "length") / "target.toml"
+    path.write_text(path.read_text().replace('"length"', '{ framing = "length", width = 3 }'))
+    error = as_json("check", path, status=2)["error"]
+    assert 'is `framing = "length"` right?' in error and "peers are" in error
 
 
 def test_a_connection_that_goes_past_winnow_is_pointed_out(tmp_path: Path) -> None:
