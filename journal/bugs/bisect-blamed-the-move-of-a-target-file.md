@@ -6,6 +6,6 @@
 
 **Cause.** A commit that lacked the path got a copy of today's file.
 
-**Fix.** It runs with its own target file that has gone since. If several fit, it is passed over.
+**Fix.** It runs with its own target file that has gone since. Unless exactly one has today's name or project, it is passed over: an independent attempt to break a first fix had a deleted demo judged in the controller's place.
 
 **Test.** `test_a_commit_from_before_the_target_file_was_moved_keeps_its_own`.

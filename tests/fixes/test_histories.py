@@ -13,6 +13,7 @@ from tests.cli.test_commands import winnow
 from tests.fixes.scripted import DOWN, build, record
 from tests.fixes.test_commits import git
 from winnow.fixes.commits import Repository
+from winnow.trace.errors import BadInputError
 
 BISECT = ("--good", "v1", "--confidence", "0.75")
 
@@ -211,3 +212,14 @@ def test_a_commit_message_may_be_in_another_encoding(tmp_path: Path) -> None:
     (tmp_path / "message").write_bytes(b"caf\xe9")
     git("commit", "--quiet", "--allow-empty", "--file", str(tmp_path / "message"))
     assert Repository(Path.cwd(), tmp_path).describe("HEAD").endswith("(caf\xe9)")
+
+
+@pytest.mark.usefixtures("trace")
+def test_no_commit_is_judged_by_another_controllers_deleted_target_file(tmp_path: Path) -> None:
+    demo = build(Path("demo"), "pass") / "target.toml"
+    demo.write_text(demo.read_text().replace('"toy"', '"demo"'))
+    first = commit("first")
+    git("rm", "-r", "demo")
+    commit("adds-the-target", "pass")
+    with pytest.raises(BadInputError, match="may or may not have been demo"):
+        Repository(Path.cwd(), tmp_path).build(first, Path("controller/target.toml"), None)

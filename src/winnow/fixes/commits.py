@@ -127,14 +127,15 @@ class Repository:
         """Where the clone has the target file under another name, if it has been moved since."""
         words = "diff", "-z", "--name-only", "--no-renames", "--diff-filter=D", commit
         gone = _targets_among(self._clone, _git(self._top, *words, "--", "*.toml"))
-        if len(gone) > 1:
-            with suppress(BadInputError):
-                todays = load_target(self._top / target_file)
-                gone = {at: it for at, it in gone.items() if _is_named_as(todays, it)} or gone
-            gone = {at: it for at, it in gone.items() if at.name == target_file.name} or gone
-        if len(gone) > 1:
-            raise BadInputError(f"its {target_file} may be any of {', '.join(map(str, gone))}")
-        return next((self._clone / each for each in gone), None)
+        if not gone:
+            return None
+        todays = _targets_among(self._top, str(target_file)).values()
+        alike = [at for at, it in gone.items() if any(_is_named_as(each, it) for each in todays)]
+        alike = [at for at in alike if at.name == target_file.name] or alike
+        if len(alike) != 1:
+            names = " or ".join(map(str, alike or gone))
+            raise BadInputError(f"it has no {target_file}, which may or may not have been {names}")
+        return self._clone / alike[0]
 
     def _check_out(self, commit: str) -> None:
         # In a used clone, another commit's submodules and outputs would be judged with this one.
