@@ -272,6 +272,7 @@ PLOTS = {
     "revert-as-two-are-lost": Plot(reverts.revert_as_two_are_lost, needs_root=True),
     "blackout-with-one-gone": Plot(zones.cut_the_power_with_a_store_gone, needs_root=True),
     "an-old-machine-returns": Plot(zones.bring_back_a_replaced_machine, needs_root=True),
+    "replace-two-stores": Plot(zones.replace_two_running_stores, needs_root=True),
     "split-in-halves": Plot(zones.split_in_halves, needs_root=True),
     "run-nights-in-a-row": Plot(nights.run_nights_in_a_row),
 }

@@ -71,6 +71,21 @@ def bring_back_a_replaced_machine(stage: Stage) -> None:
     lab.reconfigure("--erased", old.name)
 
 
+def replace_two_running_stores(stage: Stage) -> None:
+    """The leader and another store are replaced, and are erased once the farm is healthy."""
+    lab, replaced = stage.lab, stage.stores_led_by_the_leader()[:2]
+    stage.await_acknowledgement()
+    for old in replaced:
+        new = lab.replace(old)
+        stage.note("replacement", [new], f"{old.address} by {new.address}")
+    stage.hold_a_spell("two-lost", replaced, TWO_LOST_S)
+    stage.await_health()
+    for old in replaced:
+        old.kill()
+        old.disk.discard()
+        lab.reconfigure("--erased", old.name)
+
+
 def split_in_halves(stage: Stage) -> None:
     """Three stores are cut off from the other three, and everybody else reaches all six."""
     stores = stage.shuffled_stores()

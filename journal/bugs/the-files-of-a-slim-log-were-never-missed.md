@@ -6,7 +6,7 @@
 
 **Cause.** Only the log itself names that blob, so `NamedBlobs` did not know it. A backup got it only from its one listing, and so missed it for a log that a later copy of the ledger named.
 
-**Fix.** All three read the logs of jobs of replays, and want the blobs that those name.
+**Fix.** All three read the logs of jobs of replays, and want the blobs that those name. In the first case they now all exit with 3; its rerun had to wait for the coordinators to restart after the restore.
 
 **Cost.** `winnow stores` fetches each such log once, and then remembers it as it does archives.
 

@@ -10,6 +10,8 @@
 
 We first meant the present stores to fetch from the old machines. They would then have to remember old addresses for ever, and send the farm's password to whoever gets such an address next. An upload needs neither.
 
+Since one command now refuses three, the case was run again with three commands and no wait between them. All 100 traces came back, for stores that hold only blobs and for voters. So did all 160 when the old machines were killed first, and one was started again afterwards.
+
 **Cost.** A store that has ever been replaced is whole 5 s after its start at the earliest, since it waits for word from its old machine.
 
 **Test.** `tests/farm/storage/ledger/test_changes_of_stores.py::test_three_replaced_machines_hand_over_the_only_copies_of_a_trace`, and `tests/farm/operate/test_slips.py` for the refusal.

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
+from functools import partial
 
 import pytest
 from msgspec import structs
@@ -197,6 +198,10 @@ async def test_the_old_machine_of_a_store_that_holds_only_blobs_takes_none(six: 
     with old.running():
         await old.says("has its place")
         await asyncio.sleep(3)
+        async with connect(old.access, six.farm.folder_of("client")) as storage:
+            for number in range(50):
+                await patiently(partial(storage.blobs.put, b"trace %d" % number))
+    assert not [*old.disk.glob("blobs/??/*")]
     assert "serves blobs" not in old.log.read_text()
 
 
