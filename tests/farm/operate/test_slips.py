@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.farm.operate.test_commands import configure
 from winnow.cli.operator import operate
@@ -70,3 +71,10 @@ def test_up_tells_clients_of_a_farm_with_tls_whom_to_trust(
     monkeypatch.setattr("winnow.cli.output.invocation.wants_json", False)
     operate._announce(farm)
     assert f"WINNOW_CA_FILE={farm.config_folder}/authority.pem" in capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a farm on one machine")
+def test_an_existing_farm_with_three_stores_on_each_of_two_machines_is_crowded() -> None:
+    access = new_farm([*"aaaaaa"]).store.access
+    access.stores = (*access.stores[:3], *(replace(it, host="b") for it in access.stores[3:]))
+    assert access.crowded_host is not None

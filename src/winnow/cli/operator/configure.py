@@ -267,11 +267,11 @@ def _to_start(role: str, name: str, host: str) -> str:
 
 def _after_a_change(before: "Access", farm: "Farm") -> list[str]:
     """What the operator must do for a change in the list of stores to take effect."""
-    after, old_zones = farm.store.access, {store.identity: store.zone for store in before.stores}
+    after, known = farm.store.access, {store.identity for store in before.stores}
     promoted = after.voters[before.voter_count :]
-    new = [each for each in after.stores if each.identity not in old_zones or each in promoted]
+    new = [each for each in after.stores if each.identity not in known or each in promoted]
     steps = [_to_start("store", store.name, store.host) for store in new]
-    if not new and any(old_zones[store.identity] != store.zone for store in after.stores):
+    if not new and after.stores != before.stores:
         steps.append("For the zones, restart any one store with its new file.")
     if steps:
         steps.append("The other nodes need no restart. Give them their new files for their next.")

@@ -96,9 +96,7 @@ def with_zones(stores: Stores, zones: Mapping[str, str]) -> Stores:
     """`zones` is by host or by store. Afterwards either every store has a zone, or none has."""
     if strangers := zones.keys() - {name for each in stores for name in (each.name, each.host)}:
         raise BadInputError(f"--zones names {min(strangers)}, which is none of the stores")
-    stores = tuple(
-        _in_zone(each, zones.get(each.host) or zones.get(each.name) or each.zone) for each in stores
-    )
+    stores = tuple(_in_zone(each, zones.get(each.host) or zones.get(each.name)) for each in stores)
     if 0 < len(without := [each.host for each in stores if not each.zone]) < len(stores):
         raise BadInputError(
             f"{without[0]} has no zone, though other stores have (add --zones {without[0]}=ZONE)"
@@ -106,8 +104,9 @@ def with_zones(stores: Stores, zones: Mapping[str, str]) -> Stores:
     return stores
 
 
-def _in_zone(store: StoreAddress, zone: str) -> StoreAddress:
-    if zone == store.zone:
+def _in_zone(store: StoreAddress, zone: str | None) -> StoreAddress:
+    """The same zone gets a new revision too, since other files may differ from this one."""
+    if not zone:
         return store
     return structs.replace(store, zone=zone, zone_revision=store.zone_revision + 1)
 

@@ -47,7 +47,9 @@ def _risk_of_losing(zone: str, access: Access, reports: Mapping[str, Report]) ->
     zones = {store.name: store.zone for store in access.stores}
     for report in outside.values():
         if any(zones.get(each.name) != each.zone for each in report.members.stores):
-            return f"{report.name} goes by other zones (restart a store with this configuration)"
+            return (
+                f"{report.name} goes by other zones (see docs/operations.md, Changing the stores)"
+            )
     if not all(report.is_whole for report in outside.values()):
         return "until the other zones' stores are whole, it may have a blob's only copy"
     return ""

@@ -5,6 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from winnow.farm.config import StoreAddress
+from winnow.farm.operate.store_list import with_zones
 from winnow.farm.storage.access.members import (
     Members,
     save_members,
@@ -42,3 +43,11 @@ def test_a_damaged_list_of_stores_is_taken_for_no_list(tmp_path: Path) -> None:
     ):
         path.write_bytes(damaged)
         assert saved_members(tmp_path, "farm") == Members()
+
+
+def test_an_old_disk_does_not_take_back_a_zone_that_has_no_revision() -> None:
+    corrected, old = (Members((replace(STORES[0], zone=zone),)) for zone in ("a", "rack1"))
+    assert corrected.merged_with(old) == corrected
+    assert old.merged_with(corrected, takes_their_zones=True) == corrected
+    repeated = Members(with_zones(corrected.stores, {"store1": "a"}))
+    assert old.merged_with(repeated) == repeated

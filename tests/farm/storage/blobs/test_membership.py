@@ -1,6 +1,8 @@
 """Only a copy on one of the farm's present stores counts, whatever the caller's file says."""
 
+import asyncio
 import contextlib
+import signal
 from collections.abc import AsyncIterator
 from copy import deepcopy
 from pathlib import Path
@@ -8,11 +10,14 @@ from pathlib import Path
 import pytest
 
 from bench.storage.blob_rig import BlobRig, blob_servers
-from bench.storage.rig import until
+from bench.storage.rig import patiently, until
+from tests.farm.storage.blobs.test_wholeness import Peer, complaints, until_it_says
 from winnow.farm.config import COPIES
-from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.storage.access.members import Members, save_members
+from winnow.farm.storage.blobs.handover import WORD_LASTS_S, hand_over
 from winnow.farm.storage.blobs.placement import homes_of
+from winnow.farm.storage.blobs.remote import remote_stores
 from winnow.trace.hashing import blob_id
 
 pytestmark = pytest.mark.anyio
@@ -111,3 +116,32 @@ async def test_a_deleted_blob_can_be_saved_again_while_a_store_with_its_tombston
         await blobs.delete(blob_id(data))
         rig.kill("store1")
         assert await blobs.get(await blobs.put(data)) == data
+
+
+async def test_an_unreadable_folder_does_not_hold_up_a_handover(
+    rig: BlobRig, tmp_path: Path
+) -> None:
+    old = Peer("old-disk", tmp_path, b"trace")
+    (tmp_path / "old-disk" / "00").touch()
+    async with remote_stores(rig.farm.store.access) as stores, asyncio.timeout(30):
+        await hand_over("store1", old.folder, stores)
+    assert len(rig.copies(blob_id(b"trace"))) >= COPIES
+
+
+async def test_a_store_is_not_whole_by_a_comparison_under_earlier_zones(rig: BlobRig) -> None:
+    await until_it_says(rig, "", *SIX)
+    rig.farm.set_zones({"store1": "b"})
+    assert all((await complaints(rig)).values())
+
+
+@pytest.mark.xfail(strict=True, raises=NoSuchBlobError, reason="it looks like one that is gone")
+async def test_no_blob_is_called_absent_while_its_old_machines_are_paused(rig: BlobRig) -> None:
+    data = a_trace_for(rig, *SIX[:3])
+    rig.signal(signal.SIGSTOP, *SIX[:3])
+    for name in SIX[:3]:
+        Peer("blobs", rig.folder / name, data)
+    async with replacing(rig, SIX[:3], told=SIX[3:]) as new, new.client() as blobs:
+        await new.start(*SIX[:3])
+        await asyncio.sleep(WORD_LASTS_S)
+        with contextlib.suppress(TimeoutError):
+            await patiently(lambda: blobs.get(blob_id(data)), 30)

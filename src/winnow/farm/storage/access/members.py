@@ -69,16 +69,23 @@ class Members(Struct, frozen=True):
     def includes(self, identity: str) -> bool:
         return any(store.identity == identity for store in self.stores)
 
-    def merged_with(self, other: "Members") -> "Members":
-        """Adds what `other` knows. A machine that both list keeps the address that it has here."""
+    def merged_with(self, other: "Members", takes_their_zones: bool = False) -> "Members":
+        """Adds what `other` knows. A machine that both list keeps the address that it has here.
+
+        Where two zones have the same revision, nothing tells which is the later. The one here then
+        stays, unless there is none or `takes_their_zones` is set.
+        """
         stores = {store.name: store for store in self.stores}
         for theirs in other.stores:
             ours = stores.setdefault(theirs.name, theirs)
             if (theirs.incarnation, theirs.key) > (ours.incarnation, ours.key):
                 stores[theirs.name] = theirs
             elif theirs.identity == ours.identity:
-                revision, zone = max((it.zone_revision, it.zone) for it in (ours, theirs))
-                stores[ours.name] = structs.replace(ours, zone=zone, zone_revision=revision)
+                both = (theirs, ours) if takes_their_zones else (ours, theirs)
+                later = max(both, key=lambda store: (store.zone_revision, bool(store.zone)))
+                stores[ours.name] = structs.replace(
+                    ours, zone=later.zone, zone_revision=later.zone_revision
+                )
         voter_count = (
             self.voter_count if self.voter_count > other.voter_count else other.voter_count
         )

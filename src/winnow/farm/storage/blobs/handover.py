@@ -12,7 +12,7 @@ does not say of any blob that it has no copy.
 import asyncio
 import contextlib
 import logging
-from collections import Counter
+from collections import Counter, deque
 from functools import partial
 
 from winnow.farm.config import COPIES
@@ -37,13 +37,19 @@ async def hand_over(name: str, folder: BlobFolder, stores: KnownStores) -> None:
     """Returns once three present stores have each sound copy of the old machine of `name`."""
     telling = start_watched(_keep_telling(name, stores))
     try:
-        for prefix in PREFIXES:
-            while failures := await _upload_the_scarce(prefix, folder, stores):
+        waiting = deque(PREFIXES)
+        while waiting:
+            prefix = waiting.popleft()
+            if failures := await _upload_the_scarce(prefix, folder, stores):
                 logger.warning("it cannot hand over its blobs yet: %s", failures[0])
+                waiting.append(prefix)
                 await asyncio.sleep(RETRY_S)
     finally:
         await stop(telling)
-    logger.info("it has handed over its blobs, and may be erased")
+    # A failing disk is the usual reason for a replacement, so nobody waits for these.
+    for unread, error in folder.unusable.items():
+        logger.error("it cannot hand over what is in blobs/%s: %s", unread, error)
+    logger.info("it has handed over its blobs")
 
 
 async def _keep_telling(name: str, stores: KnownStores) -> None:
@@ -64,7 +70,7 @@ async def _upload_the_scarce(prefix: str, folder: BlobFolder, stores: KnownStore
     wanted = own.copies.difference(*(listing.tombstones for listing in listings))
     scarce = sorted((name for name in wanted if holders[name] < COPIES), key=holders.__getitem__)
     keys, blobs = filter(None, map(Key.parse, scarce)), StoredBlobs(stores, COPIES)
-    failures = [f"it cannot read {name} in blobs/" for name in own.unusable]
+    failures: list[str] = []
 
     async def work() -> None:
         for key in keys:
@@ -78,6 +84,4 @@ async def _upload_the_scarce(prefix: str, folder: BlobFolder, stores: KnownStore
                 return
 
     await asyncio.gather(*(work() for _ in range(FETCHES_AT_ONCE)))
-    for name in own.unusable:
-        await folder.scrub(name[:2])  # the error may have passed
     return failures

@@ -102,6 +102,7 @@ class Stock(Struct, frozen=True):
     # A folder or a file that it cannot use, or why it cannot write to the bucket, with the error.
     fault: str = ""
     awaits_a_handover: bool = False  # from the machine that it has replaced (see handover.py)
+    zones: dict[str, str] = {}  # by store, as they were in its last comparison
     write_error: str = ""  # why it cannot make a file on its disk
 
     @property
@@ -287,13 +288,15 @@ class KnownStores(list[RemoteStore]):
 
     def __init__(self, access: Access, http: aiohttp.ClientSession) -> None:
         self.http = http
+        self._is_a_store = access.role == "store"
         self.scheme = "https" if access.authority else "http"
         self.members = Members.of(access)
         self.members_hash = hash_of(self.members)
         super().__init__(RemoteStore(self, address) for address in access.stores)
 
     def learn(self, members: Members) -> None:
-        before, self.members = self.members, self.members.merged_with(members)
+        before = self.members
+        self.members = before.merged_with(members, takes_their_zones=not self._is_a_store)
         self.members_hash = hash_of(self.members)
         for index, address in enumerate(self.members.stores):
             if index == len(self):

@@ -61,6 +61,7 @@ class Repairer:
         self._lacking: int | None = None
         self._on_the_way_until_s = 0.0
         self.unheard: tuple[str, ...] = ()
+        self.zones: dict[str, str] = {}  # by which `lacking` was worked out
         # The blobs that have had fewer than three copies ever since this store started or found
         # damage. It may have held any of them in place of a slow store, and lost it. None until all
         # the stores have answered.
@@ -135,6 +136,8 @@ class Repairer:
         """
         await asyncio.sleep(PASS_EVERY_S)
         while time.monotonic() < until_s and not self._has_new_damage:
+            if self._zones() != self.zones:
+                return
             if self.unheard and (await self._ask_all()).keys() & self.unheard:
                 return
             await asyncio.sleep(PASS_EVERY_S)
@@ -147,9 +150,12 @@ class Repairer:
             self.scarce, self._damage_seen_to = None, self._folder.losses
             self._settled.clear()
         stocks, self._lister = await self._ask_all(), Lister()
+        zones = self._zones()
         plans = [plan for prefix in PREFIXES if (plan := await self._compare(prefix, stocks))]
         self._heard_s |= dict.fromkeys(stocks, time.monotonic())
-        if self._lacking == 0 and self.is_checked and not self.unheard:
+        if zones != self.zones:
+            self.zones, self._on_the_way_until_s = zones, 0.0
+        elif self._lacking == 0 and self.is_checked and not self.unheard:
             self._on_the_way_until_s = time.monotonic() + ON_THE_WAY_S
         # These are set together, and only after every prefix has been compared. Otherwise the store
         # could report that it lacks nothing too early.

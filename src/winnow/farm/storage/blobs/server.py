@@ -305,6 +305,7 @@ class BlobServer:
             stock = msgspec.structs.replace(
                 stock,
                 lacking=self.repairer.lacking,
+                zones=self.repairer.zones,
                 unheard=self.repairer.unheard,
                 scarce=len(self.repairer.scarce or ()),
                 lost=sum(self.repairer.lost.values()),

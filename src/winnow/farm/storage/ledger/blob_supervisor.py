@@ -61,7 +61,9 @@ class BlobSupervisor:
             return "its old machine may still be handing over blobs (see that machine's log)"
         if lost := self.stock.lost:
             return f"LOST: every copy of {lost:,} of its blobs is damaged or gone (see its log)"
-        if self.stock.lacking is None:
+        zones = {(store.name, store.zone) for store in self.members().stores}
+        has_new_zones = any(self.stock.zones.get(name, zone) != zone for name, zone in zones)
+        if self.stock.lacking is None or has_new_zones:
             return "it is comparing its blobs with the other stores'"
         if self.stock.lacking:
             return f"it lacks {self.stock.lacking:,} of its blobs"
