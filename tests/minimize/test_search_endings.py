@@ -153,3 +153,9 @@ def test_a_search_is_no_longer_hurried_once_its_best_trace_is_quick_to_certify()
     ledger = run.until(lambda search: search.mind_the_time(400, 400 - run.now_s, 15)).ledger
     assert ledger.best and ledger.finished
     assert (ledger.best.inputs, ledger.finished.reason) == (2, "no input can go")
+
+
+def test_a_search_does_not_end_before_a_batch_with_a_miss_has_its_verdict() -> None:
+    search = Run(Bug(40, (frozenset({1, 2}),), rate=0.829), seed=9252).until()
+    missed = [it for it in search.ledger.standings.values() if len(it.batch) > it.batch_hits]
+    assert all(each.verdict for each in missed)

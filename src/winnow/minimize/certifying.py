@@ -148,6 +148,15 @@ class Certifying:
             if each.misses and len(self._standing_of(each).replaced) < 3 * MOST_REPLACED:
                 self.ask_for_batch(each, scheduler)
 
+    def owes_a_verdict(self, scheduler: ReplayScheduler) -> bool:
+        """Whether the rest of a batch that has had a miss is running, or about to start."""
+        asked = [ask.subsequence for ask in scheduler.asks if ask.in_batch]
+        return any(
+            each.subsequence in asked or any(replay.in_batch for replay in each.running.values())
+            for each in self._ledger.standings.values()
+            if len(each.batch) > each.batch_hits
+        )
+
     def _standing_of(self, trial: Trial) -> Standing:
         candidate = trial.as_result
         return self._ledger.standings.get(candidate) or Standing(candidate, "")

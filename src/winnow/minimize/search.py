@@ -342,6 +342,10 @@ class Search:
             why = self._why_wrap_up() or why_not_certified(self._bench, lead)
         elif best.subsequence != lead.as_result or not is_shrunk:
             why = self._why_wrap_up() or _NOT_THE_SMALLEST
+        if not (self.limits.is_local or self.is_wrapping_up) and certifying.owes_a_verdict(
+            scheduler
+        ):
+            return []
         self.was_hindered = has_unjudged_cuts(self._bench, lead)
         return self._finish(why, lead)
 
