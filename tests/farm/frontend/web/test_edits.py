@@ -1,6 +1,7 @@
 """A save changes only what its author changed, on the bug that they saw, or says why it did not."""
 
 from collections.abc import Iterator
+from unittest.mock import AsyncMock
 
 import httpx
 import pytest
@@ -11,6 +12,7 @@ from tests.farm.frontend.api.served import Served
 from tests.farm.frontend.web import test_pages
 from tests.farm.frontend.web.test_pages import CRASH, FLAP, PATIENCE_MS, sign_in
 from winnow.farm.client import Client
+from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.triage.records import BugEdit
 
 contents, farm = test_pages.contents, test_pages.farm
@@ -105,3 +107,12 @@ def test_a_live_page_names_the_token_whose_content_it_shows(page: Page, farm: Se
     cookie = httpx.post(f"{farm.url}/login", data={"token": "r"}).cookies["winnow"]
     page.context.add_cookies([{"name": "winnow", "value": cookie, "url": farm.url}])
     expect(page.locator("nav small")).to_have_text("viewer", timeout=PATIENCE_MS)
+
+
+def test_an_edit_is_saved_while_the_disks_are_nearly_full(
+    page: Page, colleague: Client, farm: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    refuse = AsyncMock(side_effect=UnavailableError("the disk of store1 is nearly full"))
+    monkeypatch.setattr(type(farm.storage), "require_writable", refuse)
+    _save(page, "owner", "ann")
+    assert colleague.bug(CRASH).bug.owner == "ann"

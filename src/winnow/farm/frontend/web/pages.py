@@ -144,7 +144,7 @@ async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip
 async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug: Id) -> Response:
     form = await form_of(request, farm)
     visitor.check(form)
-    await farm.prove(farm.storage.require_writable())
+    await farm.prove(farm.coordinator.triage.refresh())
     triage, key = own.triage_with(bug), form.get("key", [uuid.uuid4().hex])[0]
     triage = triage.provided(partial(require_as_shown, triage, bug, form))
     match form:
