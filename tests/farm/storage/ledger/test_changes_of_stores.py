@@ -14,7 +14,6 @@ from tests.farm.storage.ledger.test_replaced import OldMachine, give_a_new_host
 from winnow.farm.operate.backup import back_up
 from winnow.farm.operate.configure import LOOPBACK
 from winnow.farm.operate.local import Node
-from winnow.farm.operate.readiness import _probe
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.client import connect_blobs
 from winnow.farm.storage.blobs.placement import homes_of
@@ -61,8 +60,14 @@ async def test_a_new_file_replaces_no_store_until_a_store_is_started_with_it(
 
     assert (await back_up(six.farm.config().coordinator.access, tmp_path / "saved")).blobs == 1
     six.farm.start([Node("coordinator1", "coordinator")])
-    async with httpx.AsyncClient(trust_env=False) as http, asyncio.timeout(60):
-        while await _probe(http, six.farm.config().urls[0]):
+    config = six.farm.config()
+    url = f"{config.urls[0]}/v1/ready?to_write=true"
+    headers = {"Authorization": f"Bearer {config.token('admin')}"}
+    async with httpx.AsyncClient(trust_env=False, headers=headers) as http, asyncio.timeout(60):
+        while True:
+            with contextlib.suppress(httpx.HTTPError):
+                (await http.get(url)).raise_for_status()
+                break
             await asyncio.sleep(0.1)
     (blob_server,) = {*six.children("store3")} - {*six.server_pids("store3")}
     os.kill(blob_server, signal.SIGKILL)
