@@ -223,3 +223,13 @@ def test_no_commit_is_judged_by_another_controllers_deleted_target_file(tmp_path
     commit("adds-the-target", "pass")
     with pytest.raises(BadInputError, match="may or may not have been demo"):
         Repository(Path.cwd(), tmp_path).build(first, Path("controller/target.toml"), None)
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_target_file_that_stood_beside_todays_was_not_moved_there(tmp_path: Path) -> None:
+    build(Path("demo"), "pass")
+    first, _ = commit("first"), commit("adds-the-target", "pass")
+    git("rm", "-r", "demo")
+    commit("drops-the-demo")
+    built = Repository(Path.cwd(), tmp_path).build(first, Path("controller/target.toml"), None)
+    assert built.parent.name == "controller"

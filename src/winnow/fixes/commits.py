@@ -127,6 +127,7 @@ class Repository:
         """Where the clone has the target file under another name, if it has been moved since."""
         words = "diff", "-z", "--name-only", "--no-renames", "--diff-filter=D", commit
         gone = _targets_among(self._clone, _git(self._top, *words, "--", "*.toml"))
+        gone = {at: it for at, it in gone.items() if not self._stood_beside(at, target_file)}
         if not gone:
             return None
         todays = _targets_among(self._top, str(target_file)).values()
@@ -136,6 +137,12 @@ class Repository:
             names = " or ".join(map(str, alike or gone))
             raise BadInputError(f"it has no {target_file}, which may or may not have been {names}")
         return self._clone / alike[0]
+
+    def _stood_beside(self, gone: Path, other: Path) -> bool:
+        """Whether the other file was already there when this one was deleted."""
+        words = "log", "-1", "--no-renames", "--diff-filter=D", "--format=%H", "--", str(gone)
+        deletion = _git(self._top, *words)
+        return bool(deletion and _git(self._top, "ls-tree", f"{deletion}^", "--", str(other)))
 
     def _check_out(self, commit: str) -> None:
         # In a used clone, another commit's submodules and outputs would be judged with this one.
