@@ -660,3 +660,62 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The pages miscounted a night's failures](bugs/the-pages-miscounted-a-nights-failures.md)
 - [A failing trace was lost while its worker read the bundle back](bugs/a-trace-was-lost-while-its-bundle-was-read.md)
 - [Faults of the farm spoilt two kinds of night](bugs/faults-of-the-farm-spoilt-two-kinds-of-night.md)
+- [One unreadable folder stopped a handover for ever](bugs/a-bad-folder-held-up-a-handover.md)
+- [With signals blocked, an exit on a full disk is a crash](bugs/a-blocked-signal-hides-a-full-disk.md)
+- [A team could download another's replay log](bugs/a-build-gave-a-team-anothers-log.md)
+- [A datagram arrived from another port than it was sent from](bugs/a-closed-senders-port-stayed-taken.md)
+- [One team's controller could read the other teams' builds](bugs/a-controller-read-other-teams-builds.md)
+- [A coordinator with the new file refused all work](bugs/a-coordinator-with-the-new-file-refused-work.md)
+- [A damaged object in a bucket was never called LOST](bugs/a-damaged-object-was-never-called-lost.md)
+- [`winnow tickets` erased an owner whom GitHub had dropped](bugs/a-dropped-assignee-erased-an-owner.md)
+- [`winnow tickets` filed a bug twice when GitHub dropped its label](bugs/a-dropped-label-filed-a-bug-twice.md)
+- [`winnow up` ran anyone's controller with no sandbox](bugs/a-farm-with-no-sandbox-served-everyone.md)
+- [Making the first team took stored builds from their owner](bugs/a-first-team-took-old-builds-away.md)
+- [A true fix of an outage at shutdown never passed](bugs/a-fix-of-an-outage-at-shutdown-never-passed.md)
+- [A coordinator whose temporary disk was full answered 500](bugs/a-full-temporary-disk-broke-a-coordinator.md)
+- [A key that was used again dropped the request's other options](bugs/a-key-dropped-other-options.md)
+- [An exit that comes over `grace` after `disk-free` is a crash](bugs/a-late-exit-after-a-full-disk-is-a-crash.md)
+- [A late repeat of an append was told of a conflict, though it had landed](bugs/a-late-repeat-was-told-of-a-conflict.md)
+- [A live page showed one team's data under another's name](bugs/a-live-page-kept-the-former-tokens-name.md)
+- [A new build was judged without the timekeeper's help](bugs/a-new-build-was-judged-without-the-timekeepers-help.md)
+- [A coordinator that could not read the ledger called a new token wrong](bugs/a-new-token-was-called-wrong.md)
+- [A night's list of untried faults was wrong](bugs/a-nights-list-of-untried-faults-was-wrong.md)
+- [A bug's page overwrote another person's edit](bugs/a-page-overwrote-anothers-edit.md)
+- [A bug's page saved no edit while the disks were nearly full](bugs/a-page-saved-nothing-on-nearly-full-disks.md)
+- [A coordinator that was paused served a revoked token](bugs/a-paused-coordinator-served-a-revoked-token.md)
+- [A permit outlasted the suspension of its worker's machine](bugs/a-permit-outlasted-a-suspension.md)
+- [A campaign that was refused had listed its build](bugs/a-refused-campaign-listed-its-build.md)
+- [A refused link took the verdict from every later failure](bugs/a-refused-link-took-every-verdict.md)
+- [A repeated `--replace-store` shut out the new machine](bugs/a-repeated-replacement-shut-out-the-successor.md)
+- [A repeated revocation said that it had failed](bugs/a-repeated-revocation-said-that-it-had-failed.md)
+- [A restore or a restart undid a revocation](bugs/a-restore-or-a-restart-undid-a-revocation.md)
+- [A restore skipped the archives that only the farm had](bugs/a-restore-skipped-archives-that-only-the-farm-had.md)
+- [A search ended in the middle of a batch that had missed](bugs/a-search-ended-in-a-batch-with-a-miss.md)
+- [An operator could not fetch another team's job by a short id](bugs/a-short-id-was-sought-in-one-team.md)
+- [A team got 404 for a restored bundle, and for its jobs' plans](bugs/a-team-lost-files-that-it-had.md)
+- [A blob's only holder held up all repair if it trickled](bugs/a-trickling-holder-held-up-repair.md)
+- [`winnow stores` promised any zone, though the farm would have refused all work](bugs/a-zone-was-promised-though-a-voter-lacked-room.md)
+- [A team's admin revoked another team's token](bugs/an-admin-revoked-another-teams-token.md)
+- [`winnow tickets` reopened an issue that a person had closed as not planned](bugs/an-issue-that-was-not-planned-was-reopened.md)
+- [A store that was added in an old copy of the configuration ousted another](bugs/an-old-folder-added-a-store-in-anothers-place.md)
+- [An old machine with the new store.json knocked out its successor](bugs/an-old-machine-with-the-new-file.md)
+- [An upgrade brought old zones back](bugs/an-upgrade-brought-old-zones-back.md)
+- [A team lost its replay log once another had submitted that file](bugs/another-teams-submission-hid-a-log.md)
+- [A backup shut out the stores that were about to be replaced](bugs/any-callers-file-changed-the-stores.md)
+- [`winnow tickets` erased a note while it closed duplicates](bugs/closing-a-duplicate-erased-a-note.md)
+- [No backup could be made after a power cut with one store gone](bugs/no-backup-after-a-power-cut.md)
+- [`winnow tickets` did not pause after a write whose answer was lost](bugs/no-pause-followed-a-lost-answer.md)
+- [On five voters, old machines could acknowledge a blob that no store had](bugs/old-machines-fooled-five-voters.md)
+- [One version of a job has other keys after an upgrade](bugs/one-version-of-a-job-differs-across-an-upgrade.md)
+- [A trace is not found while its only copies are on paused old machines](bugs/paused-old-machines-make-a-trace-not-found.md)
+- [Sound copies stayed LOST after read errors had passed](bugs/sound-copies-stayed-lost.md)
+- [Text that is not UTF-8 ended a farm's command with status 70](bugs/text-that-is-not-utf-8-crashed-a-farms-command.md)
+- [`stores`, `backup` and `restore` passed though a replay's log was gone](bugs/the-files-of-a-slim-log-were-never-missed.md)
+- [The pages denied work that was under way](bugs/the-pages-denied-work-that-was-under-way.md)
+- [`winnow.api` hung, or gave 0 hits, for bad arguments](bugs/the-python-api-took-bad-arguments.md)
+- [The timekeeper's own cost used up `grace`](bugs/the-timekeeper-used-up-grace.md)
+- [`winnow tickets` overwrote an edit that was made while it ran](bugs/tickets-overwrote-an-edit-made-while-it-ran.md)
+- [`winnow up` printed no `WINNOW_CA_FILE` for a farm with TLS](bugs/up-printed-no-authority.md)
+- [A zone was promised just after the zones had changed](bugs/whole-by-earlier-zones.md)
+- [Stores that could not make a file were called whole](bugs/whole-though-no-file-could-be-made.md)
+- [Each node placed blobs by the zones in its own file](bugs/zones-did-not-travel.md)
