@@ -130,6 +130,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 
 ## The farm
 
+- [Two nights while a store is replaced](two-nights-while-a-store-is-replaced.md)
 - [Sharing workers among jobs](sharing-workers.md)
 - [How a replay is kept from starting after its verdict](fencing-replays.md)
 - [Not taking a worker at its word](not-trusting-workers.md)
