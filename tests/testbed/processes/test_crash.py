@@ -216,6 +216,8 @@ def test_another_complaint_is_another_crash_whatever_stands_round_it(log: str, s
     ("one", "other"),
     [
         ("link fault at switch 7\nno route", "no route"),
+        ("WARN a peer is slow\nno route", "no route"),
+        (java("reroute") + "\nclosing the pool", java("reroute")),
         (f"no route\na host has moved\n{BUFFERED}", f"no route\n{BUFFERED}"),
         ("no route\nINFO heard from a peer", "no route"),
         ("FATAL no route\nsaving\nheard from a peer", "FATAL no route\nsaving"),

@@ -80,6 +80,13 @@ async def test_work_goes_on_without_two_stores(six: BlobRig, fault: int) -> None
         assert await unwarned.get(blob_id(LARGE)) == LARGE
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="four of five voters must answer")
+async def test_three_of_five_stores_are_enough_for_a_worker(rig: BlobRig) -> None:
+    rig.kill(*STORES[:2])
+    async with rig.client(worker=True) as blobs:
+        assert await blobs.are_in_reach()
+
+
 async def test_a_worker_can_tell_whether_enough_stores_are_within_its_reach(six: BlobRig) -> None:
     async with six.client(worker=True) as blobs:
         six.kill(*STORES[:2])
