@@ -11,3 +11,5 @@
 **Cost.** With over three replicas, a middle backup keeps its number, which may be the master's in another run.
 
 **Test.** `test_each_backup_is_exported_under_the_name_that_finds_it_again`. Two tests in `tests/replay/test_leadership.py` had expected the wrong name.
+
+`test_a_replay_has_each_election_won_as_it_was_and_exports_that` had expected "backup" whichever backup won. It now expects the name of the winner.

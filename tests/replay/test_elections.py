@@ -126,7 +126,9 @@ def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Pat
     story = "after the master is cut off from its peers, a backup's controller is elected"
     assert sum(each.startswith(story) for each in orderings_in_words(log)) == 8
     (ordering,) = next(each for each in scenario_of(log) if each.do == "partition").orderings
-    assert ordering.first and ordering.first.replica == "backup"
+    master, winner, *_ = elected(log)
+    name = "backup" if winner == min({0, 1, 2} - {master}) else "other"
+    assert ordering.first and ordering.first.replica == name
     assert ordering.then == Selector(timers="controller")
 
 
