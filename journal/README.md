@@ -720,3 +720,4 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A zone was promised just after the zones had changed](bugs/whole-by-earlier-zones.md)
 - [Stores that could not make a file were called whole](bugs/whole-though-no-file-could-be-made.md)
 - [Each node placed blobs by the zones in its own file](bugs/zones-did-not-travel.md)
+- [A result that repeats can take very long to certify](bugs/a-result-that-repeats-can-take-very-long-to-certify.md)
