@@ -8,4 +8,4 @@
 
 **Cost, and what is left.** Up to two minutes for each run that a sick machine has lost. A coordinator that takes the job over does not know of the lost start. A timed night relies on its many runs.
 
-**Test.** `test_and_there_it_must_start_many_times_in_a_row`.
+**Test.** `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row`.

@@ -12,4 +12,4 @@
 
 **Cost.** A remark just before a farewell must come back, unless a `crash_name` is declared.
 
-**Test.** `test_a_crash_that_lacks_the_recorded_complaint_is_another`. `test_so_is_one_with_an_unusual_farewell` is expected to fail.
+**Test.** `test_a_crash_that_lacks_the_recorded_complaint_is_another`. `test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another` is expected to fail.

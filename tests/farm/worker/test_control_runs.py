@@ -114,7 +114,7 @@ def test_a_first_build_that_fails_four_starts_in_a_row_is_left_to_the_other_work
     ],
     ids=["it seldom starts", "the other machine lacks a library"],
 )
-def test_and_there_it_must_start_many_times_in_a_row(
+def test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, script: str, expected: str
 ) -> None:
     left = script_runs(monkeypatch, script)

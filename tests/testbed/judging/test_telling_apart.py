@@ -117,5 +117,5 @@ def test_a_crash_that_lacks_the_recorded_complaint_is_another(recorded: str, see
 
 
 @pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
-def test_so_is_one_with_an_unusual_farewell() -> None:
+def test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another() -> None:
     assert not are_one(crash("no route\nsee you soon"), crash("see you soon"))
