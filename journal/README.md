@@ -200,11 +200,13 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A replay that never said the recorded complaint was a hit](bugs/a-replay-lacked-the-recorded-complaint.md)
 - [A result's only input was called needed though the bug needed only time](bugs/an-only-input-was-called-needed.md)
 - [A resumed search threw its only hit away](bugs/a-resumed-search-threw-its-only-hit-away.md)
+- [A run had a verdict though the switch could not do as it was told](bugs/unsupported-commands-left-a-verdict.md)
 - [A search left out the end of a one-way partition](bugs/a-search-left-out-a-needed-recovery.md)
 - [A search put in a fault that the target rules out](bugs/a-search-put-in-a-fault-that-was-ruled-out.md)
 - [All forbidden lines of a structured log were one violation](bugs/forbidden-lines-of-a-structured-log-were-all-one.md)
 - [An error that had moved into a timer's thread was called fixed](bugs/an-error-in-another-guise-was-fixed.md)
 - [An export aimed at another replica than its result](bugs/an-export-aimed-at-another-backup.md)
+- [Careless commands were carried out that Open vSwitch refuses](bugs/careless-commands-were-carried-out.md)
 - [Disagreements on different things were one violation](bugs/disagreements-on-different-things-were-one.md)
 - [One machine could blame a correct build](bugs/one-machine-blamed-a-build.md)
 - [A GitHub issue stayed closed although its bug was back](bugs/an-issue-stayed-closed-though-its-bug-was-back.md)

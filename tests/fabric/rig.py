@@ -1,6 +1,6 @@
 """A small network with two replicas connected, for tests to drive by hand."""
 
-from tests.fabric.messages import HELLO, apply, flow_mod, match, output
+from tests.fabric.messages import HELLO, Value, apply, flow_mod, match, output
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
 from winnow.fabric.openflow.describe import describe_message
@@ -9,6 +9,7 @@ from winnow.trace.targets.target import Switches
 from winnow.trace.topologies.topology import EdgePort, Host, Link, Topology
 
 EDGE, SPARE = 9, 8
+IPV4 = 0x0800
 MACS = {"red1": 0x020000000001, "red2": 0x020000000002, "blue3": 0x020000000003}
 
 # A triangle with a tail at switch 3. A port is numbered after the switch that it leads to.
@@ -57,8 +58,8 @@ class Rig:
         sent[:] = [item for item in sent if item[1] != replica]
         return lines
 
-    def route(self, host: str, switch: int, *actions: bytes) -> None:
-        self.send(flow_mod(match(eth_dst=MACS[host]), apply(*actions)), switch=switch)
+    def route(self, host: str, switch: int, *actions: bytes, **fields: Value) -> None:
+        self.send(flow_mod(match(eth_dst=MACS[host], **fields), apply(*actions)), switch=switch)
 
     def join_the_red_hosts(self) -> None:
         self.send(flow_mod(match(eth_src=MACS["blue3"]), priority=99), switch=3)

@@ -9,6 +9,7 @@ import pytest
 
 from tests.fabric import messages as of
 from tests.fabric import open_vswitch
+from tests.fabric.careless import Careless
 from tests.fabric.open_vswitch import OpenVSwitch, Outcome, in_words
 from tests.fabric.traffic import PORTS, TABLES, Traffic
 from winnow.fabric.frame import ipv4_frame
@@ -69,7 +70,7 @@ class Twins:
         self._their_reports: list[bytes] = []
         self.seen: Counter[str] = Counter()
 
-    def send(self, message: bytes) -> None:
+    def send(self, message: bytes, *, may_have_two_faults: bool = False) -> None:
         effects = self._ours.receive(0, message, 0.0)
         ours = Outcome(
             [reply for _, reply in effects.messages],
@@ -77,7 +78,8 @@ class Twins:
         )
         theirs = self._theirs.send(message)
         assert frames(ours) == frames(theirs), self._context(message)
-        assert errors(ours) == errors(theirs), self._context(message)
+        assert len(errors(ours)) == len(errors(theirs)), self._context(message)
+        assert may_have_two_faults or errors(ours) == errors(theirs), self._context(message)
         assert packet_ins(ours) == packet_ins(theirs), self._context(message)
         self.seen.update(
             frames=len(ours.frames), errors=len(errors(ours)), packet_ins=len(packet_ins(ours))
@@ -162,6 +164,20 @@ def test_random_frames_give_the_same_output(theirs: OpenVSwitch, seed: int) -> N
     twins.compare_tables()
     assert twins.seen["frames"] > 500
     assert twins.seen["packet_ins"] > 20
+
+
+def test_careless_commands_are_refused_alike_or_forward_alike(theirs: OpenVSwitch) -> None:
+    twins = Twins(theirs)
+    for seed in range(1500):
+        careless, traffic = Careless(seed), Traffic(seed)
+        twins.send(of.flow_mod(command=of.DELETE, table=of.EVERY_TABLE))
+        twins.send(of.delete_group(of.EVERY_GROUP))
+        for command in (*[careless.group_mod, careless.flow_mod] * 3, careless.packet_out):
+            twins.send(command(), may_have_two_faults=True)
+        for _ in range(6):
+            twins.send(traffic.packet_out())
+    assert twins.seen["frames"] > 1500
+    assert twins.seen["errors"] > 1500
 
 
 @pytest.mark.parametrize(("ttl", "copies"), [(0, 1), (1, 1), (2, 2)])

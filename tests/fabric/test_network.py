@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.fabric import messages as of
 from tests.fabric.messages import apply, flow_mod, match, output
-from tests.fabric.rig import EDGE, LIMITS, MACS, SPARE, TOPOLOGY, Rig
+from tests.fabric.rig import EDGE, IPV4, LIMITS, MACS, SPARE, TOPOLOGY, Rig
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import MAX_STORM_COPIES, MAX_WARNINGS, Network
 from winnow.fabric.storms import MAX_PASSES, STORM_WARNING
@@ -131,7 +131,7 @@ def test_a_storm_whose_headers_keep_changing_ends_too() -> None:
     rig = Rig(topology)
     storm = apply(of.DEC_TTL, output(of.FLOOD), output(of.CONTROLLER))
     for switch in topology.switches:
-        rig.send(flow_mod(instructions=storm), switch=switch)
+        rig.send(flow_mod(match(eth_type=IPV4), storm), switch=switch)
     rig.network.host_send(topology.hosts[0].name, topology.hosts[1].name, 0.0)
     assert 0 < len(rig.network.outbox) < MAX_STORM_COPIES / 10
 

@@ -57,6 +57,7 @@ class Network:
         self.next_expiry_s = inf
         # Warnings about unsupported or malformed messages, as a set that keeps its order.
         self.warnings: dict[str, None] = {}
+        self.why_unfaithful = ""  # why the tables may not be those that real switches would have
         self.frames_received: Counter[str] = Counter()  # by host
         # Edge ports that have just come up. Their hosts sent an ARP before the controller could
         # install any entry for the port, so the next settle makes them send it again.
@@ -297,6 +298,8 @@ class Network:
             self._set_expiry(switch, due_s)
         if effects.warning:
             self._warn(effects.warning)
+        if effects.is_unfaithful and not self.why_unfaithful:
+            self.why_unfaithful = f"switch {switch} could not do as it was told ({effects.warning})"
 
     def _set_expiry(self, switch: int, due_s: float) -> None:
         old_s, self._expiries_s[switch] = self._expiries_s[switch], due_s

@@ -349,7 +349,8 @@ class Run:
         master = testbed.network.leading_replica()
         testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
         testbed.recording.begin_step()
-        if slip := obstacle(Reason.INPUT_FAILED, testbed.wiring.why_unfaithful()):
+        why_unfaithful = testbed.wiring.why_unfaithful() or testbed.network.why_unfaithful
+        if slip := obstacle(Reason.INPUT_FAILED, why_unfaithful):
             settled = Settled(None, unjudged=slip)
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         if settled.violation and not testbed.crash:

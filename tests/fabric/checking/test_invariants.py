@@ -4,7 +4,7 @@ import pytest
 
 from tests.fabric import messages as of
 from tests.fabric.messages import apply, bucket, flow_mod, group_mod, match, output
-from tests.fabric.rig import EDGE, MACS, SPARE, Rig
+from tests.fabric.rig import EDGE, IPV4, MACS, SPARE, Rig
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.view import NetworkView
 from winnow.protocols.openflow import type_of
@@ -55,7 +55,7 @@ def test_a_witness_names_the_hosts_the_path_and_the_entry(rig: Rig) -> None:
 def test_a_blackhole_is_named_by_its_fault(
     rig: Rig, actions: tuple[bytes, ...], kind: str, place: str
 ) -> None:
-    rig.route("red2", 1, *actions)
+    rig.route("red2", 1, *actions, eth_type=IPV4)
     assert rig.faults() == [("blackhole", kind, place)]
 
 
@@ -215,7 +215,7 @@ def test_a_flood_that_loses_ttl_is_followed_to_every_host_and_through_each_port_
     topology = generate("fat-tree:400")
     rig = Rig(topology)
     for switch in topology.switches:
-        rig.send(flow_mod(match(), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
+        rig.send(flow_mod(match(eth_type=IPV4), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
     sender, *others = (host.name for host in topology.hosts)
     route = rig.view.follow(sender, others[0])
     assert set(others) <= set(route.reached) and not route.loops
@@ -227,9 +227,11 @@ def test_a_flood_that_loses_ttl_hides_no_loop_that_sets_it_anew(link_at: int, tt
     topology = generate("fat-tree:20")
     rig, link = Rig(topology), topology.links[link_at]
     for switch in topology.switches:
-        rig.send(flow_mod(match(), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
+        rig.send(flow_mod(match(eth_type=IPV4), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
     renew = apply(of.set_ttl(ttl), output(of.FLOOD))
-    rig.send(flow_mod(match(in_port=link.a_port), renew, priority=9999), switch=link.a)
+    rig.send(
+        flow_mod(match(in_port=link.a_port, eth_type=IPV4), renew, priority=9999), switch=link.a
+    )
     assert rig.view.follow(topology.hosts[0].name, topology.hosts[1].name).loops
 
 
@@ -237,7 +239,7 @@ def test_a_flood_that_loses_ttl_hides_neither_a_loop_nor_a_lost_frame() -> None:
     topology = generate("fat-tree:20")
     rig, host = Rig(topology), topology.hosts[0]
     for switch in topology.switches:
-        rig.send(flow_mod(match(), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
+        rig.send(flow_mod(match(eth_type=IPV4), apply(of.DEC_TTL, output(of.FLOOD))), switch=switch)
     rig.send(flow_mod(match(), priority=60_000), switch=host.switch)
     blackhole = Checker(rig.network, ["blackhole"], {}).check()
     assert blackhole and any(host.name in each.addressees for each in blackhole.witnesses)

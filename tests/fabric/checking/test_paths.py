@@ -73,7 +73,7 @@ def random_flow_mod(random: Random, ports: list[int]) -> bytes:
     table = choose((0, 0, 1))
     onward = choose((b"", of.write_metadata(1, 1) + of.goto(1))) if table == 0 else b""
     return flow_mod(
-        choose(matches),
+        match(vlan_vid=(0x1000, 0x1000)) if rewrite.startswith(of.POP_VLAN) else choose(matches),
         choose((apply, apply, of.write))(actions) + onward,
         command=choose((of.ADD,) * 10 + (of.MODIFY, of.DELETE, of.DELETE_STRICT)),
         table=table,

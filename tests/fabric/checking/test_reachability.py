@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.fabric import messages as of
 from tests.fabric.checking.test_paths import NAMES, disturb, verdicts_from_scratch
 from tests.fabric.messages import apply, flow_mod, match, output
-from tests.fabric.rig import EDGE, MACS, TOPOLOGY, Rig
+from tests.fabric.rig import EDGE, IPV4, MACS, TOPOLOGY, Rig
 from winnow.fabric.checking import paths
 from winnow.fabric.checking.invariants import Checker
 from winnow.trace.targets.reach import ReachRule
@@ -78,7 +78,7 @@ def test_where_hosts_have_tags_a_frame_must_arrive_with_its_addressees() -> None
     rig = Rig(TAGGED)
     rig.join_the_red_hosts()
     assert set(rig.faults()) == {("blackhole", "wrong-tag", f"port {at}:9") for at in (1, 2)}
-    rig.route("red2", 1, of.POP_VLAN, output(2))
+    rig.route("red2", 1, of.POP_VLAN, output(2), vlan_vid=(0x1000, 0x1000))
     rig.route("red1", 1, of.PUSH_VLAN, of.set_field("vlan_vid", 0x1008), output(EDGE))
     assert rig.faults() == [("blackhole", "wrong-tag", "port 1:9")]
     rig.route("red1", 1, of.PUSH_VLAN, of.set_field("vlan_vid", 0x1007), output(EDGE))
@@ -104,7 +104,9 @@ def test_a_routed_frame_goes_to_the_gateway_and_must_be_readdressed() -> None:
     rig.send(flow_mod(match(eth_dst=GATEWAY), apply(output(3))))
     assert rig.faults() == [("blackhole", "wrong-address", "port 3:9")]
     readdress = of.set_field("eth_dst", MACS["blue3"])
-    rig.send(flow_mod(match(eth_dst=GATEWAY), apply(readdress, of.DEC_TTL, output(3))))
+    rig.send(
+        flow_mod(match(eth_dst=GATEWAY, eth_type=IPV4), apply(readdress, of.DEC_TTL, output(3)))
+    )
     assert rig.faults() == []
     rig.send(flow_mod(match(eth_dst=GATEWAY), apply(output(1))), switch=2)
     assert text_of(rig).startswith("A frame from red2 to blue3 reaches blue3, of another tenant")

@@ -1,11 +1,17 @@
 """Parses OpenFlow actions and instructions from their bytes, and prints them as ovs-ofctl does."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
 from winnow.fabric.openflow import fields, wire
-from winnow.fabric.openflow.wire import Error, RefusalError, cached_if_short, split_elements
+from winnow.fabric.openflow.wire import (
+    Error,
+    RefusalError,
+    UnsupportedError,
+    cached_if_short,
+    split_elements,
+)
 
 OUTPUT = 0
 PUSH_VLAN = 17
@@ -17,6 +23,16 @@ DEC_NW_TTL = 24
 SET_FIELD = 25
 # In the order in which an action set is carried out.
 ACTION_TYPES = (POP_VLAN, PUSH_VLAN, DEC_NW_TTL, SET_NW_TTL, SET_FIELD, SET_QUEUE, GROUP, OUTPUT)
+_UNSUPPORTED_ACTIONS = {
+    11: "copy-ttl-out",
+    12: "copy-ttl-in",
+    15: "set-mpls-ttl",
+    16: "dec-mpls-ttl",
+    19: "push-mpls",
+    20: "pop-mpls",
+    26: "push-pbb",
+    27: "pop-pbb",
+}
 
 GOTO_TABLE = 1
 WRITE_METADATA = 2
@@ -26,6 +42,7 @@ CLEAR_ACTIONS = 5
 METER = 6
 INSTRUCTION_TYPES = (GOTO_TABLE, WRITE_METADATA, WRITE_ACTIONS, APPLY_ACTIONS, CLEAR_ACTIONS, METER)
 
+_CHANGED_FIELDS = {POP_VLAN: fields.VLAN_VID, SET_NW_TTL: fields.IP_TTL, DEC_NW_TTL: fields.IP_TTL}
 _ACTION_BODY_BYTES = {OUTPUT: 12}  # set-field varies, and all other actions have 4
 _INSTRUCTION_BODY_BYTES = {GOTO_TABLE: 4, WRITE_METADATA: 20, CLEAR_ACTIONS: 4, METER: 4}
 # Leaves room for the longest match, so that any entry fits in one statistics reply.
@@ -113,6 +130,26 @@ def as_action_set(actions: Iterable[Action]) -> tuple[Action, ...]:
     return tuple(latest[slot] for slot in sorted(latest))
 
 
+def require_headers(
+    headers: int, apply: Sequence[Action], write: Sequence[Action] = (), inner_tags: int = 0
+) -> None:
+    """Refuses an action on a header that is not sure to be in a frame with these `headers`.
+
+    Of the actions that are written for later, only set-fields are held to that.
+    """
+    tags = inner_tags + fields.VLAN_PCP.exists_in(headers)
+    for position, action in enumerate((*apply, *write)):
+        tags += action.type == PUSH_VLAN
+        field = _CHANGED_FIELDS.get(action.type) if position < len(apply) else None
+        if action.type == SET_FIELD:
+            field = fields.FIELD_BY_NUMBER[action.field_number]
+        is_in_tag = field in (fields.VLAN_VID, fields.VLAN_PCP)
+        if field and not (tags if is_in_tag else field.exists_in(headers)):
+            warning = f"{action} needs a header that the frame may lack"
+            raise RefusalError(Error.ACTION_MATCH_INCONSISTENT, warning)
+        tags = max(tags - (action.type == POP_VLAN), 0)
+
+
 def parse_actions(data: bytes) -> tuple[Action, ...]:
     """Parses the actions of a flow entry or a group's bucket, which may not output to TABLE."""
     actions = parse_packet_out_actions(data)
@@ -131,9 +168,12 @@ def _parse_action(action_type: int, body: bytes) -> Action:
     if action_type == SET_FIELD:
         return _parse_set_field(body)
     if action_type == wire.EXPERIMENTER:
-        raise RefusalError(Error.ACTION_BAD_EXPERIMENTER, "experimenter actions are not supported")
+        warning = "experimenter actions are not supported"
+        raise UnsupportedError(Error.ACTION_BAD_EXPERIMENTER, warning)
+    if name := _UNSUPPORTED_ACTIONS.get(action_type):
+        raise UnsupportedError(Error.ACTION_BAD_TYPE, f"the action {name} is not supported")
     if action_type not in ACTION_TYPES:
-        raise RefusalError(Error.ACTION_BAD_TYPE, f"action type {action_type} is not supported")
+        raise RefusalError(Error.ACTION_BAD_TYPE, f"there is no action type {action_type}")
     if len(body) != _ACTION_BODY_BYTES.get(action_type, 4):
         raise RefusalError(Error.ACTION_BAD_LEN, f"action type {action_type} has the wrong length")
     if action_type in (POP_VLAN, DEC_NW_TTL):
@@ -149,14 +189,15 @@ def _parse_action(action_type: int, body: bytes) -> Action:
     is_output_port = 0 < argument <= wire.PORT_MAX or argument in _RESERVED_OUTPUT_PORTS
     if action_type == OUTPUT and not is_output_port:
         warning = f"output to port {PORT_NAMES.get(argument, argument)} is not supported"
-        raise RefusalError(Error.ACTION_BAD_OUT_PORT, warning)
+        refusal = UnsupportedError if argument == wire.PORT_NORMAL else RefusalError
+        raise refusal(Error.ACTION_BAD_OUT_PORT, warning)
     return Action(action_type, argument)
 
 
 def _parse_set_field(body: bytes) -> Action:
     field, name, masked = fields.identify_field(body)
     if field is None or not field.settable:
-        raise RefusalError(Error.ACTION_BAD_SET_TYPE, f"setting {name} is not supported")
+        raise UnsupportedError(Error.ACTION_BAD_SET_TYPE, f"setting {name} is not supported")
     if masked:
         raise RefusalError(Error.ACTION_BAD_SET_ARGUMENT, "set-field takes no mask")
     if body[3] != field.size_bytes or len(body) < 4 + field.size_bytes:
@@ -201,7 +242,7 @@ def parse_instructions(data: bytes) -> Instructions:
 def _check_instruction(kind: int, body: bytes) -> None:
     if kind == wire.EXPERIMENTER:
         warning = "experimenter instructions are not supported"
-        raise RefusalError(Error.INSTRUCTION_BAD_EXPERIMENTER, warning)
+        raise UnsupportedError(Error.INSTRUCTION_BAD_EXPERIMENTER, warning)
     if kind not in INSTRUCTION_TYPES:
         raise RefusalError(Error.INSTRUCTION_UNKNOWN, f"there is no instruction {kind}")
     if len(body) != _INSTRUCTION_BODY_BYTES.get(kind, len(body)):

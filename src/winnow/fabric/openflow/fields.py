@@ -22,6 +22,7 @@ PROTO_TCP = 6
 PROTO_UDP = 17
 PROTO_ICMPV6 = 58
 PROTO_SCTP = 132
+_ICMP_ETHERTYPES = {PROTO_ICMP: ETHERTYPE_IPV4, PROTO_ICMPV6: ETHERTYPE_IPV6}
 
 FIELDS: "list[Field]" = []  # each field adds itself, and takes the bits above the one before it
 
@@ -57,7 +58,11 @@ class Field:
     def exists_in(self, headers: int) -> bool:
         if self is VLAN_PCP:
             return bool(VLAN_VID.read(headers) & VLAN_PRESENT)
-        return self.needs is None or self.needs[0].read(headers) in self.needs[1]
+        if self.needs is None:
+            return True
+        other, values = self.needs
+        ethertype = _ICMP_ETHERTYPES.get(values[0]) if other is IP_PROTO else None
+        return other.read(headers) in values and ethertype in (None, ETH_TYPE.read(headers))
 
     def oxm_header(self, *, masked: bool = False) -> bytes:
         assert self.number is not None

@@ -5,7 +5,14 @@ from functools import lru_cache
 from msgspec import Struct
 
 from winnow.fabric.openflow.fields import FIELDS, Field, identify_field
-from winnow.fabric.openflow.wire import OXM_MATCH, TYPE_AND_LENGTH, Error, RefusalError, element
+from winnow.fabric.openflow.wire import (
+    OXM_MATCH,
+    TYPE_AND_LENGTH,
+    Error,
+    RefusalError,
+    UnsupportedError,
+    element,
+)
 
 
 class Match(Struct, frozen=True, gc=False):
@@ -72,7 +79,7 @@ def _read_oxm(data: bytes, offset: int) -> tuple[Field, int, int, int]:
         raise RefusalError(Error.MATCH_BAD_LEN, "a field runs past the end of its match")
     field, name, masked = identify_field(data[offset:start])
     if field is None:
-        raise RefusalError(Error.MATCH_BAD_FIELD, f"match {name} is not supported")
+        raise UnsupportedError(Error.MATCH_BAD_FIELD, f"match {name} is not supported")
     middle, end = start + field.size_bytes, start + data[offset + 3]
     if end != middle + masked * field.size_bytes:
         raise RefusalError(Error.MATCH_BAD_LEN, f"{field.name} has the wrong length")

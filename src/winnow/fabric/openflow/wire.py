@@ -60,6 +60,7 @@ class Error(Enum):
     ACTION_BAD_ARGUMENT = (2, 5)
     ACTION_TOO_MANY = (2, 7)
     ACTION_BAD_OUT_GROUP = (2, 9)
+    ACTION_MATCH_INCONSISTENT = (2, 10)
     ACTION_BAD_SET_TYPE = (2, 13)
     ACTION_BAD_SET_LEN = (2, 14)
     ACTION_BAD_SET_ARGUMENT = (2, 15)
@@ -85,6 +86,7 @@ class Error(Enum):
     GROUP_INVALID = (6, 1)
     GROUP_OUT_OF_GROUPS = (6, 3)
     GROUP_OUT_OF_BUCKETS = (6, 4)
+    GROUP_WATCH_UNSUPPORTED = (6, 6)
     GROUP_LOOP = (6, 7)
     GROUP_UNKNOWN = (6, 8)
     GROUP_CHAINED = (6, 9)
@@ -124,6 +126,10 @@ class RefusalError(Exception):
         super().__init__(warning or error.name)
         self.error = error
         self.warning = warning
+
+
+class UnsupportedError(RefusalError):
+    """Refuses what a real switch may carry out, and would then forward by."""
 
 
 def encode(message_type: TypeName, xid: int, body: bytes) -> bytes:

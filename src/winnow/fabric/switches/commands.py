@@ -31,6 +31,14 @@ def _flow_mod(switch: Datapath, message: bytes) -> None:
     deletes = command >= tables.DELETE
     if table >= switch.tables.count and not (deletes and table == wire.ALL_TABLES):
         raise RefusalError(Error.FLOW_BAD_TABLE_ID, _no_such_table(switch, table))
+    if flags & ~tables.KNOWN_FLAGS:
+        raise RefusalError(Error.FLOW_BAD_FLAGS, "it has unknown flags")
+    instructions = actions.parse_instructions(message[end:])
+    actions.require_headers(match.value, instructions.apply, instructions.write)
+    goto = None if table == wire.ALL_TABLES else instructions.goto
+    if goto is not None and not table < goto < switch.tables.count:
+        warning = f"goto-table must lead to a later table, below {switch.tables.count}"
+        raise RefusalError(Error.INSTRUCTION_BAD_TABLE_ID, warning)
     strict = priority if command in _STRICT else None
     if deletes:
         selection = Selection(table, match, strict, cookie, cookie_mask, out_port, out_group)
@@ -39,12 +47,8 @@ def _flow_mod(switch: Datapath, message: bytes) -> None:
             switch.effects.changed = True
         return
 
-    if flags & ~tables.KNOWN_FLAGS:
-        raise RefusalError(Error.FLOW_BAD_FLAGS, "it has unknown flags")
-    instructions = actions.parse_instructions(message[end:])
-    if instructions.goto is not None and not table < instructions.goto < switch.tables.count:
-        warning = f"goto-table must lead to a later table, below {switch.tables.count}"
-        raise RefusalError(Error.INSTRUCTION_BAD_TABLE_ID, warning)
+    if buffer_id != wire.NO_BUFFER:
+        raise RefusalError(Error.BUFFER_UNKNOWN, _NO_BUFFERS)
     if command == tables.ADD:
         if instructions.meter is not None or instructions.out_groups:
             _require_meter_and_groups(switch, instructions)
@@ -63,8 +67,6 @@ def _flow_mod(switch: Datapath, message: bytes) -> None:
             if entry.rule.instructions.wire != instructions.wire:
                 entry.rule = Rule(table, entry.rule.priority, entry.rule.match, instructions)
                 _note_edit(switch, entry.rule)
-    if buffer_id != wire.NO_BUFFER:  # the entry stays; only the buffered frame is not found
-        raise RefusalError(Error.BUFFER_UNKNOWN, _NO_BUFFERS)
 
 
 def _require_meter_and_groups(switch: Datapath, instructions: actions.Instructions) -> None:
@@ -83,14 +85,16 @@ def _group_mod(switch: Datapath, message: bytes) -> None:
     command, group_type, group_id = groups.GROUP_MOD.unpack_from(message)
     if command > groups.GROUP_DELETE:
         raise RefusalError(Error.GROUP_BAD_COMMAND, f"there is no command {command}")
+    data = message[groups.GROUP_MOD.size :]
     if command == groups.GROUP_DELETE:
+        if data:
+            raise RefusalError(Error.GROUP_INVALID, "a delete takes no buckets")
         gone = switch.groups.delete(group_id)
         for entry in list(switch.tables) if gone else ():
             if gone.intersection(entry.rule.instructions.out_groups):
                 switch.remove_entry(entry, tables.REMOVED_GROUP_DELETE)
         has_changed = bool(gone)
     else:
-        data = message[groups.GROUP_MOD.size :]
         group = groups.Group(group_id, group_type, groups.parse_buckets(data), data, switch.now_s)
         has_changed = switch.groups.put(group, is_new=command == groups.GROUP_ADD)
     switch.effects.changed = switch.effects.edited_otherwise = has_changed
@@ -109,7 +113,9 @@ def _packet_out(switch: Datapath, message: bytes) -> None:
         raise RefusalError(Error.BUFFER_UNKNOWN, _NO_BUFFERS)
     if len(message) - end < ETHERNET_HEADER_BYTES:
         raise RefusalError(Error.BAD_PACKET, "its frame is shorter than an Ethernet header")
-    Passage(switch, in_port, len(message) - end).apply(to_do, parse_frame(message[end:]))
+    frame = parse_frame(message[end:])
+    actions.require_headers(frame.headers, to_do, inner_tags=len(frame.inner_tags) // 4)
+    Passage(switch, in_port, len(message) - end).apply(to_do, frame)
 
 
 def _port_mod(switch: Datapath, message: bytes) -> None:

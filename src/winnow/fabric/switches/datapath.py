@@ -30,6 +30,7 @@ class Effects(Struct, gc=False):
     changed: bool = False  # a controller's message left the switch different from before
     has_hard_expiry: bool = False  # an entry has timed out that no traffic would have kept
     warning: str = ""  # tells the user about an unsupported or malformed message
+    is_unfaithful: bool = False  # it has refused what a real switch may forward by
     # The switch's state after the call, so that the network need not make a second call to ask.
     master: int | None = None
     next_expiry_s: float = inf

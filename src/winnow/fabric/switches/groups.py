@@ -138,10 +138,13 @@ class Groups:
             raise RefusalError(Error.GROUP_INVALID, "an indirect group needs exactly one bucket")
         if group.type != SELECT and any(bucket.weight for bucket in group.buckets):
             raise RefusalError(Error.GROUP_INVALID, "only a select group's buckets have weights")
-        if group.type == FAST_FAILOVER and any(
-            (bucket.watch_port, bucket.watch_group) == (PORT_ANY, GROUP_ANY)
-            for bucket in group.buckets
-        ):
+        watching = [
+            (it.watch_port, it.watch_group) != (PORT_ANY, GROUP_ANY) for it in group.buckets
+        ]
+        if not group.watches and any(watching):
+            warning = "only the buckets of select and fast-failover groups watch; use ANY"
+            raise RefusalError(Error.GROUP_WATCH_UNSUPPORTED, warning)
+        if group.type == FAST_FAILOVER and not all(watching):
             raise RefusalError(Error.GROUP_BAD_WATCH, "a fast-failover bucket watches nothing")
         self.require(group.forwards_to())
 

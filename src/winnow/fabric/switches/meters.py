@@ -7,7 +7,7 @@ metered, and not those whose paths are worked out to check the invariants.
 
 from struct import Struct as Layout
 
-from winnow.fabric.openflow.wire import Error, RefusalError, split_elements
+from winnow.fabric.openflow.wire import Error, RefusalError, UnsupportedError, split_elements
 from winnow.fabric.switches.ports import Counters
 
 METER_MOD = Layout("!8xHHI")
@@ -65,7 +65,7 @@ def parse_meter(message: bytes, now_s: float) -> MeterEntry:
     bands = []
     for band_type, body in split_elements(wire, Error.BAD_LEN, "a band"):
         if band_type != DROP_BAND:
-            raise RefusalError(Error.METER_BAD_BAND, "only bands that drop are supported")
+            raise UnsupportedError(Error.METER_BAD_BAND, "only bands that drop are supported")
         rate, burst = _DROP_BAND_BODY.unpack(body)
         if not rate:
             raise RefusalError(Error.METER_BAD_RATE, "a band has a rate of 0")

@@ -126,6 +126,8 @@ class Passage(Struct, gc=False):
             case actions.SET_FIELD:
                 changed = fields.FIELD_BY_NUMBER[action.field_number]
                 self.result.hashes_or_readdresses |= bool(changed.mask & fields.DESTINATION_MASK)
+                if changed is fields.VLAN_VID and not frame.is_tagged:
+                    frame = frame.in_vlan(0)
                 return frame.with_field(changed, action.argument)
             case actions.POP_VLAN:
                 return frame.with_tag_popped()
@@ -155,8 +157,6 @@ class Passage(Struct, gc=False):
             rule = self.result.rule
             is_table_miss = rule is not None and not rule.priority and not rule.match.mask
             self._send_to_controllers(frame, NO_MATCH if is_table_miss else BY_ACTION)
-        elif port == wire.PORT_IN_PORT and self.in_port == wire.PORT_CONTROLLER:
-            self._send_to_controllers(frame, BY_ACTION)
         elif port == wire.PORT_IN_PORT:
             self._leave(self.in_port, frame)
         elif port == wire.PORT_TABLE:

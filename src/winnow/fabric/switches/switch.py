@@ -10,7 +10,7 @@ from struct import Struct as Layout
 
 from winnow.fabric.frame import Frame
 from winnow.fabric.openflow import wire
-from winnow.fabric.openflow.wire import HEADER, Error, RefusalError
+from winnow.fabric.openflow.wire import HEADER, Error, RefusalError, UnsupportedError
 from winnow.fabric.switches import channels
 from winnow.fabric.switches.commands import COMMANDS
 from winnow.fabric.switches.datapath import Datapath, Effects
@@ -24,6 +24,7 @@ FEATURES = Layout("!QIBB2xII")
 _CONFIG = Layout("!HH")
 _FLOW_TABLE_PORT_AND_GROUP_STATISTICS = 0b1111
 _BARRIER_REPLY_START = wire.encode("BARRIER_REPLY", 0, b"")[:4]
+_EXPERIMENTERS_COMMANDS = (struct.pack("!4sI", b"ONF", 2301), struct.pack("!II", 0x2320, 13))
 _HELLO = wire.encode("HELLO", 0, struct.pack("!HHI", 1, 8, 1 << wire.VERSION))
 
 
@@ -150,6 +151,9 @@ class Switch(Datapath):
             case "ERROR":
                 text = "the controller sent a switch an error of type {}, code {}"
                 self.effects.warning = text.format(*wire.TYPE_AND_LENGTH.unpack_from(body))
+            case "EXPERIMENTER" if body.startswith(_EXPERIMENTERS_COMMANDS):
+                warning = "bundles and Nicira's flow-mods are not supported"
+                raise UnsupportedError(Error.BAD_EXPERIMENTER, warning)
             case "EXPERIMENTER":
                 warning = "experimenter messages are not supported"
                 raise RefusalError(Error.BAD_EXPERIMENTER, warning)
@@ -161,6 +165,7 @@ class Switch(Datapath):
         error, name = refusal.error, type_name(int.from_bytes(message[1:2]))
         if refusal.warning:
             self.effects.warning = f"{name} got {error.name}: {refusal.warning}"
+        self.effects.is_unfaithful = isinstance(refusal, UnsupportedError)
         # If an error were answered with an error, the two sides could go on for ever.
         if name != "ERROR":
             quoted = refusal.warning.encode() if error is Error.HELLO_INCOMPATIBLE else message
